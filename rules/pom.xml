@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.slicewatch</groupId>
+    <artifactId>slicewatch-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>slicewatch-rules</artifactId>
+  <description>The rule language: parser, checks, compiler and explanations.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-wire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.antlr</groupId>
+      <artifactId>antlr4-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** Trace files, and checking them with no cluster. */
+@NullMarked
+package io.slicewatch.traces;
+
+import org.jspecify.annotations.NullMarked;
