@@ -1,0 +1,5 @@
+/** Cluster time. */
+@NullMarked
+package io.slicewatch.cluster.clock;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,19 @@
+package io.slicewatch.cluster.lane;
+
+import java.util.Map;
+
+/**
+ * How far a lane's log is complete: no later entry holds an event, or a notice about a type, whose
+ * place in time is at or before that type's frontier. No type's frontier ever goes back.
+ *
+ * @param commonNs the frontier of most types; all but the overdue sources have promised this much
+ * @param lagging the types that an overdue source holds back, with their earlier frontiers
+ * @param change the number of the newest change whose marker is in the log
+ * @param markNs that marker's time. Until a shard knows that change to be in force, it goes no
+ *     further than this; and if it does not know the change before, it ignores this frontier
+ */
+public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change, long markNs) {
+  public long ofType(String eventType) {
+    return lagging.getOrDefault(eventType, commonNs);
+  }
+}

@@ -1,0 +1,28 @@
+package io.slicewatch.cluster.log;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What a {@link LogOwner} can do while it leads. No callback runs after it has resigned. */
+public interface Log {
+  /**
+   * Starts to write an entry to both copies, and returns its offset. {@link LogOwner#apply} gets it
+   * once it is committed. The array must not change.
+   */
+  long append(byte[] entry);
+
+  /** Bytes appended and not yet committed. The owner keeps this bounded. */
+  long uncommittedBytes();
+
+  /** The least free space on the two disks. */
+  long freeBytes();
+
+  /** The offset after the last committed entry. */
+  long committedEnd();
+
+  /**
+   * Reads committed entries from an offset on, from whichever node holds them: about {@code
+   * maxBytes}, and at least one. It gives none if they cannot be had now; ask again later.
+   */
+  void read(long offset, int maxBytes, Consumer<List<byte[]>> done);
+}

@@ -1,0 +1,30 @@
+package io.slicewatch.cluster.log;
+
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+
+/**
+ * The state machine on top of a log. It lives inside the log's actor on the primary, and a new one
+ * is made for each term as primary: {@link #restore}, {@link #apply} up to the end of the log,
+ * {@link #lead}, then more entries and messages, and last {@link #resign}.
+ */
+public interface LogOwner {
+  /** Starts from a saved {@link #head}. Not called if the log is replayed from its first entry. */
+  void restore(byte[] head);
+
+  /** Takes the next entry, which is synced on two disks. Offsets count entries from 0. */
+  void apply(long offset, byte[] entry);
+
+  /** The state after the entries applied so far. The log saves one now and then. */
+  byte[] head();
+
+  /** The owner may append from now on. */
+  void lead(Log log);
+
+  /** Takes a message that is not the log's own, and every {@link MapUpdate}. */
+  void receive(Address from, Message message);
+
+  /** The term is over. Entries that were not applied may or may not survive. */
+  void resign();
+}

@@ -1,0 +1,27 @@
+package io.slicewatch.cluster.runtime;
+
+/** Takes emitters' connections, as part of the actor that listens. */
+public interface ClientListener {
+  /** The lane number that stands for the directory. */
+  int DIRECTORY = -1;
+
+  /** The node's end of one connection. */
+  interface Client {
+    /** Sends one frame. The transport adds the length. */
+    void send(byte[] payload);
+
+    /** Closes the connection once what was sent is written. */
+    void close();
+  }
+
+  /** Takes what arrives on one connection. */
+  interface Connection {
+    /** One frame without its length. The bytes are valid only during the call. */
+    void frame(byte[] bytes, int offset, int length);
+
+    /** The connection has ended, from either side. */
+    void closed();
+  }
+
+  Connection accept(Client client);
+}

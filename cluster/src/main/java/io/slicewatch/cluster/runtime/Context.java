@@ -1,0 +1,59 @@
+package io.slicewatch.cluster.runtime;
+
+import java.util.Map;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** All that an actor knows of the world. Only that actor's thread may use it. */
+public interface Context {
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+
+  Address self();
+
+  /** This machine's monotonic clock, from an arbitrary origin. It runs on during a pause. */
+  long monotonicNs();
+
+  /** This machine's wall clock, which may be wrong and may jump. Only cluster time reads it. */
+  long wallNs();
+
+  /** CPU time that the calling thread has used, for measuring load. Never affects a verdict. */
+  long cpuNs();
+
+  RandomGenerator random();
+
+  /**
+   * Sends without blocking. The message is dropped if the actor does not exist, the node cannot be
+   * reached or the link's queue is full, so bulk senders keep a window.
+   */
+  void send(Address to, Message message);
+
+  Timer schedule(long delayNs, Runnable task);
+
+  /** Runs a task again and again, with a pause of {@code periodNs} before each run. */
+  default Timer every(long periodNs, Runnable task) {
+    return new RepeatingTimer(this, periodNs, task);
+  }
+
+  /** The node's data folder. Callbacks run as part of this actor. */
+  Disk disk();
+
+  /** Starts an actor on this node. The factory runs on the new actor's thread. */
+  void spawn(Address address, Function<Context, Actor> factory);
+
+  /** Stops an actor on this node, if it runs. Its address can be used again at once. */
+  void stop(Address address);
+
+  /** Tells the transport the {@code host:port} of every member, by ID. */
+  void setPeers(Map<Integer, String> endpoints);
+
+  /**
+   * Takes the emitter connections that ask this node for a lane, or for the directory. Connections
+   * for a lane that nobody listens on go to the directory.
+   *
+   * @return a task that stops listening and closes the connections; stopping the actor does too
+   */
+  Runnable listen(int lane, ClientListener listener);
+}

@@ -1,0 +1,31 @@
+package io.slicewatch.cluster.runtime;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's data folder. Paths are relative and use {@code /}; folders appear as needed.
+ *
+ * <p>No call reports an error. A failed read, write or sync stops the node, and a write to a full
+ * disk waits for room. Bytes that come back may still be torn, flipped or old: checksum them.
+ */
+public interface Disk {
+  /** Opens a file, creating it if needed. Its name is durable after its first sync. */
+  DiskFile open(String path);
+
+  /** The sorted names in a folder, or none if it does not exist. */
+  List<String> list(String folder);
+
+  /** Removes a file, or a folder and all in it. Not durable: it may be back after a crash. */
+  void delete(String path);
+
+  /** Replaces a small file whole, atomically and durably. Calls for one path finish in order. */
+  void replace(String path, byte[] content, Runnable done);
+
+  /** Reads a small file whole, or gives null if there is none. */
+  void readAll(String path, Consumer<byte @Nullable []> done);
+
+  /** Roughly how much can still be written. Cheap to call. */
+  long freeBytes();
+}
