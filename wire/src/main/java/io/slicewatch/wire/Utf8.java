@@ -1,0 +1,82 @@
+package io.slicewatch.wire;
+
+/** Strict UTF-8 without allocation, which the JDK's encoders and decoders do not offer. */
+public final class Utf8 {
+  private Utf8() {}
+
+  /**
+   * Encodes text and returns the offset after it, or -1 if it would pass {@code limit} or holds
+   * half of a surrogate pair.
+   */
+  public static int encode(CharSequence text, byte[] target, int offset, int limit) {
+    int chars = text.length();
+    if (chars > limit - offset) {
+      return -1;
+    }
+    int seen = 0;
+    for (int i = 0; i < chars; i++) {
+      char next = text.charAt(i);
+      seen |= next;
+      target[offset + i] = (byte) next;
+    }
+    return seen < 0x80 ? offset + chars : encodeBeyondAscii(text, target, offset, limit);
+  }
+
+  private static int encodeBeyondAscii(CharSequence text, byte[] target, int offset, int limit) {
+    int index = 0;
+    while (index < text.length()) {
+      int codePoint = Character.codePointAt(text, index);
+      index += Character.charCount(codePoint);
+      int following = continuationBytes(codePoint);
+      if (isSurrogate(codePoint) || following >= limit - offset) {
+        return -1;
+      }
+      int marker = following == 0 ? 0 : 0xFF80 >> following;
+      target[offset++] = (byte) (marker | codePoint >> (6 * following));
+      for (int i = following - 1; i >= 0; i--) {
+        target[offset++] = (byte) (0x80 | ((codePoint >> (6 * i)) & 0x3F));
+      }
+    }
+    return offset;
+  }
+
+  /** Returns whether the bytes are well-formed UTF-8. */
+  public static boolean isValid(byte[] bytes, int offset, int length) {
+    int end = offset + length;
+    while (offset < end) {
+      int lead = bytes[offset++];
+      if (lead >= 0) {
+        continue;
+      }
+      int following = Integer.numberOfLeadingZeros(~lead << 24) - 1;
+      if (following < 1 || following > 3 || following > end - offset) {
+        return false;
+      }
+      int codePoint = lead & (0x3F >> following);
+      for (int i = 0; i < following; i++) {
+        int next = bytes[offset++];
+        if ((next & 0xC0) != 0x80) {
+          return false;
+        }
+        codePoint = codePoint << 6 | (next & 0x3F);
+      }
+      if (continuationBytes(codePoint) != following
+          || isSurrogate(codePoint)
+          || codePoint > Character.MAX_CODE_POINT) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int continuationBytes(int codePoint) {
+    if (codePoint < 0x800) {
+      return codePoint < 0x80 ? 0 : 1;
+    }
+    return codePoint < 0x10000 ? 2 : 3;
+  }
+
+  private static boolean isSurrogate(int codePoint) {
+    return codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
+  }
+}

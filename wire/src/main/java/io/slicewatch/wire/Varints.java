@@ -1,0 +1,81 @@
+package io.slicewatch.wire;
+
+/**
+ * Variable-length integers: seven bits a byte, low bits first, in the shortest form only.
+ *
+ * <p>Since only the shortest form is valid, a reader that has the value moves on by {@link #size}.
+ * Every method but {@link #validate} trusts its input.
+ */
+public final class Varints {
+  public static final int MAX_BYTES = 10;
+
+  private Varints() {}
+
+  /** Returns the bytes that an unsigned value takes. */
+  public static int size(long value) {
+    return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
+  /** Writes an unsigned value and returns the offset after it. */
+  public static int write(long value, byte[] target, int offset) {
+    while ((value & ~0x7FL) != 0) {
+      target[offset++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    target[offset] = (byte) value;
+    return offset + 1;
+  }
+
+  /** Reads an unsigned value. */
+  public static long read(byte[] bytes, int offset) {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = bytes[offset++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  /** Writes a signed value in zigzag form and returns the offset after it. */
+  public static int writeSigned(long value, byte[] target, int offset) {
+    return write(zigzag(value), target, offset);
+  }
+
+  /** Reads a signed value in zigzag form. */
+  public static long readSigned(byte[] bytes, int offset) {
+    return unzigzag(read(bytes, offset));
+  }
+
+  /** Returns the length of the varint at an offset. */
+  public static int length(byte[] bytes, int offset) {
+    int last = offset;
+    while (bytes[last] < 0) {
+      last++;
+    }
+    return last + 1 - offset;
+  }
+
+  /** Returns the length of the valid varint that ends by {@code limit}, or -1 if there is none. */
+  public static int validate(byte[] bytes, int offset, int limit) {
+    int room = Math.min(limit - offset, MAX_BYTES);
+    for (int i = 0; i < room; i++) {
+      byte next = bytes[offset + i];
+      if (next >= 0) {
+        boolean padded = next == 0 && i > 0;
+        boolean tooLarge = next > 1 && i == MAX_BYTES - 1;
+        return padded || tooLarge ? -1 : i + 1;
+      }
+    }
+    return -1;
+  }
+
+  public static long zigzag(long value) {
+    return (value << 1) ^ (value >> 63);
+  }
+
+  public static long unzigzag(long value) {
+    return (value >>> 1) ^ -(value & 1);
+  }
+}
