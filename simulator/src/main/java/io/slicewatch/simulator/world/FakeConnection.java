@@ -1,0 +1,141 @@
+package io.slicewatch.simulator.world;
+
+import io.slicewatch.cluster.runtime.ClientListener;
+import org.jspecify.annotations.Nullable;
+
+/** An emitter's connection to a node. Frames keep their order, and wait while a link is cut. */
+public final class FakeConnection {
+  /** The emitter's end. It runs in the emitter's process. */
+  public interface Handler {
+    void frame(byte[] payload);
+
+    /** The connection was refused, broke, or was closed by the node. */
+    void closed();
+  }
+
+  private final Network network;
+  private final Host client;
+  private final long clientLife;
+  private final @Nullable Host server;
+  private final Handler handler;
+  private @Nullable ClientListener listener;
+  private @Nullable FakeContext owner;
+  private ClientListener.@Nullable Connection accepted;
+  private boolean clientClosed;
+  private boolean serverClosed;
+
+  FakeConnection(Network network, Host client, @Nullable Host server, Handler handler) {
+    this.network = network;
+    this.client = client;
+    this.clientLife = client.life();
+    this.server = server;
+    this.handler = handler;
+  }
+
+  /** Sends one frame, without its length. The array must not change afterwards. */
+  public void send(byte[] payload) {
+    if (server != null && !clientClosed) {
+      network.stream(client, server, () -> arrive(payload));
+    }
+  }
+
+  /** Closes the emitter's end. Its handler hears nothing more. */
+  public void close() {
+    clientClosed = true;
+    network.forget(this);
+    if (server != null) {
+      network.stream(client, server, this::endAtServer);
+    }
+  }
+
+  void open(int lane) {
+    if (server == null || !server.running()) {
+      network.forget(this);
+      client.schedule(1_000_000, this::endAtClient);
+    } else {
+      network.stream(client, server, () -> accept(server, lane));
+    }
+  }
+
+  void reset() {
+    network.forget(this);
+    if (server != null) {
+      network.stream(client, server, this::endAtServer);
+      network.stream(server, client, this::endAtClient);
+    }
+  }
+
+  void closeFromServer() {
+    network.forget(this);
+    if (server != null) {
+      server.schedule(0, this::tellListener);
+      serverClosed = true;
+      network.stream(server, client, this::endAtClient);
+    }
+  }
+
+  boolean touches(Host host) {
+    return host.equals(client) || host.equals(server);
+  }
+
+  boolean servedBy(ClientListener candidate) {
+    return candidate.equals(listener);
+  }
+
+  private void accept(Host host, int asked) {
+    int lane = host.listenerFor(asked) == null ? ClientListener.DIRECTORY : asked;
+    owner = host.listenerFor(lane);
+    if (owner == null) {
+      closeFromServer();
+      return;
+    }
+    listener = owner.listener(lane);
+    accepted =
+        listener.accept(
+            new ClientListener.Client() {
+              @Override
+              public void send(byte[] payload) {
+                if (!serverClosed && host.running()) {
+                  network.stream(host, client, () -> arriveAtClient(payload));
+                }
+              }
+
+              @Override
+              public void close() {
+                closeFromServer();
+              }
+            });
+  }
+
+  private void arrive(byte[] payload) {
+    if (accepted != null && !serverClosed) {
+      accepted.frame(payload, 0, payload.length);
+    }
+  }
+
+  private void arriveAtClient(byte[] payload) {
+    if (!clientClosed && client.life() == clientLife) {
+      handler.frame(payload);
+    }
+  }
+
+  private void endAtServer() {
+    serverClosed = true;
+    tellListener();
+  }
+
+  private void tellListener() {
+    ClientListener.Connection connection = accepted;
+    accepted = null;
+    if (connection != null && owner != null && !owner.ended()) {
+      connection.closed();
+    }
+  }
+
+  private void endAtClient() {
+    if (!clientClosed && client.life() == clientLife) {
+      clientClosed = true;
+      handler.closed();
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.slicewatch.simulator.world;
+
+import io.slicewatch.cluster.runtime.Actor;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Disk;
+import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One actor's view of the simulated world. */
+final class FakeContext implements Context {
+  private static final long LOCAL_DELAY_NS = 5_000;
+
+  private final World world;
+  private final Host host;
+  private final Address self;
+  private final RandomGenerator random;
+  private final Function<Context, Actor> factory;
+  private final Disk disk;
+  private final Map<Integer, ClientListener> listeners = new TreeMap<>();
+  private @Nullable Actor actor;
+  private boolean ended;
+
+  FakeContext(
+      World world,
+      Host host,
+      Address self,
+      RandomGenerator random,
+      Function<Context, Actor> factory) {
+    this.world = world;
+    this.host = host;
+    this.self = self;
+    this.random = random;
+    this.factory = factory;
+    this.disk = host.disk().viewFor(callback -> schedule(0, callback));
+  }
+
+  void start() {
+    if (actor == null) {
+      actor = factory.apply(this);
+      actor.start();
+    }
+  }
+
+  void deliver(Address from, Message message) {
+    start();
+    Objects.requireNonNull(actor).receive(from, message);
+  }
+
+  void end() {
+    ended = true;
+    List.copyOf(listeners.keySet()).forEach(this::stopListening);
+    // An actor that stops itself finishes its turn first, as it would on a real thread.
+    Runnable stop = () -> Optional.ofNullable(actor).ifPresent(Actor::stop);
+    if (host.running()) {
+      world.schedule(0, stop);
+    } else {
+      stop.run();
+    }
+  }
+
+  @Nullable Actor actor() {
+    return actor;
+  }
+
+  boolean listensOn(int lane) {
+    return listeners.containsKey(lane);
+  }
+
+  ClientListener listener(int lane) {
+    return Objects.requireNonNull(listeners.get(lane));
+  }
+
+  boolean ended() {
+    return ended;
+  }
+
+  @Override
+  public Address self() {
+    return self;
+  }
+
+  @Override
+  public long monotonicNs() {
+    return host.monotonicNs();
+  }
+
+  @Override
+  public long wallNs() {
+    return host.wallNs();
+  }
+
+  @Override
+  public long cpuNs() {
+    return 0;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    if (!host.running()) {
+      return;
+    }
+    world.network().observe(self, to, message);
+    if (to.node() == host.id()) {
+      host.schedule(LOCAL_DELAY_NS, () -> host.deliver(self, to, message));
+    } else {
+      world.network().send(self, to, message);
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayNs, Runnable task) {
+    CancellableTask cancellable = new CancellableTask(task);
+    host.schedule(delayNs, cancellable);
+    return cancellable;
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public void spawn(Address address, Function<Context, Actor> factory) {
+    host.spawn(address, factory);
+  }
+
+  @Override
+  public void stop(Address address) {
+    host.stop(address);
+  }
+
+  @Override
+  public void setPeers(Map<Integer, String> endpoints) {
+    // The fake network finds hosts by their IDs.
+  }
+
+  @Override
+  public Runnable listen(int lane, ClientListener listener) {
+    listeners.put(lane, listener);
+    return () -> stopListening(lane);
+  }
+
+  private void stopListening(int lane) {
+    ClientListener listener = listeners.remove(lane);
+    if (listener != null && host.running()) {
+      world.network().closeConnectionsTo(listener);
+    }
+  }
+
+  private final class CancellableTask implements Runnable, Timer {
+    private @Nullable Runnable task;
+
+    CancellableTask(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null && !ended) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.slicewatch.simulator.world;
+
+import io.slicewatch.cluster.runtime.Actor;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One process with its own disk and clocks: a node, or an application with emitters. */
+public final class Host {
+  private final World world;
+  private final int id;
+  private final String endpoint;
+  private final SplittableRandom random;
+  private final FakeDisk disk;
+  private final long monotonicOriginNs;
+  private final Map<Address, FakeContext> actors = new LinkedHashMap<>();
+  private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
+  private long wallErrorNs;
+  private long life;
+  private boolean running = true;
+  private boolean paused;
+
+  Host(World world, int id, String endpoint) {
+    this.world = world;
+    this.id = id;
+    this.endpoint = endpoint;
+    this.random = world.newRandom();
+    this.disk = new FakeDisk(world, random.split());
+    this.monotonicOriginNs = random.nextLong(-(1L << 50), 1L << 50);
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public String endpoint() {
+    return endpoint;
+  }
+
+  public FakeDisk disk() {
+    return disk;
+  }
+
+  public boolean running() {
+    return running;
+  }
+
+  public boolean paused() {
+    return paused;
+  }
+
+  public long monotonicNs() {
+    return monotonicOriginNs + world.elapsedNs();
+  }
+
+  public long wallNs() {
+    return world.trueTimeNs() + wallErrorNs;
+  }
+
+  /** Makes the wall clock jump to this far from the truth. */
+  public void setWallError(Duration error) {
+    wallErrorNs = error.toNanos();
+  }
+
+  /** Runs a task later in this process: not if it has died, and not while it is paused. */
+  public void schedule(long delayNs, Runnable task) {
+    long scheduledIn = life;
+    world.schedule(delayNs, () -> run(scheduledIn, task));
+  }
+
+  /** Starts an actor, and returns its context so that a test can send from it. */
+  public Context spawn(Address address, Function<Context, Actor> factory) {
+    if (!running || actors.containsKey(address)) {
+      throw new IllegalStateException("cannot start " + address);
+    }
+    FakeContext context = new FakeContext(world, this, address, random.split(), factory);
+    actors.put(address, context);
+    context.schedule(0, context::start);
+    return context;
+  }
+
+  public void stop(Address address) {
+    FakeContext context = actors.remove(address);
+    if (context != null) {
+      context.end();
+    }
+  }
+
+  /** The running actor at an address, for checking invariants. */
+  public @Nullable Actor actor(Address address) {
+    FakeContext context = actors.get(address);
+    return context == null ? null : context.actor();
+  }
+
+  /** Ends the process as SIGKILL does: connections close, and what reached the kernel survives. */
+  public void kill() {
+    end(true);
+  }
+
+  /** Ends the process silently, and loses or tears what was not synced. */
+  public void losePower() {
+    end(false);
+    disk.losePower();
+  }
+
+  /** Starts a new process with no actors. */
+  public void boot() {
+    if (running) {
+      throw new IllegalStateException("host " + id + " is running");
+    }
+    running = true;
+    life++;
+    world.network().resetConnectionsOf(this);
+  }
+
+  public void pause() {
+    paused = running;
+  }
+
+  /** Wakes the process. Overdue work runs in its original order. */
+  public void resume() {
+    paused = false;
+    while (!paused && !heldByPause.isEmpty()) {
+      heldByPause.remove().run();
+    }
+  }
+
+  long life() {
+    return life;
+  }
+
+  void run(long scheduledIn, Runnable task) {
+    if (!running || scheduledIn != life) {
+      return;
+    }
+    if (paused) {
+      heldByPause.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  void deliver(Address from, Address to, Message message) {
+    FakeContext context = actors.get(to);
+    if (context != null) {
+      context.deliver(from, message);
+    }
+  }
+
+  @Nullable FakeContext listenerFor(int lane) {
+    return actors.values().stream().filter(c -> c.listensOn(lane)).findFirst().orElse(null);
+  }
+
+  private void end(boolean closesSockets) {
+    running = false;
+    paused = false;
+    heldByPause.clear();
+    disk.abandonQueuedOperations();
+    List.copyOf(actors.keySet()).forEach(this::stop);
+    if (closesSockets) {
+      world.network().resetConnectionsOf(this);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.slicewatch.simulator.world;
+
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.runtime.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Carries messages between hosts, with delay and one-way cuts.
+ *
+ * <p>Messages on one link keep their order. One that is sent over a cut link is usually lost, but
+ * as with TCP, some wait and arrive when the link heals, however old they are by then.
+ */
+public final class Network {
+  /** Sees every message as it is sent. */
+  public interface Observer {
+    void sent(Address from, Address to, Message message);
+  }
+
+  /** Decides to lose a message between two hosts. */
+  public interface Filter {
+    boolean loses(Address from, Address to, Message message);
+  }
+
+  private static final int MAX_WAITING_MESSAGES = 200;
+
+  /** Encoding is the dearest part of a seed, so after this many of a type, it is only sampled. */
+  private static final int ALWAYS_ENCODED = 20;
+
+  private static final int ENCODING_SAMPLE = 64;
+
+  private static final class Link {
+    final List<Runnable> waiting = new ArrayList<>();
+    long lastArrivalNs;
+    boolean cut;
+    boolean keepsMessages;
+  }
+
+  private final World world;
+  private final RandomGenerator random;
+  private final Map<Long, Link> links = new LinkedHashMap<>();
+  private final Map<String, Host> endpoints = new HashMap<>();
+  private final Map<Class<?>, Integer> sentByType = new HashMap<>();
+  private final Set<FakeConnection> connections = new LinkedHashSet<>();
+  private final List<Observer> observers = new ArrayList<>();
+  private Filter filter = (_, _, _) -> false;
+  private long minDelayNs = 100_000;
+  private long maxDelayNs = 500_000;
+
+  Network(World world, RandomGenerator random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  public void addObserver(Observer observer) {
+    observers.add(observer);
+  }
+
+  public void setFilter(Filter filter) {
+    this.filter = filter;
+  }
+
+  /** Sets the one-way delay of every link. */
+  public void setDelay(Duration least, Duration most) {
+    minDelayNs = least.toNanos();
+    maxDelayNs = most.toNanos();
+  }
+
+  /** Cuts one direction between two hosts. */
+  public void cut(int from, int to) {
+    Link link = link(from, to);
+    link.cut = true;
+    link.keepsMessages = random.nextInt(3) == 0;
+  }
+
+  /** Cuts a host off from every other, both ways. */
+  public void isolate(int id) {
+    for (Host other : world.hosts()) {
+      if (other.id() != id) {
+        cut(id, other.id());
+        cut(other.id(), id);
+      }
+    }
+  }
+
+  public void heal(int from, int to) {
+    heal(link(from, to));
+  }
+
+  public void healAll() {
+    List.copyOf(links.values()).forEach(this::heal);
+  }
+
+  /** Opens an emitter's connection to a lane, or to the directory, at an endpoint. */
+  public FakeConnection connect(
+      Host from, String endpoint, int lane, FakeConnection.Handler handler) {
+    FakeConnection connection = new FakeConnection(this, from, endpoints.get(endpoint), handler);
+    connections.add(connection);
+    connection.open(lane);
+    return connection;
+  }
+
+  /** Breaks a host's emitter connections, as a proxy that closes its sockets does. */
+  public void resetConnectionsOf(Host host) {
+    connections.stream().filter(c -> c.touches(host)).toList().forEach(FakeConnection::reset);
+  }
+
+  void bind(Host host) {
+    endpoints.put(host.endpoint(), host);
+  }
+
+  void closeConnectionsTo(ClientListener listener) {
+    connections.stream()
+        .filter(c -> c.servedBy(listener))
+        .toList()
+        .forEach(FakeConnection::closeFromServer);
+  }
+
+  void forget(FakeConnection connection) {
+    connections.remove(connection);
+  }
+
+  void observe(Address from, Address to, Message message) {
+    observers.forEach(observer -> observer.sent(from, to, message));
+  }
+
+  void send(Address from, Address to, Message message) {
+    Host target = world.findHost(to.node());
+    Link link = link(from.node(), to.node());
+    boolean overCut =
+        link.cut && (!link.keepsMessages || link.waiting.size() >= MAX_WAITING_MESSAGES);
+    if (target == null || overCut || filter.loses(from, to, message)) {
+      return;
+    }
+    Message arriving = throughCodec(message);
+    carry(link, () -> target.run(target.life(), () -> target.deliver(from, to, arriving)));
+  }
+
+  /** Runs a task in the present process of a host once the link allows, and never loses it. */
+  void stream(Host from, Host to, Runnable arrival) {
+    long life = to.life();
+    carry(link(from.id(), to.id()), () -> to.run(life, arrival));
+  }
+
+  private void carry(Link link, Runnable arrival) {
+    if (link.cut) {
+      link.waiting.add(arrival);
+      return;
+    }
+    long nowNs = world.elapsedNs();
+    long delayNs = random.nextLong(minDelayNs, maxDelayNs + 1);
+    link.lastArrivalNs = Math.max(link.lastArrivalNs, nowNs + delayNs);
+    world.schedule(link.lastArrivalNs - nowNs, arrival);
+  }
+
+  private void heal(Link link) {
+    link.cut = false;
+    link.waiting.forEach(arrival -> carry(link, arrival));
+    link.waiting.clear();
+  }
+
+  private Link link(int from, int to) {
+    return links.computeIfAbsent(from * 1_000_003L + to, _ -> new Link());
+  }
+
+  private Message throughCodec(Message message) {
+    int sent = sentByType.merge(message.getClass(), 1, Integer::sum);
+    return sent <= ALWAYS_ENCODED || sent % ENCODING_SAMPLE == 0
+        ? Codec.decode(Codec.encode(message), message.getClass())
+        : message;
+  }
+}
