@@ -1,0 +1,138 @@
+package io.slicewatch.engine;
+
+import java.util.Arrays;
+
+/**
+ * A reusable run of events in the trace's order. It holds views: the fields stay in the caller's
+ * arrays, which must not change until {@link Engine#apply} returns.
+ *
+ * <p>An event's fields are concatenated in the order of the program's declaration of its type. An
+ * event flagged {@link #LOST} or {@link #LATE} has only its key fields.
+ */
+public final class EventBlock {
+  /** The event was dropped. Its type, keys and time are known, and its other fields are not. */
+  public static final int LOST = 1;
+
+  /** The event was refused as late. It is placed after the time that it really had. */
+  public static final int LATE = 2;
+
+  /** The size of a W3C trace ID. */
+  public static final int TRACE_ID_BYTES = 16;
+
+  private static final byte[] NOTHING = {};
+  private static final int NO_TRACE = -1;
+
+  private final byte[][] bytes;
+  private final int[] offsets;
+  private final int[] types;
+  private final long[] timesNs;
+  private final int[] sources;
+  private final long[] sequences;
+  private final byte[] flags;
+  private final int[] traceOffsets;
+  private final long[] originalTimesNs;
+  private int size;
+
+  /** A few hundred events are enough for the engine to overlap its cache misses. */
+  public EventBlock(int capacity) {
+    bytes = new byte[capacity][];
+    offsets = new int[capacity];
+    types = new int[capacity];
+    timesNs = new long[capacity];
+    sources = new int[capacity];
+    sequences = new long[capacity];
+    flags = new byte[capacity];
+    traceOffsets = new int[capacity];
+    originalTimesNs = new long[capacity];
+  }
+
+  /**
+   * Appends an event, and returns its index for the {@code mark} and {@code set} methods.
+   *
+   * @param type the index of its type in the engine's program
+   * @param timeNs its place in time: its effective time, unless it is late
+   * @param source its number in the engine's {@link Sources}
+   * @param sequence its number within its source, which no other event of the source has
+   * @param fields the array that holds its fields
+   * @param offset where they start
+   */
+  public int add(int type, long timeNs, int source, long sequence, byte[] fields, int offset) {
+    int event = size++;
+    bytes[event] = fields;
+    offsets[event] = offset;
+    types[event] = type;
+    timesNs[event] = timeNs;
+    sources[event] = source;
+    sequences[event] = sequence;
+    flags[event] = 0;
+    traceOffsets[event] = NO_TRACE;
+    return event;
+  }
+
+  public void markLost(int event) {
+    flags[event] |= LOST;
+  }
+
+  public void markLate(int event, long originalTimeNs) {
+    flags[event] |= LATE;
+    originalTimesNs[event] = originalTimeNs;
+  }
+
+  /** Says where the event's trace ID is, in the array that holds its fields. */
+  public void setTraceOffset(int event, int offset) {
+    traceOffsets[event] = offset;
+  }
+
+  /** Empties the block and lets go of the arrays. */
+  public void clear() {
+    Arrays.fill(bytes, 0, size, NOTHING);
+    size = 0;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public boolean isFull() {
+    return size == types.length;
+  }
+
+  public byte[] bytes(int event) {
+    return bytes[event];
+  }
+
+  public int offset(int event) {
+    return offsets[event];
+  }
+
+  public int type(int event) {
+    return types[event];
+  }
+
+  public long timeNs(int event) {
+    return timesNs[event];
+  }
+
+  /** Returns the effective time, which for a late event is before {@link #timeNs}. */
+  public long originalTimeNs(int event) {
+    return (flags[event] & LATE) != 0 ? originalTimesNs[event] : timesNs[event];
+  }
+
+  public int source(int event) {
+    return sources[event];
+  }
+
+  public long sequence(int event) {
+    return sequences[event];
+  }
+
+  /** Returns {@link #LOST} and {@link #LATE} as bits, or 0 for an accepted event. */
+  public int flags(int event) {
+    return flags[event];
+  }
+
+  /** Returns where the trace ID is in {@link #bytes}, or a negative number if there is none. */
+  public int traceOffset(int event) {
+    return traceOffsets[event];
+  }
+}

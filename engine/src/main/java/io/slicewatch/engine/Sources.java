@@ -1,0 +1,119 @@
+package io.slicewatch.engine;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each source, a name and an incarnation, a small number for events and rows to carry.
+ *
+ * <p>All engines of a process can share one table: look-ups take no lock and allocate nothing. The
+ * numbers mean nothing outside the table, so they appear in no verdict, ID or digest, and snapshots
+ * spell out the sources that they mention.
+ */
+public final class Sources {
+  /** A row has 24 bits for a source. The table starts empty each time that a process does. */
+  public static final int MAX_SOURCES = 1 << 24;
+
+  private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Entry[].class);
+  private static final Positions HASHER = new Positions(0);
+
+  private record Entry(int id, long hash, long incarnation, byte[] utf8, String name) {}
+
+  private volatile @Nullable Entry[] slots = new Entry[16];
+  private volatile Entry[] byId = new Entry[8];
+  private int size;
+
+  /** Returns the number of the source with this name and incarnation, adding it if it is new. */
+  public int intern(String name, long incarnation) {
+    byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);
+    return intern(utf8, 0, utf8.length, incarnation);
+  }
+
+  /**
+   * Does the same for a name in UTF-8.
+   *
+   * @throws IllegalStateException if the table already holds {@link #MAX_SOURCES}
+   */
+  public int intern(byte[] name, int offset, int length, long incarnation) {
+    long hash = HASHER.hash(name, offset, length) + incarnation * 0x9E37_79B9_7F4A_7C15L;
+    Entry entry = find(hash, name, offset, length, incarnation);
+    return entry != null ? entry.id : add(hash, name, offset, length, incarnation);
+  }
+
+  public String name(int source) {
+    return byId[source].name;
+  }
+
+  /** Returns the name in UTF-8. The caller must not change it. */
+  public byte[] nameUtf8(int source) {
+    return byId[source].utf8;
+  }
+
+  public long incarnation(int source) {
+    return byId[source].incarnation;
+  }
+
+  /** Returns a hash of the name and incarnation, which is the same in every process. */
+  public long fingerprint(int source) {
+    return byId[source].hash;
+  }
+
+  /** Orders two sources as the trace does at equal times: by name in UTF-8, then incarnation. */
+  public int compare(int source, int other) {
+    if (source == other) {
+      return 0;
+    }
+    Entry left = byId[source];
+    Entry right = byId[other];
+    int byName = Arrays.compareUnsigned(left.utf8, right.utf8);
+    return byName != 0 ? byName : Long.compare(left.incarnation, right.incarnation);
+  }
+
+  private @Nullable Entry find(long hash, byte[] name, int offset, int length, long incarnation) {
+    @Nullable Entry[] table = slots;
+    for (int i = (int) (hash >>> 32); ; i++) {
+      Entry entry = (Entry) SLOT.getAcquire(table, i & (table.length - 1));
+      if (entry == null
+          || (entry.hash == hash
+              && entry.incarnation == incarnation
+              && Arrays.equals(entry.utf8, 0, entry.utf8.length, name, offset, offset + length))) {
+        return entry;
+      }
+    }
+  }
+
+  private synchronized int add(long hash, byte[] name, int offset, int length, long incarnation) {
+    Entry raced = find(hash, name, offset, length, incarnation);
+    if (raced != null) {
+      return raced.id;
+    }
+    if (size == MAX_SOURCES) {
+      throw new IllegalStateException("this process has seen " + MAX_SOURCES + " sources");
+    }
+    if (size == byId.length) {
+      @Nullable Entry[] larger = new Entry[size * 4];
+      for (Entry old : byId) {
+        place(larger, old);
+      }
+      byId = Arrays.copyOf(byId, size * 2);
+      slots = larger;
+    }
+    byte[] utf8 = Arrays.copyOfRange(name, offset, offset + length);
+    Entry entry =
+        new Entry(size++, hash, incarnation, utf8, new String(utf8, StandardCharsets.UTF_8));
+    SLOT.setRelease(byId, entry.id, entry);
+    place(slots, entry);
+    return entry.id;
+  }
+
+  private static void place(@Nullable Entry[] table, Entry entry) {
+    int i = (int) (entry.hash >>> 32);
+    while (table[i & (table.length - 1)] != null) {
+      i++;
+    }
+    SLOT.setRelease(table, i & (table.length - 1), entry);
+  }
+}

@@ -1,0 +1,72 @@
+package io.slicewatch.engine;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the engine concluded about one binding of one rule.
+ *
+ * @param binding parameter names and key values in the rule's order; empty for a whole rule
+ * @param timeNs the effective time of the failing event, or the deadline
+ * @param decidedNs the event time at which the exact engine emits it. This is later than {@code
+ *     timeNs} only if a gap held it back
+ * @param reason why an inconclusive verdict is so; empty for a violation
+ * @param gaps the gaps that an inconclusive verdict hangs on
+ */
+public record Verdict(
+    VerdictId id,
+    Kind kind,
+    Rule rule,
+    Map<String, String> binding,
+    long timeNs,
+    long decidedNs,
+    String message,
+    List<Evidence> evidence,
+    String reason,
+    List<Gap> gaps) {
+
+  /** Whether the rule is known to be broken. */
+  public enum Kind {
+    VIOLATION,
+    INCONCLUSIVE
+  }
+
+  /**
+   * The version of the rule that judged. Texts that the rule does not give are empty.
+   *
+   * @param shadow whether its verdicts are stored but page nobody
+   */
+  public record Rule(
+      String name, long version, String owner, String severity, String runbook, boolean shadow) {}
+
+  /**
+   * A stretch in which events may be missing.
+   *
+   * @param id the name by which an operator dismisses it
+   * @param untilNs its end, or {@link #OPEN}
+   * @param cause why events are missing
+   */
+  public record Gap(String id, String source, long fromNs, long untilNs, String cause) {
+    /** The end of a gap that has none yet. */
+    public static final long OPEN = Long.MAX_VALUE;
+  }
+
+  public boolean isViolation() {
+    return kind == Kind.VIOLATION;
+  }
+
+  /** Returns the verdict as one line of JSON, without a line break. */
+  public String toJson() {
+    return VerdictJson.toJson(this);
+  }
+
+  /** Returns the compact form that is stored and sent. See {@link VerdictCodec}. */
+  public byte[] toBytes() {
+    return VerdictCodec.encode(this);
+  }
+
+  /** Reads what {@link #toBytes} wrote. */
+  public static Verdict fromBytes(byte[] bytes) {
+    return VerdictCodec.decode(bytes, 0, bytes.length);
+  }
+}

@@ -1,0 +1,150 @@
+package io.slicewatch.engine;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The binary form of a verdict. It starts with a version, the ID and {@code decidedNs} at fixed
+ * places, so that a log can drop repeats without decoding. Whatever carries it adds the checksum.
+ */
+public final class VerdictCodec {
+  private static final int VERSION = 1;
+  private static final int EVENT = 0;
+  private static final int DEADLINE = 1;
+
+  private VerdictCodec() {}
+
+  /** Reads only the ID of the verdict that starts at {@code offset}. */
+  public static VerdictId id(byte[] bytes, int offset) {
+    return new VerdictId(Bytes.getLong(bytes, offset + 1), Bytes.getLong(bytes, offset + 9));
+  }
+
+  /** Reads only {@link Verdict#decidedNs}. */
+  public static long decidedNs(byte[] bytes, int offset) {
+    return Bytes.getLong(bytes, offset + 17);
+  }
+
+  public static byte[] encode(Verdict verdict) {
+    ByteWriter out = new ByteWriter(256);
+    out.writeByte(VERSION);
+    out.writeLong(verdict.id().high());
+    out.writeLong(verdict.id().low());
+    out.writeLong(verdict.decidedNs());
+    out.writeSigned(verdict.decidedNs() - verdict.timeNs());
+    out.writeByte(verdict.isViolation() ? 0 : 1);
+    Verdict.Rule rule = verdict.rule();
+    out.writeString(rule.name());
+    out.writeLong(rule.version());
+    out.writeString(rule.owner());
+    out.writeString(rule.severity());
+    out.writeString(rule.runbook());
+    out.writeByte(rule.shadow() ? 1 : 0);
+    writeMap(out, verdict.binding());
+    out.writeString(verdict.message());
+    out.writeVarint(verdict.evidence().size());
+    verdict.evidence().forEach(entry -> writeEvidence(out, entry, verdict.timeNs()));
+    out.writeString(verdict.reason());
+    out.writeVarint(verdict.gaps().size());
+    for (Verdict.Gap gap : verdict.gaps()) {
+      out.writeString(gap.id());
+      out.writeString(gap.source());
+      out.writeLong(gap.fromNs());
+      out.writeLong(gap.untilNs());
+      out.writeString(gap.cause());
+    }
+    return out.toArray();
+  }
+
+  /**
+   * Reads one verdict.
+   *
+   * @throws IllegalArgumentException if the bytes are cut short or of an unknown version
+   */
+  public static Verdict decode(byte[] bytes, int offset, int length) {
+    ByteReader in = new ByteReader(bytes, offset, length);
+    int version = in.readByte();
+    if (version != VERSION) {
+      throw new IllegalArgumentException("unknown verdict format " + version);
+    }
+    VerdictId id = new VerdictId(in.readLong(), in.readLong());
+    long decidedNs = in.readLong();
+    long timeNs = decidedNs - in.readSigned();
+    Verdict.Kind kind = in.readByte() == 0 ? Verdict.Kind.VIOLATION : Verdict.Kind.INCONCLUSIVE;
+    Verdict.Rule rule =
+        new Verdict.Rule(
+            in.readString(),
+            in.readLong(),
+            in.readString(),
+            in.readString(),
+            in.readString(),
+            in.readByte() != 0);
+    Map<String, String> binding = readMap(in);
+    String message = in.readString();
+    List<Evidence> evidence = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      evidence.add(readEvidence(in, timeNs));
+    }
+    String reason = in.readString();
+    List<Verdict.Gap> gaps = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      gaps.add(
+          new Verdict.Gap(
+              in.readString(), in.readString(), in.readLong(), in.readLong(), in.readString()));
+    }
+    return new Verdict(id, kind, rule, binding, timeNs, decidedNs, message, evidence, reason, gaps);
+  }
+
+  private static void writeEvidence(ByteWriter out, Evidence entry, long verdictNs) {
+    out.writeSigned(verdictNs - entry.timeNs());
+    out.writeString(entry.from());
+    out.writeString(entry.to());
+    switch (entry) {
+      case Evidence.Event event -> {
+        out.writeByte(EVENT);
+        out.writeString(event.event());
+        out.writeString(event.source());
+        writeMap(out, event.fields());
+        out.writeString(event.traceId());
+      }
+      case Evidence.Deadline deadline -> {
+        out.writeByte(DEADLINE);
+        out.writeVarint(deadline.expected().size());
+        deadline.expected().forEach(out::writeString);
+      }
+    }
+  }
+
+  private static Evidence readEvidence(ByteReader in, long verdictNs) {
+    long timeNs = verdictNs - in.readSigned();
+    String from = in.readString();
+    String to = in.readString();
+    if (in.readByte() == EVENT) {
+      return new Evidence.Event(
+          in.readString(), in.readString(), timeNs, from, to, readMap(in), in.readString());
+    }
+    List<String> expected = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      expected.add(in.readString());
+    }
+    return new Evidence.Deadline(timeNs, from, to, expected);
+  }
+
+  private static void writeMap(ByteWriter out, Map<String, String> map) {
+    out.writeVarint(map.size());
+    map.forEach((name, value) -> {
+      out.writeString(name);
+      out.writeString(value);
+    });
+  }
+
+  private static Map<String, String> readMap(ByteReader in) {
+    Map<String, String> map = new LinkedHashMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      map.put(in.readString(), in.readString());
+    }
+    return Collections.unmodifiableMap(map);
+  }
+}
