@@ -1,0 +1,33 @@
+package io.slicewatch.cluster.control;
+
+import java.util.List;
+
+/**
+ * What the controller is doing.
+ *
+ * @param leader the leader's node, or {@link #NO_LEADER}, and then only {@code waits} is filled
+ * @param waits what the cluster is waiting for; empty when all is well
+ * @param moves the balancer's latest decisions in words, oldest first
+ * @param clockErrorNs how far the answering node's clock can be from the leader's
+ */
+public record ControllerStatus(
+    int leader,
+    long term,
+    List<Wait> waits,
+    List<NodeLoad> nodes,
+    List<String> moves,
+    long clockErrorNs)
+    implements Reply {
+
+  public static final int NO_LEADER = -1;
+
+  /**
+   * Something that holds the cluster up, or leaves it with less than two copies.
+   *
+   * @param command what an operator can run to end the wait, or empty if it ends by itself
+   */
+  public record Wait(List<Integer> nodes, String reason, String command) {}
+
+  /** The measured work of one node's lanes and shards. */
+  public record NodeLoad(int node, double cpuCores, long rows, long memoryBytes, int connections) {}
+}

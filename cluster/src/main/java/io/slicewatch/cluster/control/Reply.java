@@ -1,0 +1,59 @@
+package io.slicewatch.cluster.control;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link Request}. */
+public interface Reply extends Message {
+  /** The request has taken effect, as {@code message} says. */
+  record Done(String message) implements Reply {}
+
+  /**
+   * The request has not been carried out.
+   *
+   * @param retry false if the request itself is wrong; true if the cluster could not finish in
+   *     time, in which case it may yet take effect
+   */
+  record Refused(String message, boolean retry) implements Reply {}
+
+  /**
+   * What a node knows. This reply never leaves the node.
+   *
+   * @param map null until the node has one
+   * @param services the node's clock and programs, null until it runs its share of the map
+   * @param notReady why this node thinks that events cannot be accepted, or null if they can: it
+   *     has cluster time and a map with lanes
+   */
+  record NodeView(
+      @Nullable ClusterMap map, @Nullable NodeServices services, @Nullable String notReady)
+      implements Reply {}
+
+  /** What a joining node needs for its {@code NodeConfig}. */
+  record Joined(long clusterId, int node, Map<Integer, String> seeds) implements Reply {}
+
+  /**
+   * The rules are in force, or on a dry run would be.
+   *
+   * @param effectiveNs when they took effect; 0 on a dry run
+   */
+  record Applied(int change, long effectiveNs, List<RuleOutcome> rules) implements Reply {}
+
+  /**
+   * What a change does to one rule.
+   *
+   * @param pastIsGap whether the rule starts in doubt, because events of its types came before it
+   */
+  record RuleOutcome(String rule, Kind kind, boolean pastIsGap) {
+    /** Live instances of a changed rule finish under its old text. */
+    public enum Kind {
+      ADDED,
+      UNCHANGED,
+      CHANGED,
+      REMOVED
+    }
+  }
+}

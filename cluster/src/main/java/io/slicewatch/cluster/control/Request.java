@@ -1,0 +1,77 @@
+package io.slicewatch.cluster.control;
+
+import io.slicewatch.cluster.runtime.Message;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator can ask. Send it to any node's agent, which finds the leader, tries again
+ * through elections and sends exactly one {@link Reply}: the one named here or {@link
+ * Reply.Refused}, within {@link #PATIENCE_SECONDS}. Every request is safe to repeat.
+ */
+public sealed interface Request extends Message {
+  /** How long an agent tries before it refuses with {@code retry} set. */
+  int PATIENCE_SECONDS = 20;
+
+  /** Answered at once with {@link Reply.NodeView}, from what this node knows. */
+  record GetView() implements Request {}
+
+  /**
+   * Answered at once with {@link Reply.NodeView}. The sender, a long-lived actor on the same node,
+   * then gets a {@code MapUpdate} for the current map and for every newer one.
+   */
+  record Follow() implements Request {}
+
+  /** Answered with {@link ControllerStatus} within a second, also when there is no leader. */
+  record GetStatus() implements Request {}
+
+  /** Adds a member, or finds the one with this endpoint. Answered with {@link Reply.Joined}. */
+  record Join(String endpoint, String machine, int cores, long memoryBytes) implements Request {}
+
+  /**
+   * Makes these the cluster's rules. Answered with {@link Reply.Applied} once they are in force.
+   *
+   * @param ruleFiles text by file name
+   * @param fresh declares that new and changed rules have no past
+   */
+  record ApplyRules(Map<String, String> ruleFiles, boolean fresh, boolean dryRun)
+      implements Request {}
+
+  /**
+   * Starts to empty a node, which may be dead, or with {@code cancel} stops that. Answered with
+   * {@link Reply.Done}. The node leaves the map once it holds nothing.
+   */
+  record Drain(int node, boolean cancel) implements Request {}
+
+  /**
+   * Declares that a restarted node's disk is not an old copy, so that the logs that wait for its
+   * missing partner go on. Answered with {@link Reply.Done}.
+   */
+  record Vouch(int node) implements Request {}
+
+  /**
+   * Gives up on the voters that are missing, and restarts the controller from the newest state that
+   * can be reached. Answered with {@link Reply.Done}.
+   */
+  record OverrideVoters() implements Request {}
+
+  /** Sets one of the settings' values, or removes it. Answered with {@link Reply.Done}. */
+  record SetValue(String key, @Nullable String value) implements Request {}
+
+  /**
+   * Makes one move that the balancer has not asked for, to test moves. Answered with {@link
+   * Reply.Done}, or refused if no such move is possible now.
+   *
+   * @param choice decides which shard, lane, position and nodes
+   */
+  record Shuffle(Move move, long choice) implements Request {
+    /** The kinds of move. */
+    public enum Move {
+      SPLIT_SHARD,
+      MERGE_SHARDS,
+      MOVE_SHARD,
+      MOVE_LOG,
+      ADD_LANE
+    }
+  }
+}

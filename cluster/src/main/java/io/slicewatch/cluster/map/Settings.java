@@ -1,0 +1,21 @@
+package io.slicewatch.cluster.map;
+
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * What holds for the whole cluster.
+ *
+ * @param clusterId random, and fixed at the founding. It also seeds the hashes behind positions
+ * @param sourceWaitNs how long a lane waits for a silent source
+ * @param verdictRetentionNs how long verdicts are kept
+ * @param values small texts that every node must agree on, such as where alerts are sent
+ */
+public record Settings(
+    long clusterId, long sourceWaitNs, long verdictRetentionNs, Map<String, String> values) {
+
+  public static Settings defaults(long clusterId) {
+    return new Settings(
+        clusterId, Duration.ofSeconds(30).toNanos(), Duration.ofDays(30).toNanos(), Map.of());
+  }
+}
