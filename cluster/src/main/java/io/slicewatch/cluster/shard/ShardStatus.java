@@ -1,0 +1,57 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A copy's answer to {@link Query}. Twins count the same instances, so add up one copy of each
+ * range.
+ *
+ * @param phase what the copy is doing, in words: "running" once it has its state
+ * @param lagNs cluster time less the cut of the rule that is furthest ahead
+ * @param heldBytes input that waits in memory for a frontier
+ * @param spilledBytes input that waits on disk for a stalled rule
+ * @param checkpointAgeNs -1 if there is no checkpoint
+ * @param digestsCompared how often this copy and its twin have compared their state
+ * @param digestMismatches how often they differed; anything above 0 is a bug in Slicewatch
+ */
+public record ShardStatus(
+    long copy,
+    String phase,
+    long lagNs,
+    long events,
+    long rows,
+    long bytes,
+    long heldBytes,
+    long spilledBytes,
+    long unpublishedVerdicts,
+    long checkpointAgeNs,
+    long checkpointBytes,
+    long digestsCompared,
+    long digestMismatches,
+    List<RuleStatus> rules,
+    List<ShardLoad.HotKey> hotKeys)
+    implements Message {
+
+  /** Asks a copy for its status. */
+  public record Query() implements Message {}
+
+  /**
+   * One version of a rule, in this copy.
+   *
+   * @param matches the events that it has matched since the copy started
+   * @param waitingLane the lane that holds the rule back, or -1
+   * @param waitingType the event type that an overdue source of that lane holds back, or ""
+   * @param instancesByAge counts by the upper bound of their age, such as "1m"
+   */
+  public record RuleStatus(
+      String rule,
+      String version,
+      long cutNs,
+      long matches,
+      int waitingLane,
+      String waitingType,
+      Map<String, Long> instancesByState,
+      Map<String, Long> instancesByAge) {}
+}
