@@ -1,7 +1,11 @@
 package io.slicewatch.cluster.map;
 
 import io.slicewatch.cluster.runtime.Address;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A two-copy log: a lane, or the verdict log.
@@ -10,10 +14,29 @@ import java.util.List;
  * @param fromNs a lane accepts no event earlier than this
  * @param trimOffset nobody needs the entries below this
  * @param segments oldest first; the last is open
+ * @param candidates the pair that the controller wants, and then spares. The log moves itself to
+ *     that pair, and after a fault it picks a new one from this list
+ * @param releases how often a node has been released from the log, and so has deleted its files
+ * @param vouched the node whose disk an operator has vouched for, or {@link #NOBODY}
  */
-public record LogChain(int id, long fromNs, long trimOffset, List<Segment> segments) {
+public record LogChain(
+    int id,
+    long fromNs,
+    long trimOffset,
+    List<Segment> segments,
+    List<Integer> candidates,
+    long releases,
+    int vouched) {
   /** The ID of the verdict log. */
   public static final int VERDICTS = -2;
+
+  public static final int NOBODY = -1;
+
+  /** A log without entries. It needs one candidate, and opens itself once it has two. */
+  public static LogChain create(int id, long fromNs, List<Integer> candidates) {
+    Segment founding = new Segment(Segment.FOUNDING, 0, List.of(candidates.getFirst()), List.of());
+    return new LogChain(id, fromNs, 0, List.of(founding), List.copyOf(candidates), 0, NOBODY);
+  }
 
   public Segment open() {
     return segments.getLast();
@@ -22,5 +45,66 @@ public record LogChain(int id, long fromNs, long trimOffset, List<Segment> segme
   /** Where the log's owner takes messages. */
   public Address primary() {
     return Address.log(open().holders().getFirst(), id);
+  }
+
+  /** The nodes that run this log's actor. */
+  public SortedSet<Integer> nodes() {
+    SortedSet<Integer> nodes = new TreeSet<>(candidates);
+    for (Segment segment : segments) {
+      nodes.addAll(segment.holders());
+      nodes.addAll(segment.joining());
+    }
+    return nodes;
+  }
+
+  /** The offset at which the segment with this index ends, or the greatest long if it is open. */
+  public long endOf(int index) {
+    return index + 1 < segments.size() ? segments.get(index + 1).firstOffset() : Long.MAX_VALUE;
+  }
+
+  /** The index of the segment that holds this offset, or -1 if that has been trimmed. */
+  public int indexOf(long offset) {
+    int index = segments.size() - 1;
+    while (index >= 0 && segments.get(index).firstOffset() > offset) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Raises the trim point, and forgets the segments that lie below it. */
+  public LogChain trimmedTo(long offset) {
+    return offset <= trimOffset ? this : with(offset, segments, candidates, vouched);
+  }
+
+  /** Asks the log to move to this pair. */
+  public LogChain movedTo(int primary, int backup) {
+    return with(trimOffset, segments, inFront(List.of(primary, backup)), vouched);
+  }
+
+  /** Ends the open segment where the next one starts. */
+  public LogChain continuedBy(Segment next) {
+    List<Segment> longer = new ArrayList<>(segments);
+    longer.add(next);
+    return with(trimOffset, longer, inFront(next.holders()), NOBODY);
+  }
+
+  private List<Integer> inFront(List<Integer> pair) {
+    return Stream.concat(pair.stream(), candidates.stream()).distinct().toList();
+  }
+
+  LogChain with(long trim, List<Segment> all, List<Integer> wanted, int vouchedNode) {
+    List<Segment> needed = new ArrayList<>();
+    for (int i = 0; i < all.size() - 1; i++) {
+      if (all.get(i + 1).firstOffset() > Math.max(trim, all.get(i).firstOffset())) {
+        needed.add(all.get(i));
+      }
+    }
+    needed.add(all.getLast());
+    List<Segment> kept = List.copyOf(needed);
+    List<Integer> order = List.copyOf(wanted);
+    LogChain next = new LogChain(id, fromNs, trim, kept, order, releases, vouchedNode);
+    return next.nodes().containsAll(nodes())
+        ? next
+        : new LogChain(id, fromNs, trim, kept, order, releases + 1, vouchedNode);
   }
 }

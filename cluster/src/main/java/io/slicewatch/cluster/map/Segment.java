@@ -5,6 +5,29 @@ import java.util.List;
 /**
  * A stretch of a log that one pair of nodes wrote. It ends where the next one starts.
  *
+ * @param epoch the segment's generation in the upper half. The lower half is random, so that rival
+ *     attempts to open one generation never share a name
  * @param holders the nodes with a copy; while it is open, the primary and then the backup
+ * @param joining the nodes that are asked to make a copy
  */
-public record Segment(long epoch, long firstOffset, List<Integer> holders) {}
+public record Segment(long epoch, long firstOffset, List<Integer> holders, List<Integer> joining) {
+  /** The epoch that a log starts with. Nothing is ever written in it. */
+  public static final long FOUNDING = 0;
+
+  /** How many segments the log had before the one with this epoch. */
+  public static int generation(long epoch) {
+    return (int) (epoch >>> Integer.SIZE);
+  }
+
+  public static long epochAfter(long epoch, int random) {
+    return (generation(epoch) + 1L) << Integer.SIZE | Integer.toUnsignedLong(random);
+  }
+
+  public boolean involves(int node) {
+    return holders.contains(node) || joining.contains(node);
+  }
+
+  Segment heldBy(List<Integer> newHolders, List<Integer> newJoining) {
+    return new Segment(epoch, firstOffset, List.copyOf(newHolders), List.copyOf(newJoining));
+  }
+}

@@ -1,0 +1,65 @@
+package io.slicewatch.cluster.map;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A request to change one log's chain. One that no longer fits the chain changes nothing. */
+public interface LogCommand extends Command {
+  /** The log's ID. */
+  int log();
+
+  LogChain applyTo(LogChain chain);
+
+  /**
+   * Ends the open segment and opens the next, whose pair has already synced its start.
+   *
+   * @param epoch the segment that is expected to be open
+   * @param releases expected too: a node that was released meanwhile may have deleted that start
+   */
+  record Seal(int log, long epoch, long releases, Segment next) implements LogCommand {
+    @Override
+    public LogChain applyTo(LogChain chain) {
+      boolean expected = chain.open().epoch() == epoch && chain.releases() == releases;
+      return expected ? chain.continuedBy(next) : chain;
+    }
+  }
+
+  /** A node that was asked for a copy of a sealed segment has synced one. */
+  record Copied(int log, long epoch, long releases, int node) implements LogCommand {
+    @Override
+    public LogChain applyTo(LogChain chain) {
+      if (chain.releases() != releases) {
+        return chain;
+      }
+      List<Segment> segments = chain.segments().stream().map(this::promote).toList();
+      return chain.with(chain.trimOffset(), segments, chain.candidates(), chain.vouched());
+    }
+
+    private Segment promote(Segment segment) {
+      if (segment.epoch() != epoch || !segment.joining().contains(node)) {
+        return segment;
+      }
+      List<Integer> holders = new ArrayList<>(segment.holders());
+      holders.add(node);
+      return segment.heldBy(holders, segment.joining().stream().filter(id -> id != node).toList());
+    }
+  }
+
+  /** An operator declares that a restarted node's disk holds all that it synced of a segment. */
+  record Vouch(int log, long epoch, int node) implements LogCommand {
+    @Override
+    public LogChain applyTo(LogChain chain) {
+      return chain.open().epoch() == epoch && chain.open().holders().contains(node)
+          ? chain.with(chain.trimOffset(), chain.segments(), chain.candidates(), node)
+          : chain;
+    }
+  }
+
+  /** The log's owner no longer needs the entries below an offset. */
+  record Trim(int log, long offset) implements LogCommand {
+    @Override
+    public LogChain applyTo(LogChain chain) {
+      return chain.trimmedTo(offset);
+    }
+  }
+}

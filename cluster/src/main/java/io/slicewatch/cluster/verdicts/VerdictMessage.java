@@ -1,0 +1,59 @@
+package io.slicewatch.cluster.verdicts;
+
+import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests to the verdict log's primary, and its replies. A request that gets no reply within two
+ * seconds is sent again to the primary that the newest map names.
+ *
+ * <p>A cursor is an offset in the log, and means the same on every node for ever. To list every
+ * verdict, ask {@link FindEnd}, and {@link Read} from 0 until {@link Page#next} reaches that end.
+ */
+public interface VerdictMessage extends Message {
+  /** Answered with {@link End}, and only by a primary that proves that it still leads. */
+  record FindEnd() implements VerdictMessage {}
+
+  /**
+   * The bounds of the log.
+   *
+   * @param first the oldest cursor that is still kept
+   * @param end past every verdict that was stored before the question was asked
+   */
+  record End(long first, long end) implements VerdictMessage {}
+
+  /**
+   * Asks for a {@link Page} of about {@code maxBytes}. A cursor older than what is kept reads from
+   * the oldest. At the end of the log the reply waits up to {@code waitNs} for a new verdict.
+   */
+  record Read(long cursor, int maxBytes, long waitNs) implements VerdictMessage {}
+
+  /**
+   * Stored verdicts in log order.
+   *
+   * @param from where the page starts: later than the request's cursor if verdicts have expired
+   * @param next the cursor to go on from
+   * @param end the end of the log as this primary knows it. Only {@link End} is never stale
+   * @param batches each to be read with {@link VerdictBatch}
+   */
+  record Page(long from, long next, long end, List<byte[]> batches) implements VerdictMessage {}
+
+  /** Stores a small value, or removes it. Answered with {@link Value} once it is on two disks. */
+  record Put(String key, byte @Nullable [] value) implements VerdictMessage {}
+
+  /** Answered with {@link Value}, and only by a primary that proves that it still leads. */
+  record Get(String key) implements VerdictMessage {}
+
+  /** A key's current value. */
+  record Value(String key, byte @Nullable [] value) implements VerdictMessage {}
+
+  /** The answer to a {@link Put} that is over a limit. */
+  record Refused(String reason) implements VerdictMessage {}
+
+  /** From a {@link VerdictPublisher}: a batch to store, less the IDs that are there already. */
+  record Publish(long number, byte[] batch) implements VerdictMessage {}
+
+  /** Every verdict of that batch is on two disks. */
+  record Published(long number) implements VerdictMessage {}
+}
