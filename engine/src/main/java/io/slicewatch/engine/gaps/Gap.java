@@ -1,0 +1,51 @@
+package io.slicewatch.engine.gaps;
+
+import java.util.List;
+
+/**
+ * A stretch in which a source may have emitted events of which nothing but the types is known.
+ *
+ * @param id names the gap in later notices, in verdicts and to operators; never {@link #ALL}
+ * @param types the names of the event types that the gap may hold
+ * @param fromNs the earliest effective time that it may hold, inclusive
+ */
+public record Gap(long id, String source, List<String> types, long fromNs, Reason reason) {
+  /** Stands for every gap so far in a dismissal. */
+  public static final long ALL = 0;
+
+  public Gap {
+    types = List.copyOf(types);
+  }
+
+  /** Why events may be missing. The order is part of the stored format. */
+  public enum Reason {
+    SILENT("has been silent for longer than the cluster waits"),
+    OVERFLOW("overflowed its buffer"),
+    MALFORMED("sent an event that was refused as malformed"),
+    FUTURE("sent an event that was refused for being ahead of the cluster's clock"),
+    DIED("died with events unsent"),
+    LATE("sent an event that was refused as late"),
+    PAST("emitted events before this version of the rule took effect");
+
+    private final String phrase;
+
+    Reason(String phrase) {
+      this.phrase = phrase;
+    }
+
+    /** Completes a sentence whose subject is the source. */
+    public String phrase() {
+      return phrase;
+    }
+  }
+
+  /** An ID as operators see and type it: 16 hex digits. */
+  public static String formatId(long id) {
+    return "%016x".formatted(id);
+  }
+
+  /** The inverse of {@link #formatId}. Throws {@link NumberFormatException} for other text. */
+  public static long parseId(String text) {
+    return Long.parseUnsignedLong(text, 16);
+  }
+}

@@ -1,0 +1,75 @@
+package io.slicewatch.engine.gaps;
+
+import java.util.Comparator;
+
+/**
+ * News about a gap whose keys are not known. Lanes log notices, and every shard applies all of
+ * them, to each rule when that rule's cut reaches {@link #atNs}. Drops whose keys are known need no
+ * notice: they travel as events flagged lost or late.
+ *
+ * <p>At one instant the order is: notices that {@link #precedesEvents}, events, the other notices,
+ * timers. Applying a notice twice does no harm.
+ */
+public sealed interface GapNotice {
+  /** The order in which notices are applied. */
+  Comparator<GapNotice> ORDER =
+      Comparator.comparingLong(GapNotice::atNs)
+          .thenComparingInt(GapCodec::kind)
+          .thenComparingLong(GapNotice::gapId);
+
+  /** The notice's place in event time, which is later than any frontier logged before it. */
+  long atNs();
+
+  long gapId();
+
+  /** Whether this comes before the events of its instant, as the start of a gap does. */
+  default boolean precedesEvents() {
+    return this instanceof Opened || this instanceof Stretch;
+  }
+
+  /** The notice as bytes. Whatever carries them adds the checksum. */
+  default byte[] encode() {
+    return GapCodec.encode(this);
+  }
+
+  /** The inverse of {@link #encode}. Throws {@link IllegalArgumentException} for other bytes. */
+  static GapNotice decode(byte[] bytes, int offset, int length) {
+    return GapCodec.decode(bytes, offset, length);
+  }
+
+  /** A gap with no end yet. Verdicts are most exact when it is placed at the gap's start. */
+  record Opened(long atNs, Gap gap) implements GapNotice {
+    @Override
+    public long gapId() {
+      return gap.id();
+    }
+  }
+
+  /**
+   * A gap that lasts up to and including {@code untilNs}, and whose contents will never be known.
+   * Place it at its start if that has not been judged. One that lies inside an open gap must come
+   * no later than that gap's end.
+   */
+  record Stretch(long atNs, Gap gap, long untilNs) implements GapNotice {
+    @Override
+    public long gapId() {
+      return gap.id();
+    }
+  }
+
+  /**
+   * The end of an open gap.
+   *
+   * @param untilNs the latest time that it may hold, inclusive
+   * @param known whether all that it held has now been placed, as late events and stretches at or
+   *     before this notice. If so, the violations that it alone held back are reported.
+   */
+  record Ended(long atNs, long gapId, long untilNs, boolean known) implements GapNotice {}
+
+  /**
+   * An operator's word that a gap, open or not, held nothing that matters.
+   *
+   * @param gapId the gap, or {@link Gap#ALL}
+   */
+  record Dismissed(long atNs, long gapId) implements GapNotice {}
+}
