@@ -2,9 +2,6 @@ package io.slicewatch.wire;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -25,10 +22,6 @@ final class KeySymbols {
 
   private static final long ONES = 0x0101010101010101L;
   private static final long TOPS = 0x8080808080808080L;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   static {
     Arrays.fill(SYMBOLS, (byte) -1);
@@ -126,22 +119,22 @@ final class KeySymbols {
       return false;
     }
     int firstLetter = upper ? 'A' : 'a';
-    long a = hexValue((long) LONGS.get(text, start), firstLetter);
+    long a = hexValue(BigEndian.getLong(text, start), firstLetter);
     long b = hexValue(fourAndFour(text, start + 9), firstLetter);
     long c = hexValue(fourAndFour(text, start + 19), firstLetter);
-    long d = hexValue((long) LONGS.get(text, start + 28), firstLetter);
+    long d = hexValue(BigEndian.getLong(text, start + 28), firstLetter);
     if ((a | b | c | d) < 0) {
       return false;
     }
-    LONGS.set(target, offset, a << 32 | b);
-    LONGS.set(target, offset + 8, c << 32 | d);
+    BigEndian.putLong(target, offset, a << 32 | b);
+    BigEndian.putLong(target, offset + 8, c << 32 | d);
     return true;
   }
 
   /** Reads the eight characters around a dash. */
   private static long fourAndFour(byte[] text, int start) {
-    return (long) (int) INTS.get(text, start) << 32
-        | ((int) INTS.get(text, start + 5) & 0xFFFFFFFFL);
+    return (long) BigEndian.getInt(text, start) << 32
+        | (BigEndian.getInt(text, start + 5) & 0xFFFFFFFFL);
   }
 
   /** Returns the value of eight hex digits, checked and converted at once, or -1. */

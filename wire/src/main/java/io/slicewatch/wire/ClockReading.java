@@ -1,0 +1,21 @@
+package io.slicewatch.wire;
+
+/**
+ * A node's half of a clock measurement, from which an emitter bounds its offset to cluster time.
+ *
+ * @param stampNs the emitter's stamp from the frame that is being answered
+ * @param receivedNs the cluster's time when that frame arrived
+ * @param sentNs the cluster's time when the answer leaves
+ */
+public record ClockReading(long stampNs, long receivedNs, long sentNs) {
+  /** Carries no measurement, for a node that does not know the cluster's time yet. */
+  public static final ClockReading NONE = new ClockReading(0, 0, 0);
+
+  void write(FrameWriter out) {
+    out.int64(stampNs).int64(receivedNs).int64(sentNs);
+  }
+
+  static ClockReading read(FrameReader in) {
+    return new ClockReading(in.int64(), in.int64(), in.int64());
+  }
+}

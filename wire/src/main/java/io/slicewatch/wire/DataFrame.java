@@ -1,0 +1,119 @@
+package io.slicewatch.wire;
+
+import java.util.zip.CRC32C;
+
+/**
+ * A reusable view of the frame that carries a source's records and its promise. It allocates
+ * nothing.
+ *
+ * <pre>
+ * type:1  stampNs:8  handle:4  firstSequence:8  count:4  promiseNs:8  flags:1  block  crc:4
+ * </pre>
+ *
+ * <p>The block, which {@link EventCursor} walks, stands alone and can be logged as it is.
+ */
+public final class DataFrame {
+  /** The bytes before the block. */
+  public static final int HEADER_BYTES = 34;
+
+  /** The bytes after the block. */
+  public static final int TRAILER_BYTES = Checksums.BYTES;
+
+  private static final byte TYPE = 1;
+  private static final int STAMP = 1;
+  private static final int HANDLE = 9;
+  private static final int FIRST_SEQUENCE = 13;
+  private static final int COUNT = 21;
+  private static final int PROMISE = 25;
+  private static final int FLAGS = 33;
+  private static final int WANTS_ACK = 1;
+
+  private final CRC32C crc = new CRC32C();
+  private byte[] bytes = new byte[HEADER_BYTES];
+  private int offset;
+  private int blockLength;
+
+  /** Returns whether a payload from an emitter is a data frame rather than a {@link Request}. */
+  public static boolean isData(byte[] bytes, int offset, int length) {
+    return length > 0 && bytes[offset] == TYPE;
+  }
+
+  /**
+   * Points this view at a payload.
+   *
+   * @throws WireException if its checksum or header is wrong. The block is not examined
+   */
+  public DataFrame read(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.offset = offset;
+    blockLength = Checksums.verify(crc, bytes, offset, length) - blockOffset();
+    if (blockLength < 0
+        || bytes[offset] != TYPE
+        || (handle() | firstSequence() | count() | (firstSequence() + count())) < 0
+        || count() > blockLength
+        || (count() == 0) != (blockLength == 0)) {
+      throw new WireException("a data frame's header is malformed");
+    }
+    return this;
+  }
+
+  /** Starts a payload at {@code offset}. Its block goes at {@link #blockOffset}. */
+  public DataFrame begin(byte[] target, int offset, long stampNs, int handle, long firstSequence) {
+    this.bytes = target;
+    this.offset = offset;
+    target[offset] = TYPE;
+    BigEndian.putLong(target, offset + STAMP, stampNs);
+    BigEndian.putInt(target, offset + HANDLE, handle);
+    BigEndian.putLong(target, offset + FIRST_SEQUENCE, firstSequence);
+    return this;
+  }
+
+  /** Completes the payload whose block ends at {@code blockEnd}; returns the offset after it. */
+  public int finish(int blockEnd, int count, long promiseNs, boolean wantsAck) {
+    BigEndian.putInt(bytes, offset + COUNT, count);
+    BigEndian.putLong(bytes, offset + PROMISE, promiseNs);
+    bytes[offset + FLAGS] = (byte) (wantsAck ? WANTS_ACK : 0);
+    return Checksums.append(crc, bytes, offset, blockEnd);
+  }
+
+  public long stampNs() {
+    return BigEndian.getLong(bytes, offset + STAMP);
+  }
+
+  public int handle() {
+    return BigEndian.getInt(bytes, offset + HANDLE);
+  }
+
+  public long firstSequence() {
+    return BigEndian.getLong(bytes, offset + FIRST_SEQUENCE);
+  }
+
+  /** Returns the number of records, each of which takes one sequence number. It may be 0. */
+  public int count() {
+    return BigEndian.getInt(bytes, offset + COUNT);
+  }
+
+  /**
+   * Returns a time that every record after this frame's will be later than. It counts once all
+   * records up to this frame's end are committed. It may be earlier than those records.
+   */
+  public long promiseNs() {
+    return BigEndian.getLong(bytes, offset + PROMISE);
+  }
+
+  /**
+   * Returns whether the emitter waits for a {@link Reply.Ack} to this frame. It asks about once a
+   * second, or at once in a flush or with a filling buffer. A lane need send no other.
+   */
+  public boolean wantsAck() {
+    return (bytes[offset + FLAGS] & WANTS_ACK) != 0;
+  }
+
+  public int blockOffset() {
+    return offset + HEADER_BYTES;
+  }
+
+  public int blockLength() {
+    return blockLength;
+  }
+}

@@ -1,0 +1,221 @@
+package io.slicewatch.wire;
+
+import java.util.List;
+
+/**
+ * Walks a block of records, in the format of {@link BlockWriter}, without allocating.
+ *
+ * <p>{@link #nextChecked} is for bytes from the network: it proves every value valid and every key
+ * canonical. {@link #next} is for blocks that have passed it, such as those in a lane's log.
+ */
+public final class EventCursor {
+  /** What a record is. Each takes one sequence number. */
+  public enum Kind {
+    EVENT,
+    /** A dropped event whose type, time and keys are known. It has only its key fields. */
+    LOST,
+    /** Dropped events of which only the stretch of time, and perhaps the type, is known. */
+    UNKNOWN
+  }
+
+  private static final DropReason[] REASONS = DropReason.values();
+
+  private final int[] fieldOffsets = new int[Protocol.MAX_FIELDS + 1];
+  private FieldType[][] layouts = {};
+  private byte[] bytes = {};
+  private int offset;
+  private int limit;
+
+  private int recordOffset;
+  private int kind;
+  private int schemaIndex;
+  private long timeNs;
+  private long untilNs;
+  private int valuesOffset;
+  private int reason;
+  private long eventCount;
+
+  /** Returns the field types of each schema, for {@link #reset}. Compute it once for a source. */
+  public static FieldType[][] layouts(List<EventSchema> schemas) {
+    return schemas.stream().map(EventSchema::types).toArray(FieldType[][]::new);
+  }
+
+  /** Puts the cursor before a block's first record. */
+  public EventCursor reset(FieldType[][] layouts, byte[] bytes, int offset, int length) {
+    this.layouts = layouts;
+    this.bytes = bytes;
+    this.offset = offset;
+    this.limit = offset + length;
+    untilNs = 0;
+    return this;
+  }
+
+  /** Moves to the next record of a block that is known to be valid; false at its end. */
+  public boolean next() {
+    return advance(false);
+  }
+
+  /**
+   * Moves to the next record; false at the block's end.
+   *
+   * @throws WireException if the record is malformed
+   */
+  public boolean nextChecked() {
+    return advance(true);
+  }
+
+  private boolean advance(boolean check) {
+    if (offset >= limit) {
+      return false;
+    }
+    recordOffset = offset;
+    long head = varint(check, 4L * layouts.length + BlockWriter.UNKNOWN);
+    kind = (int) head & 3;
+    schemaIndex = (int) (head >>> 2);
+    timeNs = untilNs + varint(check, Long.MAX_VALUE - untilNs);
+    untilNs = timeNs;
+    if (kind >= BlockWriter.LOST) {
+      reason = (int) varint(check, REASONS.length - 1);
+    } else if (kind == BlockWriter.TRACED) {
+      offset += Protocol.TRACE_ID_BYTES;
+    }
+    if (kind == BlockWriter.UNKNOWN) {
+      schemaIndex--;
+      untilNs += varint(check, Long.MAX_VALUE - untilNs);
+      eventCount = varint(check, Long.MAX_VALUE);
+      valuesOffset = offset;
+    } else {
+      readValues(check);
+    }
+    return true;
+  }
+
+  private void readValues(boolean check) {
+    require(schemaIndex < layouts.length && offset <= limit);
+    FieldType[] types = layouts[schemaIndex];
+    int at = offset;
+    valuesOffset = at;
+    for (int i = 0; i < types.length; i++) {
+      fieldOffsets[i] = at;
+      FieldType type = types[i];
+      if (kind != BlockWriter.LOST || type == FieldType.KEY) {
+        int length =
+            check ? Values.validate(type, bytes, at, limit) : Values.length(type, bytes, at);
+        require(length > 0);
+        at += length;
+      }
+    }
+    require(at - valuesOffset <= Protocol.MAX_EVENT_BYTES);
+    fieldOffsets[types.length] = at;
+    offset = at;
+  }
+
+  private long varint(boolean check, long max) {
+    require(!check || Varints.validate(bytes, offset, limit) > 0);
+    long value = Varints.read(bytes, offset);
+    require(value >= 0 && value <= max);
+    offset += Varints.size(value);
+    return value;
+  }
+
+  private static void require(boolean valid) {
+    if (!valid) {
+      throw new WireException("a block holds a malformed record");
+    }
+  }
+
+  public Kind kind() {
+    if (kind < BlockWriter.LOST) {
+      return Kind.EVENT;
+    }
+    return kind == BlockWriter.LOST ? Kind.LOST : Kind.UNKNOWN;
+  }
+
+  /** Returns the index of the record's type; -1 for a stretch that may hold any type. */
+  public int schemaIndex() {
+    return schemaIndex;
+  }
+
+  /** Returns the effective time, or the start of a stretch. */
+  public long timeNs() {
+    return timeNs;
+  }
+
+  /** Returns the end of a stretch, which is part of it, or an event's time. */
+  public long untilNs() {
+    return untilNs;
+  }
+
+  /** Returns why a record that is not an event was dropped. */
+  public DropReason reason() {
+    return REASONS[reason];
+  }
+
+  /** Returns how many events the record stands for. */
+  public long eventCount() {
+    return kind == BlockWriter.UNKNOWN ? eventCount : 1;
+  }
+
+  /** Returns the offset of the event's 16-byte trace ID, or -1 if it has none. */
+  public int traceOffset() {
+    return kind == BlockWriter.TRACED ? valuesOffset - Protocol.TRACE_ID_BYTES : -1;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int valuesOffset() {
+    return valuesOffset;
+  }
+
+  public int valuesLength() {
+    return offset - valuesOffset;
+  }
+
+  /** Returns where a field's value starts. */
+  public int fieldOffset(int field) {
+    return fieldOffsets[field];
+  }
+
+  /** Returns the length of a field's value: 0 for what a lost event lacks. */
+  public int fieldLength(int field) {
+    return fieldOffsets[field + 1] - fieldOffsets[field];
+  }
+
+  /** Copies the values of the event's keys alone, and returns the offset after them. */
+  public int copyKeys(byte[] target, int at) {
+    FieldType[] types = layouts[schemaIndex];
+    for (int i = 0; i < types.length; i++) {
+      if (types[i] == FieldType.KEY) {
+        System.arraycopy(bytes, fieldOffset(i), target, at, fieldLength(i));
+        at += fieldLength(i);
+      }
+    }
+    return at;
+  }
+
+  /** Returns where the record starts. The bytes before it are a valid block by themselves. */
+  public int recordOffset() {
+    return recordOffset;
+  }
+
+  /** Returns the offset after the record. */
+  public int recordEnd() {
+    return offset;
+  }
+
+  /**
+   * Returns the rest of the block, from this record on, as a new block. Since times are relative, a
+   * suffix does not stand alone until its first time is written in full.
+   */
+  public byte[] copyRest() {
+    int time = recordOffset + Varints.length(bytes, recordOffset);
+    int body = time + Varints.length(bytes, time);
+    int headLength = time - recordOffset;
+    byte[] rest = new byte[headLength + Varints.size(timeNs) + limit - body];
+    System.arraycopy(bytes, recordOffset, rest, 0, headLength);
+    System.arraycopy(bytes, body, rest, Varints.write(timeNs, rest, headLength), limit - body);
+    return rest;
+  }
+}

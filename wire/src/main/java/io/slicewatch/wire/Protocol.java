@@ -1,0 +1,46 @@
+package io.slicewatch.wire;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The constants of the emitter's protocol.
+ *
+ * <p>A connection starts with a preamble from the emitter. Then each side sends frames: a 32-bit
+ * big-endian length and a payload, which is a {@link Request}, a {@link DataFrame} or a {@link
+ * Reply}. Every payload starts with a byte for its type and ends with a CRC32C.
+ */
+public final class Protocol {
+  /** {@code 0x89 S W} and the version. No HTTP request or TLS handshake starts like this. */
+  public static final int MAGIC = 0x89535701;
+
+  public static final int PREAMBLE_BYTES = 8;
+
+  /** In a preamble, the lane number that asks for the directory. */
+  public static final int DIRECTORY = -1;
+
+  /** In place of a frame's length, a node's last word to a client whose credentials it refuses. */
+  public static final int UNAUTHORIZED = -1;
+
+  /** The longest payload. */
+  public static final int MAX_FRAME_BYTES = 1 << 20;
+
+  /** The most that one event's values may take. */
+  public static final int MAX_EVENT_BYTES = 128 << 10;
+
+  /** The longest name of a source, host, event type or field, in bytes of UTF-8. */
+  public static final int MAX_NAME_BYTES = 512;
+
+  public static final int MAX_EVENT_TYPES = 4096;
+  public static final int MAX_FIELDS = 256;
+  public static final int TRACE_ID_BYTES = 16;
+
+  /** A time or tag further ahead of the cluster's time than this is refused. */
+  public static final long MAX_AHEAD_NS = 1_000_000_000L;
+
+  private Protocol() {}
+
+  /** Returns the first bytes of a connection to a lane, or to the {@link #DIRECTORY}. */
+  public static byte[] preamble(int lane) {
+    return ByteBuffer.allocate(PREAMBLE_BYTES).putInt(MAGIC).putInt(lane).array();
+  }
+}

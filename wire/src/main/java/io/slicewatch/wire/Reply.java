@@ -1,0 +1,170 @@
+package io.slicewatch.wire;
+
+import java.util.List;
+
+/**
+ * A message from a node to an emitter.
+ *
+ * <p>Sequence numbers start at 0. {@code nextSequence} acknowledges everything below it, so it may
+ * be sent only once all of that is committed. {@code refusedCount} says how many of the source's
+ * events below it were refused, in all, so that a lost {@link Refused} cannot pass for acceptance.
+ */
+public sealed interface Reply {
+  /** Returns the frame's payload. */
+  byte[] encode();
+
+  /**
+   * Answers a hello, and acknowledges like an {@link Ack}.
+   *
+   * @param floorNs the source's events at or below this time are late
+   */
+  record Welcome(int handle, long nextSequence, long refusedCount, long floorNs, ClockReading clock)
+      implements Reply {
+    private static final int TYPE = 0x21;
+
+    @Override
+    public byte[] encode() {
+      FrameWriter out = new FrameWriter(TYPE).varint(handle).varint(nextSequence);
+      clock.write(out.varint(refusedCount).int64(floorNs));
+      return out.finish();
+    }
+  }
+
+  /** Refuses a hello. */
+  record Rejected(int handle, Rejection reason, String message) implements Reply {
+    private static final int TYPE = 0x22;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).varint(handle).choice(reason).text(message).finish();
+    }
+  }
+
+  /** Why a hello was refused. */
+  enum Rejection {
+    /** For now: the emitter tries again. */
+    BUSY,
+    /** The lane has never had this source and takes no new ones: the emitter picks another. */
+    NO_NEW_SOURCES,
+    /** The lane will never take a source that describes itself like this. */
+    INVALID
+  }
+
+  /** Answers a data frame that wants it, once all that was taken up to that frame is committed. */
+  record Ack(int handle, long nextSequence, long refusedCount, ClockReading clock)
+      implements Reply {
+    private static final int TYPE = 0x23;
+
+    @Override
+    public byte[] encode() {
+      FrameWriter out = new FrameWriter(TYPE).varint(handle).varint(nextSequence);
+      clock.write(out.varint(refusedCount));
+      return out.finish();
+    }
+  }
+
+  /**
+   * Says why some events became a gap. They keep their sequence numbers and are never resent: the
+   * next acknowledgement passes over them, and counts them as refused.
+   */
+  record Refused(int handle, long firstSequence, int count, DropReason reason) implements Reply {
+    private static final int TYPE = 0x24;
+
+    @Override
+    public byte[] encode() {
+      FrameWriter out = new FrameWriter(TYPE).varint(handle).varint(firstSequence);
+      return out.varint(count).choice(reason).finish();
+    }
+  }
+
+  /**
+   * Nothing from {@code fromSequence} on was taken, and the emitter should send it again after the
+   * delay. Frames already under way start further on, and the lane ignores them. This acknowledges
+   * nothing.
+   */
+  record Backpressure(int handle, long fromSequence, long delayNs) implements Reply {
+    private static final int TYPE = 0x25;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).varint(handle).varint(fromSequence).varint(delayNs).finish();
+    }
+  }
+
+  /** The source's end is committed. */
+  record Closed(int handle) implements Reply {
+    private static final int TYPE = 0x26;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).varint(handle).finish();
+    }
+  }
+
+  /**
+   * Where the lanes are. The directory answers any frame with this, and so does a node that is not
+   * the primary of the lane that the preamble named.
+   *
+   * @param clusterId keeps one cluster's spools from being sent to another
+   * @param version of the cluster's map: an emitter ignores a directory older than one it has
+   * @param nodes every node's {@code host:port}, or a sample of them
+   */
+  record Directory(
+      String clusterId,
+      long version,
+      List<LaneAddress> lanes,
+      List<String> nodes,
+      ClockReading clock)
+      implements Reply {
+    private static final int TYPE = 0x27;
+    private static final int MAX_ENTRIES = 1 << 16;
+
+    @Override
+    public byte[] encode() {
+      FrameWriter out = new FrameWriter(TYPE).text(clusterId).varint(version);
+      out.list(lanes, lane -> out.varint(lane.id()).text(lane.primary()).flag(lane.takesNew()));
+      clock.write(out.list(nodes, out::text));
+      return out.finish();
+    }
+
+    private static Directory read(FrameReader in) {
+      return new Directory(
+          in.name(),
+          in.count(),
+          in.list(MAX_ENTRIES, () -> new LaneAddress(in.index(), in.name(), in.flag())),
+          in.list(MAX_ENTRIES, in::name),
+          ClockReading.read(in));
+    }
+  }
+
+  /**
+   * One lane in a directory.
+   *
+   * @param primary {@code host:port}, or empty while it has none
+   * @param takesNew whether a new source may pick it
+   */
+  record LaneAddress(int id, String primary, boolean takesNew) {}
+
+  /**
+   * Reads a payload.
+   *
+   * @throws WireException if it is not a valid reply
+   */
+  static Reply decode(byte[] bytes, int offset, int length) {
+    FrameReader in = new FrameReader(bytes, offset, length);
+    int type = in.index();
+    return in.finish(
+        switch (type) {
+          case Welcome.TYPE ->
+              new Welcome(in.index(), in.count(), in.count(), in.int64(), ClockReading.read(in));
+          case Rejected.TYPE -> new Rejected(in.index(), in.choice(Rejection.values()), in.text());
+          case Ack.TYPE -> new Ack(in.index(), in.count(), in.count(), ClockReading.read(in));
+          case Refused.TYPE ->
+              new Refused(in.index(), in.count(), in.index(), in.choice(DropReason.values()));
+          case Backpressure.TYPE -> new Backpressure(in.index(), in.count(), in.count());
+          case Closed.TYPE -> new Closed(in.index());
+          case Directory.TYPE -> Directory.read(in);
+          default -> throw new WireException("no reply has the type " + type);
+        });
+  }
+}

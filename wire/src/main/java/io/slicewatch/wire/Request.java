@@ -1,0 +1,99 @@
+package io.slicewatch.wire;
+
+/**
+ * A control message from an emitter to a node. Events travel in a {@link DataFrame}.
+ *
+ * <p>A <em>handle</em> is the emitter's number for one source on one connection. A <em>stamp</em>
+ * is a reading of the emitter's own clock, which the node echoes in a {@link ClockReading}.
+ */
+public sealed interface Request {
+  long stampNs();
+
+  /** Returns the frame's payload. */
+  byte[] encode();
+
+  /** Asks for a {@link Reply.Directory}. */
+  record AskDirectory(long stampNs) implements Request {
+    private static final int TYPE = 2;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).int64(stampNs).finish();
+    }
+  }
+
+  /**
+   * Introduces a source, on each new connection. The answer is {@link Reply.Welcome} or {@link
+   * Reply.Rejected}, and the emitter sends nothing else for the source until then.
+   *
+   * @param firstSequence the lowest sequence number that was never acknowledged. A lane that does
+   *     not know the source expects this one next
+   * @param earliestNs nothing that is still to be sent has an earlier time
+   */
+  record Hello(long stampNs, int handle, SourceInfo source, long firstSequence, long earliestNs)
+      implements Request {
+    private static final int TYPE = 3;
+
+    @Override
+    public byte[] encode() {
+      FrameWriter out = new FrameWriter(TYPE).int64(stampNs).varint(handle);
+      source.write(out);
+      return out.varint(firstSequence).varint(earliestNs).finish();
+    }
+  }
+
+  /**
+   * Ends a source. It is sent only once everything before {@code nextSequence} is acknowledged, so
+   * a lane may forget a closed source, and welcome and close it again if {@link Reply.Closed} was
+   * lost.
+   */
+  record Close(long stampNs, int handle, long nextSequence, Ending ending) implements Request {
+    private static final int TYPE = 4;
+
+    @Override
+    public byte[] encode() {
+      FrameWriter out = new FrameWriter(TYPE).int64(stampNs).varint(handle);
+      return out.varint(nextSequence).choice(ending).finish();
+    }
+  }
+
+  /** How a source ended. */
+  enum Ending {
+    /** Its emitter was closed. */
+    CLEAN,
+    /** Its process died, and another sent all of its spool. */
+    ADOPTED,
+    /** It is dead, and what it emitted after its last promise cannot be known: a gap. */
+    UNKNOWN_TAIL
+  }
+
+  /**
+   * Reads a payload for which {@link DataFrame#isData} is false.
+   *
+   * @throws WireException if it is not a valid request
+   */
+  static Request decode(byte[] bytes, int offset, int length) {
+    FrameReader in = new FrameReader(bytes, offset, length);
+    int type = in.index();
+    long stampNs = in.int64();
+    return in.finish(
+        switch (type) {
+          case AskDirectory.TYPE -> new AskDirectory(stampNs);
+          case Hello.TYPE ->
+              new Hello(stampNs, in.index(), SourceInfo.read(in), in.count(), in.count());
+          case Close.TYPE -> new Close(stampNs, in.index(), in.count(), in.choice(Ending.values()));
+          default -> throw new WireException("no request has the type " + type);
+        });
+  }
+
+  /**
+   * Returns the stamp of any payload from an emitter, data frames included.
+   *
+   * @throws WireException if it is damaged
+   */
+  static long stampOf(byte[] bytes, int offset, int length) {
+    FrameReader in = new FrameReader(bytes, offset, length);
+    in.index();
+    return in.int64();
+  }
+}
