@@ -1,0 +1,47 @@
+package io.slicewatch.rules;
+
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.wire.EventSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Rule files that have been compiled together.
+ *
+ * @param files the files as given
+ * @param events every declared event type by name, in order of declaration
+ * @param rules in order of declaration
+ */
+public record RuleSet(List<RuleFile> files, Map<String, EventSchema> events, List<Rule> rules) {
+  /** No events and no rules. */
+  public static final RuleSet EMPTY = new RuleSet(List.of(), Map.of(), List.of());
+
+  /**
+   * Compiles files as one scope.
+   *
+   * @throws RuleException with every error found
+   */
+  public static RuleSet compile(List<RuleFile> files) {
+    if (files.isEmpty()) {
+      return EMPTY;
+    }
+    throw new UnsupportedOperationException("no parser yet");
+  }
+
+  /** Compiles one text, which errors call {@code rules}. */
+  public static RuleSet compile(String text) {
+    return compile(List.of(new RuleFile("rules", text)));
+  }
+
+  /** The declaration of an event type that a rule names. */
+  public EventSchema event(String name) {
+    return Objects.requireNonNull(events.get(name), name);
+  }
+
+  /** The rule of this name. */
+  public Optional<Rule> rule(String name) {
+    return rules.stream().filter(rule -> rule.name().equals(name)).findFirst();
+  }
+}

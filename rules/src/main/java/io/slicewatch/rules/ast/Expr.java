@@ -1,0 +1,137 @@
+package io.slicewatch.rules.ast;
+
+import io.slicewatch.wire.FieldType;
+import java.util.function.Consumer;
+
+/**
+ * A typed expression.
+ *
+ * <p>Arithmetic is exact, and only its result has to fit: an {@code int} in 64 bits, a {@code
+ * decimal} under 10^12 in size with at most 6 places. An operation with a decimal on either side
+ * gives a decimal.
+ */
+public sealed interface Expr {
+  /** The type of the value. */
+  FieldType type();
+
+  /** Visits this expression and every one inside it. */
+  default void forEach(Consumer<Expr> visitor) {
+    visitor.accept(this);
+    switch (this) {
+      case Negate negate -> negate.operand().forEach(visitor);
+      case Not not -> not.operand().forEach(visitor);
+      case Binary binary -> {
+        binary.left().forEach(visitor);
+        binary.right().forEach(visitor);
+      }
+      default -> {}
+    }
+  }
+
+  /** Whether evaluating an expression could overflow. */
+  static boolean hasArithmetic(Expr expr) {
+    return switch (expr) {
+      case Negate _ -> true;
+      case Not not -> hasArithmetic(not.operand());
+      case Binary binary ->
+          binary.operator().isArithmetic()
+              || hasArithmetic(binary.left())
+              || hasArithmetic(binary.right());
+      default -> false;
+    };
+  }
+
+  /** A constant. A minus sign before a number is part of the literal. */
+  sealed interface Literal extends Expr {}
+
+  /** A whole number. A duration in an expression is one of these, in nanoseconds. */
+  record IntLiteral(long value) implements Literal {
+    @Override
+    public FieldType type() {
+      return FieldType.INT;
+    }
+  }
+
+  /** An exact decimal. */
+  record DecimalLiteral(long millionths) implements Literal {
+    @Override
+    public FieldType type() {
+      return FieldType.DECIMAL;
+    }
+  }
+
+  /** {@code true} or {@code false}. */
+  record BoolLiteral(boolean value) implements Literal {
+    @Override
+    public FieldType type() {
+      return FieldType.BOOL;
+    }
+  }
+
+  /** A string. */
+  record TextLiteral(String value) implements Literal {
+    @Override
+    public FieldType type() {
+      return FieldType.TEXT;
+    }
+  }
+
+  /** A field of the event that is being applied. */
+  record FieldRef(String name, FieldType type) implements Expr {}
+
+  /** The variable at {@code index} in {@link Rule#variables()}. */
+  record VariableRef(int index, String name, FieldType type) implements Expr {}
+
+  /** The time of the step in nanoseconds since 1970: an event's effective time, or a deadline. */
+  record Time() implements Expr {
+    @Override
+    public FieldType type() {
+      return FieldType.INT;
+    }
+  }
+
+  /** Unary minus. */
+  record Negate(Expr operand, FieldType type) implements Expr {}
+
+  /** Logical negation. */
+  record Not(Expr operand) implements Expr {
+    @Override
+    public FieldType type() {
+      return FieldType.BOOL;
+    }
+  }
+
+  /** An operator with two operands. */
+  record Binary(Operator operator, Expr left, Expr right, FieldType type) implements Expr {}
+
+  /** The binary operators. */
+  enum Operator {
+    MULTIPLY("*"),
+    ADD("+"),
+    SUBTRACT("-"),
+    EQUAL("=="),
+    NOT_EQUAL("!="),
+    LESS("<"),
+    LESS_OR_EQUAL("<="),
+    GREATER(">"),
+    GREATER_OR_EQUAL(">="),
+    AND("and"),
+    OR("or");
+
+    private final String symbol;
+
+    Operator(String symbol) {
+      this.symbol = symbol;
+    }
+
+    /** The operator as a rule spells it. */
+    public String symbol() {
+      return symbol;
+    }
+
+    /** Whether this is one of the three operators that can overflow. */
+    public boolean isArithmetic() {
+      return this == MULTIPLY || this == ADD || this == SUBTRACT;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.slicewatch.rules.ast;
+
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * A rule that has passed every check.
+ *
+ * @param parameters in the order written
+ * @param triggers every trigger that a line names, once each, in order of first appearance
+ * @param states the first is the state of a fresh instance
+ * @param text the rule as it was written, with its comments
+ */
+public record Rule(
+    String name,
+    List<String> parameters,
+    RuleInfo info,
+    List<Variable> variables,
+    List<Trigger> triggers,
+    List<State> states,
+    String text,
+    Place place) {
+  /** The most parameters that a rule may have. */
+  public static final int MAX_PARAMETERS = 16;
+
+  /** The most variables that a rule may have, counting those that shorthands add. */
+  public static final int MAX_VARIABLES = 256;
+
+  /** The most states that a rule may have. */
+  public static final int MAX_STATES = 4096;
+
+  /** The most triggers that a rule may have. */
+  public static final int MAX_TRIGGERS = 4096;
+
+  /** The parameters that a trigger binds: bit i stands for parameter i. */
+  public int mask(Trigger trigger) {
+    int mask = 0;
+    for (String parameter : trigger.fieldByParameter().keySet()) {
+      mask |= 1 << parameters.indexOf(parameter);
+    }
+    return mask;
+  }
+
+  /** The mask of all the parameters. */
+  public int fullMask() {
+    return (1 << parameters.size()) - 1;
+  }
+
+  /** The masks of the levels, smallest first. The last is {@link #fullMask()}. */
+  public int[] levels() {
+    TreeSet<Integer> levels = new TreeSet<>();
+    levels.add(fullMask());
+    for (Transition line : states.getFirst().on()) {
+      for (Trigger trigger : line.triggers()) {
+        levels.add(mask(trigger));
+      }
+    }
+    return levels.stream().mapToInt(Integer::intValue).toArray();
+  }
+}

@@ -1,0 +1,24 @@
+package io.slicewatch.rules.ast;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state of a rule.
+ *
+ * @param on the {@code on} lines, in order
+ * @param deadline null exactly when there is no {@code after} line
+ * @param after the {@code after} lines, in order; each has an arrow and the last has no guard
+ */
+public record State(
+    String name,
+    List<Transition> on,
+    @Nullable Deadline deadline,
+    List<Transition> after,
+    Place place) {
+  /** The {@code on} lines and then the {@code after} lines. */
+  public List<Transition> transitions() {
+    return after.isEmpty() ? on : Stream.concat(on.stream(), after.stream()).toList();
+  }
+}

@@ -1,0 +1,6 @@
+package io.slicewatch.rules.ast;
+
+import io.slicewatch.wire.FieldType;
+
+/** A variable of a rule. The initial value of a decimal is always a decimal literal. */
+public record Variable(String name, FieldType type, Expr.Literal initial) {}

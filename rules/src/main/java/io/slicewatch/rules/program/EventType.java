@@ -1,0 +1,82 @@
+package io.slicewatch.rules.program;
+
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Values;
+import java.util.List;
+
+/** One declaration of an event type, and the routes from it to rules. */
+public final class EventType {
+  private final int index;
+  private final EventSchema schema;
+  private final FieldType[] fieldTypes;
+  private Route[] routes = {};
+
+  EventType(int index, EventSchema schema) {
+    this.index = index;
+    this.schema = schema;
+    this.fieldTypes = schema.types();
+  }
+
+  void connect(List<Route> routes) {
+    this.routes = routes.toArray(new Route[0]);
+  }
+
+  public int index() {
+    return index;
+  }
+
+  public String name() {
+    return schema.name();
+  }
+
+  public EventSchema schema() {
+    return schema;
+  }
+
+  /** The types of the fields, in order. The caller must not change the array. */
+  public FieldType[] fieldTypes() {
+    return fieldTypes;
+  }
+
+  /**
+   * The routes, by rule version and then by trigger: the order in which to apply them. Empty if no
+   * rule names this type. The caller must not change the array.
+   */
+  public Route[] routes() {
+    return routes;
+  }
+
+  /** Whether some rule wants, or may turn out to want, an event of this type at this time. */
+  public boolean mayApplyAt(long timeNs) {
+    for (Route route : routes) {
+      if (route.mayApplyAt(timeNs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Finds where each field of an encoded event starts, and returns the offset after the event.
+   *
+   * @param keysOnly true for a lost event, which has only its key fields; the others get -1
+   * @param offsets receives one offset for each field
+   */
+  public int locateFields(byte[] bytes, int offset, boolean keysOnly, int[] offsets) {
+    for (int field = 0; field < fieldTypes.length; field++) {
+      if (keysOnly && fieldTypes[field] != FieldType.KEY) {
+        offsets[field] = -1;
+      } else {
+        offsets[field] = offset;
+        offset += Values.length(fieldTypes[field], bytes, offset);
+      }
+    }
+    return offset;
+  }
+
+  @Override
+  public String toString() {
+    return schema.toString();
+  }
+}

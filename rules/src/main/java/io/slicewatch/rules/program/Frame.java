@@ -1,0 +1,212 @@
+package io.slicewatch.rules.program;
+
+import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Values;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scratch space in which one step runs: the event or timer, the instance's variables, and the
+ * outcome. An engine keeps one and reuses it. Nothing is allocated, but for a message with values.
+ *
+ * <pre>
+ * frame.event(type, bytes, offset, timeNs);       // or frame.timer(deadlineNs)
+ * frame.fresh(rule.variables());                  // or setNumber and setText from the row
+ * Line line = frame.step(route.lines(state));     // or rule.timer(state).lines()
+ * if (frame.overflowed()) { ... the step has no effect ... }
+ * else if (line != null) { ... line.fails(), frame.message(), line.target(), frame.deadlineNs(),
+ *                              and the new variables if line.sets() ... }
+ * </pre>
+ *
+ * Fields are found only when an expression reads one, so a step with no expressions never touches
+ * the event's bytes.
+ */
+public final class Frame {
+  final long[] numbers = new long[Rule.MAX_VARIABLES];
+  final Text[] texts = newTexts();
+  final Text left = new Text();
+  final Text right = new Text();
+  boolean overflowed;
+  byte[] bytes = {};
+  private final long[] stagedNumbers = new long[Rule.MAX_VARIABLES];
+  private final Text[] stagedTexts = newTexts();
+  private FieldType[] fieldTypes = {};
+  private int[] fieldOffsets = new int[16];
+  private int locatedFields;
+  private int nextFieldOffset;
+  private boolean keysOnly;
+  private long timeNs;
+  private long deadlineNs;
+  private String message = "";
+
+  private static Text[] newTexts() {
+    Text[] texts = new Text[Rule.MAX_VARIABLES];
+    Arrays.setAll(texts, _ -> new Text());
+    return texts;
+  }
+
+  /** Sets the event, whose fields start at {@code offset}, for the steps that follow. */
+  public void event(EventType type, byte[] bytes, int offset, long timeNs) {
+    this.fieldTypes = type.fieldTypes();
+    this.bytes = bytes;
+    this.nextFieldOffset = offset;
+    this.locatedFields = 0;
+    this.keysOnly = false;
+    this.timeNs = timeNs;
+  }
+
+  /** Sets a lost event. Only lines that read nothing but its keys may be run. */
+  public void lostEvent(EventType type, byte[] keys, int offset, long timeNs) {
+    event(type, keys, offset, timeNs);
+    this.keysOnly = true;
+  }
+
+  /** Sets the deadline that is firing, for the steps that follow. */
+  public void timer(long deadlineNs) {
+    this.timeNs = deadlineNs;
+  }
+
+  public long timeNs() {
+    return timeNs;
+  }
+
+  /** Gives every variable its initial value. */
+  public void fresh(Variables variables) {
+    for (int i = 0; i < variables.count(); i++) {
+      numbers[i] = variables.initialNumber(i);
+      if (variables.isText(i)) {
+        byte[] initial = variables.initialText(i);
+        texts[i].view(initial, 0, initial.length);
+      }
+    }
+  }
+
+  public long number(int variable) {
+    return numbers[variable];
+  }
+
+  public void setNumber(int variable, long value) {
+    numbers[variable] = value;
+  }
+
+  /** A text variable's UTF-8, from index 0 for {@link #textLength} bytes. */
+  public byte[] textBytes(int variable) {
+    return texts[variable].bytes;
+  }
+
+  public int textLength(int variable) {
+    return texts[variable].length;
+  }
+
+  /** Copies UTF-8 into a text variable. */
+  public void setText(int variable, byte[] utf8, int offset, int length) {
+    texts[variable].copy(utf8, offset, length);
+  }
+
+  /** Gives a text variable this length, and returns its buffer to be filled from index 0. */
+  public byte[] reserveText(int variable, int length) {
+    return texts[variable].reserve(length);
+  }
+
+  /**
+   * Takes the first line whose guard holds, and returns it. Returns null if there is none or the
+   * step {@linkplain #overflowed() overflowed}; after an overflow the variables here are rubbish.
+   */
+  public @Nullable Line step(Line[] lines) {
+    overflowed = false;
+    for (Line line : lines) {
+      if (holds(line)) {
+        return take(line) ? line : null;
+      }
+      if (overflowed) {
+        return null;
+      }
+    }
+    return null;
+  }
+
+  /** Evaluates one line's guard. False if that {@linkplain #overflowed() overflowed}. */
+  public boolean holds(Line line) {
+    overflowed = false;
+    return line.guard == null || (line.guard.number(this) != 0 && !overflowed);
+  }
+
+  /** Runs one line's effects whatever its guard says. False if they overflowed. */
+  public boolean take(Line line) {
+    overflowed = false;
+    if (line.fails()) {
+      message = line.fixedMessage() != null ? line.fixedMessage() : format(line.messageParts);
+    }
+    if (line.sets()) {
+      assign(line.assignedVariables, line.assignedValues);
+    }
+    if (line.enteredTimer != null) {
+      deadlineNs = line.enteredTimer.deadlineNs(this, line.isTimer);
+    }
+    return !overflowed;
+  }
+
+  /** Whether the last step had a result that did not fit. */
+  public boolean overflowed() {
+    return overflowed;
+  }
+
+  /** The message of the last line taken, if it fails. */
+  public String message() {
+    return message;
+  }
+
+  /** The new deadline or {@link Timer#NEVER}, if the last line taken entered a state. */
+  public long deadlineNs() {
+    return deadlineNs;
+  }
+
+  private void assign(int[] variables, Node[] values) {
+    for (int i = 0; i < variables.length; i++) {
+      if (values[i].isText) {
+        Text value = values[i].text(this, left);
+        stagedTexts[i].copy(value.bytes, value.offset, value.length);
+      } else {
+        stagedNumbers[i] = values[i].number(this);
+      }
+    }
+    for (int i = 0; i < variables.length; i++) {
+      if (values[i].isText) {
+        Text old = texts[variables[i]];
+        texts[variables[i]] = stagedTexts[i];
+        stagedTexts[i] = old;
+      } else {
+        numbers[variables[i]] = stagedNumbers[i];
+      }
+    }
+  }
+
+  private String format(Node[] parts) {
+    StringBuilder out = new StringBuilder();
+    for (Node part : parts) {
+      switch (part.type) {
+        case KEY, TEXT -> out.append(part.text(this, left));
+        case INT -> out.append(part.number(this));
+        case DECIMAL -> out.append(RuleText.decimal(part.number(this)));
+        case BOOL -> out.append(part.number(this) != 0);
+      }
+    }
+    return out.toString();
+  }
+
+  int fieldOffset(int field) {
+    while (locatedFields <= field) {
+      if (locatedFields == fieldOffsets.length) {
+        fieldOffsets = Arrays.copyOf(fieldOffsets, 2 * locatedFields);
+      }
+      FieldType type = fieldTypes[locatedFields];
+      fieldOffsets[locatedFields++] = nextFieldOffset;
+      if (!keysOnly || type == FieldType.KEY) {
+        nextFieldOffset += Values.length(type, bytes, nextFieldOffset);
+      }
+    }
+    return fieldOffsets[field];
+  }
+}

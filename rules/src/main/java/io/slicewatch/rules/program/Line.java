@@ -1,0 +1,118 @@
+package io.slicewatch.rules.program;
+
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One {@code on} or {@code after} line, compiled for one event type. {@link Frame} runs it. */
+public final class Line {
+  /** The target of a line with no arrow. */
+  public static final int STAY = Transition.STAY;
+
+  /** The target of {@code -> done}. */
+  public static final int DONE = Transition.DONE;
+
+  final @Nullable Node guard;
+  final int[] assignedVariables;
+  final Node[] assignedValues;
+  final Node[] messageParts;
+  final @Nullable Timer enteredTimer;
+  final boolean isTimer;
+  private final Transition source;
+  private final int state;
+  private final int number;
+  private final int target;
+  private final boolean fails;
+  private final @Nullable String fixedMessage;
+  private boolean readsVariables;
+  private boolean readsFields;
+
+  Line(Transition source, int state, int number, EventSchema event, Timer[] timers) {
+    this.source = source;
+    this.state = state;
+    this.number = number;
+    this.target = source.target();
+    this.isTimer = source.triggers().isEmpty();
+    this.enteredTimer = target >= 0 ? timers[target] : null;
+    this.guard = source.guard() == null ? null : Node.compile(source.guard(), event);
+    this.assignedVariables = new int[source.assignments().size()];
+    this.assignedValues = new Node[assignedVariables.length];
+    for (int i = 0; i < assignedVariables.length; i++) {
+      Transition.Assignment assignment = source.assignments().get(i);
+      Node value = Node.compile(assignment.value(), event);
+      boolean widens = assignment.variable().type() == FieldType.DECIMAL;
+      assignedVariables[i] = assignment.variable().index();
+      assignedValues[i] = widens ? Node.toDecimal(value) : value;
+    }
+    List<Expr> parts = source.failure() == null ? List.of() : source.failure();
+    this.fails = source.failure() != null;
+    this.messageParts = new Node[parts.size()];
+    for (int i = 0; i < messageParts.length; i++) {
+      messageParts[i] = Node.compile(parts.get(i), event);
+    }
+    this.fixedMessage =
+        parts.size() == 1 && parts.getFirst() instanceof Expr.TextLiteral text
+            ? text.value()
+            : null;
+    source.forEachExpr(expr -> {
+      readsVariables |= expr instanceof Expr.VariableRef;
+      readsFields |= expr instanceof Expr.FieldRef;
+    });
+    readsVariables |= enteredTimer != null && enteredTimer.isComputed();
+  }
+
+  /** The line as it was checked, for reasoning about it. */
+  public Transition source() {
+    return source;
+  }
+
+  /** The state that the line is in. */
+  public int state() {
+    return state;
+  }
+
+  /** The line's index among its state's lines, {@code on} lines first. */
+  public int number() {
+    return number;
+  }
+
+  /** The index of the state that the arrow enters, {@link #STAY} or {@link #DONE}. */
+  public int target() {
+    return target;
+  }
+
+  public boolean hasGuard() {
+    return guard != null;
+  }
+
+  public boolean sets() {
+    return assignedVariables.length > 0;
+  }
+
+  public boolean fails() {
+    return fails;
+  }
+
+  /** Whether a copy that takes this line becomes an instance. */
+  public boolean keepsCopy() {
+    return target >= 0 || (target == STAY && sets());
+  }
+
+  /** The message, if the line fails and its message shows no values. */
+  public @Nullable String fixedMessage() {
+    return fixedMessage;
+  }
+
+  /** Whether the guard, a value, the message or the deadline that follows depends on variables. */
+  public boolean readsVariables() {
+    return readsVariables;
+  }
+
+  /** Whether the guard, a value or the message depends on the event's fields. */
+  public boolean readsFields() {
+    return readsFields;
+  }
+}

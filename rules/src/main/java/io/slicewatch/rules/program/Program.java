@@ -1,0 +1,112 @@
+package io.slicewatch.rules.program;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.RuleInfo;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What an engine runs: every version of every rule in a history of rule changes, the event types
+ * that they use, and the routes between the two.
+ *
+ * <p>A program is a pure function of the history and the seed, so every node builds the same one.
+ * Indexes of rule versions and event types only grow: a program for a longer history gives the same
+ * index to everything in a shorter one. A program never changes, and threads may share it.
+ */
+public final class Program {
+  private final long seed;
+  private final Hasher64 hasher;
+  private final List<AppliedRules> history;
+  private final List<RuleVersion> rules;
+  private final List<EventType> types;
+  private final Map<String, List<EventType>> typesByName;
+  private final Map<String, List<RuleVersion>> rulesByName;
+
+  private Program(List<AppliedRules> history, long seed) {
+    this.seed = seed;
+    this.hasher = Hashing.komihash5_0(seed);
+    this.history = List.copyOf(history);
+    Linker linker = new Linker();
+    history.forEach(linker::apply);
+    linker.finish();
+    this.rules = List.copyOf(linker.versions);
+    this.types = List.copyOf(linker.types);
+    this.typesByName = linker.typesByName;
+    this.rulesByName = linker.versionsByName;
+  }
+
+  /**
+   * Builds the program for a history.
+   *
+   * @param history oldest first, with rising times; only the last may be pending
+   * @param seed the cluster's seed for positions
+   */
+  public static Program of(List<AppliedRules> history, long seed) {
+    return new Program(history, seed);
+  }
+
+  /** The program for rules that have always been in force, with seed 0. */
+  public static Program of(RuleSet rules) {
+    return of(List.of(AppliedRules.always(rules)), 0);
+  }
+
+  public long seed() {
+    return seed;
+  }
+
+  public List<AppliedRules> history() {
+    return history;
+  }
+
+  /** The rules that were applied last. */
+  public RuleSet latest() {
+    return history.isEmpty() ? RuleSet.EMPTY : history.getLast().rules();
+  }
+
+  /** Every rule version, by index. */
+  public List<RuleVersion> rules() {
+    return rules;
+  }
+
+  public RuleVersion rule(int index) {
+    return rules.get(index);
+  }
+
+  /** The versions of the rule of this name, oldest first. */
+  public List<RuleVersion> rulesNamed(String name) {
+    return rulesByName.getOrDefault(name, List.of());
+  }
+
+  /** Every event type, by index. */
+  public List<EventType> types() {
+    return types;
+  }
+
+  public EventType type(int index) {
+    return types.get(index);
+  }
+
+  /** One event type for each declaration that this name has had, oldest first. */
+  public List<EventType> typesNamed(String name) {
+    return typesByName.getOrDefault(name, List.of());
+  }
+
+  /** What the rule of this name said about itself at an effective time. */
+  public RuleInfo info(String rule, long timeNs) {
+    RuleInfo info = RuleInfo.NONE;
+    for (RuleVersion version : rulesNamed(rule)) {
+      Map.Entry<Long, RuleInfo> entry = version.infoFromNs.floorEntry(timeNs);
+      if (entry != null) {
+        info = entry.getValue();
+      }
+    }
+    return info;
+  }
+
+  /** The seeded hash of a packed key, from which positions are made. */
+  public long hashKey(byte[] packed, int offset, int length) {
+    return hasher.hashBytesToLong(packed, offset, length);
+  }
+}

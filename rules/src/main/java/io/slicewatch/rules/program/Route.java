@@ -1,0 +1,186 @@
+package io.slicewatch.rules.program;
+
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How events of one type reach one rule version through one trigger: the parameters that they bind,
+ * the positions that they go to, and the lines that they try in each state.
+ */
+public final class Route {
+  private static final Line[] NO_LINES = {};
+
+  /** Which positions an event goes to. */
+  public enum Kind {
+    /** One position, fixed by its keys. */
+    POINT,
+    /** Every position that starts with the bits of its leading keys. */
+    RANGE,
+    /** Every position, because it lacks the leading parameter. */
+    EVERYWHERE,
+    /** One position in its keys' range, picked by the event's identity: it changes no instance. */
+    READER
+  }
+
+  private final RuleVersion rule;
+  private final int trigger;
+  private final EventType type;
+  private final long fromNs;
+  private final int mask;
+  private final int level;
+  private final int[] fieldByParameter;
+  private final int[] leadingFields;
+  private final long openBits;
+  private final Kind kind;
+  private final Line[][] linesByState;
+  private long untilNs = Long.MAX_VALUE;
+
+  Route(RuleVersion rule, int trigger, EventType type, long fromNs) {
+    Rule source = rule.rule();
+    Trigger named = source.triggers().get(trigger);
+    this.rule = rule;
+    this.trigger = trigger;
+    this.type = type;
+    this.fromNs = fromNs;
+    this.mask = source.mask(named);
+    this.level = indexOf(rule.levels(), mask);
+    this.fieldByParameter = new int[source.parameters().size()];
+    for (int i = 0; i < fieldByParameter.length; i++) {
+      String field = named.fieldByParameter().get(source.parameters().get(i));
+      fieldByParameter[i] = field == null ? -1 : type.schema().indexOf(field);
+    }
+    Layout layout = rule.layout();
+    this.leadingFields = new int[layout.prefixLength(mask)];
+    for (int i = 0; i < leadingFields.length; i++) {
+      leadingFields[i] = fieldByParameter[layout.order()[i]];
+    }
+    this.openBits = layout.openBits(mask);
+    if (layout.isReader(named)) {
+      this.kind = Kind.READER;
+    } else {
+      this.kind = openBits == 0 ? Kind.POINT : openBits == -1 ? Kind.EVERYWHERE : Kind.RANGE;
+    }
+    this.linesByState = compile(rule, named, type);
+  }
+
+  private static Line[][] compile(RuleVersion rule, Trigger trigger, EventType type) {
+    Line[][] table = new Line[rule.stateCount()][];
+    for (int state = 0; state < table.length; state++) {
+      List<Transition> written = rule.rule().states().get(state).on();
+      List<Line> lines = new ArrayList<>();
+      for (int i = 0; i < written.size(); i++) {
+        if (written.get(i).triggers().contains(trigger)) {
+          lines.add(new Line(written.get(i), state, i, type.schema(), rule.timers()));
+        }
+      }
+      table[state] = lines.toArray(NO_LINES);
+    }
+    return table;
+  }
+
+  private static int indexOf(int[] values, int wanted) {
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] == wanted) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  void stopAt(long timeNs) {
+    untilNs = Math.min(untilNs, timeNs);
+  }
+
+  public RuleVersion rule() {
+    return rule;
+  }
+
+  /** The index in {@link Rule#triggers()}, which stays the same for the life of the version. */
+  public int trigger() {
+    return trigger;
+  }
+
+  public EventType type() {
+    return type;
+  }
+
+  public long fromNs() {
+    return fromNs;
+  }
+
+  public long untilNs() {
+    return untilNs;
+  }
+
+  /** Whether an engine applies an event at this time through this route. */
+  public boolean appliesAt(long timeNs) {
+    return timeNs >= fromNs && timeNs < untilNs;
+  }
+
+  /** Whether a router sends an event at this time: it applies, or its change is still pending. */
+  public boolean mayApplyAt(long timeNs) {
+    return fromNs == AppliedRules.PENDING || appliesAt(timeNs);
+  }
+
+  /** The parameters that the event binds: bit i stands for parameter i. */
+  public int mask() {
+    return mask;
+  }
+
+  /** The index of the mask in {@link RuleVersion#levels()}, or -1 for an event at no level. */
+  public int level() {
+    return level;
+  }
+
+  public boolean isLevel() {
+    return level >= 0;
+  }
+
+  /** The index of the field that binds a parameter, or -1 if none does. */
+  public int fieldOf(int parameter) {
+    return fieldByParameter[parameter];
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public boolean isReader() {
+    return kind == Kind.READER;
+  }
+
+  /** The fields whose hashes make the position. The caller must not change the array. */
+  public int[] leadingFields() {
+    return leadingFields;
+  }
+
+  /**
+   * The lowest position, unsigned, that an event goes to.
+   *
+   * @param hashByField {@link Program#hashKey} of at least each of {@link #leadingFields()}
+   * @param eventHash a well-mixed hash of the event's source and sequence number; only a reader's
+   *     is used
+   */
+  public long firstPosition(long[] hashByField, long eventHash) {
+    long first = rule.layout().firstPosition(leadingFields.length, leadingFields, hashByField);
+    return kind == Kind.READER ? first | (eventHash & openBits) : first;
+  }
+
+  /** The highest position, unsigned and included, of an event with this lowest one. */
+  public long lastPosition(long firstPosition) {
+    return kind == Kind.READER ? firstPosition : firstPosition | openBits;
+  }
+
+  /** The lines of a state that name the event, in order. The caller must not change the array. */
+  public Line[] lines(int state) {
+    return linesByState[state];
+  }
+
+  @Override
+  public String toString() {
+    return type.name() + " -> " + rule;
+  }
+}

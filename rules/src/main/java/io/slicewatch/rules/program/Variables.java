@@ -1,0 +1,57 @@
+package io.slicewatch.rules.program;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Variable;
+import io.slicewatch.wire.FieldType;
+import java.util.List;
+
+/**
+ * A rule's variables. Each is a <em>number</em> (an int, a decimal in millionths, or a bool as 0 or
+ * 1) or a <em>text</em> (a key or a text, both as plain UTF-8 of any length).
+ */
+public final class Variables {
+  private static final byte[] EMPTY = {};
+
+  private final FieldType[] types;
+  private final long[] initialNumbers;
+  private final byte[][] initialTexts;
+
+  Variables(List<Variable> variables) {
+    this.types = new FieldType[variables.size()];
+    this.initialNumbers = new long[types.length];
+    this.initialTexts = new byte[types.length][];
+    for (int i = 0; i < types.length; i++) {
+      types[i] = variables.get(i).type();
+      initialTexts[i] = EMPTY;
+      switch (variables.get(i).initial()) {
+        case Expr.IntLiteral literal -> initialNumbers[i] = literal.value();
+        case Expr.DecimalLiteral literal -> initialNumbers[i] = literal.millionths();
+        case Expr.BoolLiteral literal -> initialNumbers[i] = literal.value() ? 1 : 0;
+        case Expr.TextLiteral literal -> initialTexts[i] = literal.value().getBytes(UTF_8);
+      }
+    }
+  }
+
+  public int count() {
+    return types.length;
+  }
+
+  public FieldType type(int variable) {
+    return types[variable];
+  }
+
+  public boolean isText(int variable) {
+    return Node.isText(types[variable]);
+  }
+
+  public long initialNumber(int variable) {
+    return initialNumbers[variable];
+  }
+
+  /** The initial UTF-8 of a text. The caller must not change the array. */
+  public byte[] initialText(int variable) {
+    return initialTexts[variable];
+  }
+}
