@@ -1,0 +1,11 @@
+package io.slicewatch.cli;
+
+import picocli.CommandLine.Command;
+
+/** The commands about rules. */
+@Command(
+    name = "rules",
+    description = "Apply, test and explain rules.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {})
+final class RulesCommand {}
