@@ -1,5 +1,7 @@
 package io.slicewatch.engine;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
@@ -14,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * spell out the sources that they mention.
  */
 public final class Sources {
-  /** A row has 24 bits for a source. The table starts empty each time that a process does. */
-  public static final int MAX_SOURCES = 1 << 24;
+  /** A row has 24 bits for a source, and keeps one value for timers. */
+  public static final int MAX_SOURCES = (1 << 24) - 1;
 
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Entry[].class);
-  private static final Positions HASHER = new Positions(0);
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private record Entry(int id, long hash, long incarnation, byte[] utf8, String name) {}
 
@@ -38,7 +40,7 @@ public final class Sources {
    * @throws IllegalStateException if the table already holds {@link #MAX_SOURCES}
    */
   public int intern(byte[] name, int offset, int length, long incarnation) {
-    long hash = HASHER.hash(name, offset, length) + incarnation * 0x9E37_79B9_7F4A_7C15L;
+    long hash = HASHER.hashBytesToLong(name, offset, length) + incarnation * 0x9E37_79B9_7F4A_7C15L;
     Entry entry = find(hash, name, offset, length, incarnation);
     return entry != null ? entry.id : add(hash, name, offset, length, incarnation);
   }

@@ -1,0 +1,74 @@
+package io.slicewatch.engine;
+
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.program.Program;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Runs a program's rules over ordered events, for one range of positions. It does no I/O, reads no
+ * clock and is for one thread at a time.
+ *
+ * <p>Rules are named by their index in the program, and each has its own <em>cut</em>: the event
+ * time up to which, inclusive, it has had every event and fired every timer. The caller gives a
+ * rule its events in the trace's order, all later than its cut, and then {@linkplain #advance
+ * advances} it. It may give any superset of the events that touch the range.
+ *
+ * <p>A partial binding may span several engines, which then all keep its instance. Only the one
+ * that owns its first position reports its violations.
+ */
+public interface Engine extends Instances, AutoCloseable {
+  /** The cut of a rule that has never been advanced. */
+  long BEGINNING = Long.MIN_VALUE;
+
+  /** Makes an empty engine, which holds no memory off the heap until it has a row. */
+  @SuppressWarnings("DoNotCallSuggester")
+  static Engine create(Program program, PositionRange range, Sources sources, VerdictSink sink) {
+    throw new UnsupportedOperationException("the rows are not written yet");
+  }
+
+  /** Applies events to some of the rules, firing each rule's earlier timers before each event. */
+  void apply(EventBlock block, BitSet rules);
+
+  /** Applies news of a gap to some of the rules, at its place among their events. */
+  void apply(GapNotice notice, BitSet rules);
+
+  /** Fires some rules' timers up to and including a time, which becomes their cut if later. */
+  void advance(BitSet rules, long timeNs);
+
+  long cutNs(int rule);
+
+  /** Moves to the program for a longer history, or for the same one with its last time fixed. */
+  void setProgram(Program program);
+
+  /**
+   * Starts a snapshot of the rows in part of the range, as they are now. Call it only when every
+   * event given so far is at or before its rule's cut. Several snapshots may be open at once.
+   */
+  Snapshot snapshot(PositionRange part);
+
+  /** Starts to fill this engine, which must be empty, from one or more snapshots. */
+  Restore restore();
+
+  /**
+   * Returns a hash of one rule's bindings, states, variables and deadlines, at no cost by rows.
+   * Engines with the same range and cut have the same digest, however they got there.
+   */
+  long digest(int rule);
+
+  /** Returns how many instances are live. */
+  long rows();
+
+  /** Returns the memory that rows, indexes and timers take, slack included. */
+  long bytes();
+
+  /** Counts instances and matches, for each rule that has had either. It reads no row. */
+  List<RuleStats> stats();
+
+  /** Returns the positions of about this many rows, picked evenly, in unsigned order. */
+  long[] sampleRows(int count);
+
+  /** Frees the memory. An engine that is only dropped is freed after a garbage collection. */
+  @Override
+  void close();
+}

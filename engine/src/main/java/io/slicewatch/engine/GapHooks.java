@@ -1,0 +1,57 @@
+package io.slicewatch.engine;
+
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.program.Route;
+
+/**
+ * Where reasoning about gaps joins the engine. Rows follow accepted events only, and never change
+ * because of a gap. The hooks see what happens to them, and decide what becomes of the verdicts.
+ * They may read {@link Instances} at any of these calls.
+ */
+public interface GapHooks {
+  /** Nothing of the rule needs to be seen, and its verdicts go straight to the sink. */
+  int IDLE = 0;
+
+  /** The hooks want the rule's events, verdicts and advances. */
+  int EVENTS = 1;
+
+  /** They also want every timer. */
+  int TIMERS = 2;
+
+  /**
+   * Returns {@link #IDLE}, {@link #EVENTS} or {@link #TIMERS}. The engine asks when it first meets
+   * a rule, after a restore or a change of program, and after each call here about that rule.
+   */
+  int interest(int rule);
+
+  /** A lost or late event touches the engine's range. Earlier timers have fired. */
+  void lost(Route route, EventBlock block, int event);
+
+  /** A notice has reached its place. Earlier timers have fired. */
+  void notice(int rule, GapNotice notice);
+
+  /** An event that touches the engine's range is about to be applied. Earlier timers have fired. */
+  void beforeEvent(Route route, EventBlock block, int event);
+
+  /** An instance's timer is about to fire. Timers fire in order of deadline. */
+  void beforeTimer(Instance instance);
+
+  /**
+   * Takes a verdict in place of the sink.
+   *
+   * @param owned whether this engine is the one that reports for the binding
+   */
+  void raised(int rule, Binding binding, Verdict verdict, boolean owned);
+
+  /** The rule's cut has moved to this time. Its timers have fired. */
+  void advanced(int rule, long timeNs);
+
+  /** Returns what a snapshot of part of the engine's range must carry. */
+  byte[] snapshot(PositionRange part);
+
+  /** Takes in the result of {@link #snapshot}, once for each snapshot that is being merged. */
+  void restore(byte[] saved);
+
+  /** Returns a hash of what is held for a rule, or 0 if nothing is. */
+  long digest(int rule);
+}

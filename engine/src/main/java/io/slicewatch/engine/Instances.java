@@ -1,0 +1,30 @@
+package io.slicewatch.engine;
+
+import io.slicewatch.rules.program.Program;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an engine's instances, on the engine's thread. These calls allocate, and are not for every
+ * event. A visitor may read further, and must not change the engine.
+ */
+public interface Instances {
+  Program program();
+
+  /** Returns the positions that the engine owns. */
+  PositionRange range();
+
+  Sources sources();
+
+  /** Returns the instance with exactly this binding, if there is one. */
+  @Nullable Instance find(int rule, Binding binding);
+
+  /**
+   * Visits every instance whose binding contains this one, in no fixed order. That is cheap for a
+   * binding that one of the rule's events makes, and otherwise reads all of the rule's rows.
+   */
+  void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor);
+
+  /** Visits every instance whose deadline is at or before a time, in no fixed order. */
+  void forEachDue(int rule, long untilNs, Consumer<Instance> visitor);
+}

@@ -1,0 +1,16 @@
+package io.slicewatch.engine;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An engine's state at one moment, read a chunk at a time on the engine's thread. The engine may go
+ * on working between chunks. Each chunk has a version and a checksum.
+ */
+public interface Snapshot extends AutoCloseable {
+  /** Returns the next chunk, usually about 256 KiB and 0.2 ms of work, or null after the last. */
+  byte @Nullable [] nextChunk();
+
+  /** Gives up on the rest. After the last chunk this does nothing. */
+  @Override
+  void close();
+}

@@ -1,0 +1,158 @@
+package io.slicewatch.engine;
+
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleInfo;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Values;
+import io.slicewatch.wire.Varints;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Makes the parts of verdicts.
+ *
+ * <p>An ID is a hash of the rule version, the binding, the kind and the step: an event, known by
+ * its source and sequence number, or a deadline. An instance takes one step for each, so each
+ * {@code fail} has its own ID. Nothing else goes in, so the ID does not depend on where the
+ * instance lives, on its evidence, or on what a gap held.
+ */
+public final class Verdicts {
+  /** The reason of the verdict for a step whose arithmetic did not fit. */
+  public static final String OVERFLOW = "overflow";
+
+  private Verdicts() {}
+
+  /** Returns the ID of a verdict that an event causes. */
+  public static VerdictId id(
+      Verdict.Kind kind,
+      Binding binding,
+      Route route,
+      Sources sources,
+      EventBlock block,
+      int event) {
+    int source = block.source(event);
+    return finish(
+        start(kind, route.rule(), binding, block.timeNs(event))
+            .putInt(route.trigger())
+            .putByteArray(sources.nameUtf8(source))
+            .putLong(sources.incarnation(source))
+            .putLong(block.sequence(event)));
+  }
+
+  /** Returns the ID of a verdict that a deadline causes. */
+  public static VerdictId id(
+      Verdict.Kind kind, Binding binding, RuleVersion rule, long deadlineNs) {
+    return finish(start(kind, rule, binding, deadlineNs));
+  }
+
+  /** Returns the ID of an inconclusive verdict that no step causes, told apart by a number. */
+  public static VerdictId id(Binding binding, RuleVersion rule, long timeNs, long discriminator) {
+    return finish(start(Verdict.Kind.INCONCLUSIVE, rule, binding, timeNs).putLong(discriminator));
+  }
+
+  /** Describes a rule as it stood at a time. */
+  public static Verdict.Rule rule(Program program, RuleVersion rule, long timeNs) {
+    RuleInfo info = program.info(rule.name(), timeNs);
+    return new Verdict.Rule(
+        rule.name(), rule.key(), info.owner(), info.severity(), info.runbook(), info.shadow());
+  }
+
+  /**
+   * Describes an event, with its fields, that takes an instance from a state to a line's target.
+   */
+  public static Evidence.Event evidence(
+      Route route, Sources sources, EventBlock block, int event, int state, int target) {
+    int traceOffset = block.traceOffset(event);
+    String traceId =
+        traceOffset < 0
+            ? ""
+            : HexFormat.of()
+                .formatHex(
+                    block.bytes(event), traceOffset, traceOffset + EventBlock.TRACE_ID_BYTES);
+    return new Evidence.Event(
+        route.type().name(),
+        sources.name(block.source(event)),
+        block.originalTimeNs(event),
+        route.rule().stateName(state),
+        targetName(route.rule(), state, target),
+        fields(route.type(), block, event),
+        traceId);
+  }
+
+  /** Describes a deadline that takes an instance from a state to a line's target. */
+  public static Evidence.Deadline evidence(
+      RuleVersion rule, long deadlineNs, int state, int target) {
+    List<String> expected = new ArrayList<>();
+    for (Transition line : rule.rule().states().get(state).on()) {
+      if (line.target() != Line.STAY && line.failure() == null) {
+        for (Trigger trigger : line.triggers()) {
+          if (!expected.contains(trigger.event())) {
+            expected.add(trigger.event());
+          }
+        }
+      }
+    }
+    return new Evidence.Deadline(
+        deadlineNs, rule.stateName(state), targetName(rule, state, target), expected);
+  }
+
+  private static String targetName(RuleVersion rule, int state, int target) {
+    return target == Line.DONE ? "done" : rule.stateName(target == Line.STAY ? state : target);
+  }
+
+  private static Map<String, String> fields(EventType type, EventBlock block, int event) {
+    FieldType[] types = type.fieldTypes();
+    byte[] bytes = block.bytes(event);
+    int[] offsets = new int[types.length];
+    type.locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
+    Map<String, String> fields = new LinkedHashMap<>();
+    for (int i = 0; i < types.length; i++) {
+      if (offsets[i] >= 0) {
+        fields.put(type.schema().fields().get(i).name(), text(types[i], bytes, offsets[i]));
+      }
+    }
+    return Collections.unmodifiableMap(fields);
+  }
+
+  private static String text(FieldType type, byte[] bytes, int offset) {
+    return switch (type) {
+      case KEY -> Keys.unpack(bytes, offset);
+      case TEXT -> Values.readText(bytes, offset);
+      case INT -> Long.toString(Varints.readSigned(bytes, offset));
+      case DECIMAL -> RuleText.decimal(Varints.readSigned(bytes, offset));
+      case BOOL -> Boolean.toString(bytes[offset] != 0);
+    };
+  }
+
+  private static HashStream128 start(
+      Verdict.Kind kind, RuleVersion rule, Binding binding, long timeNs) {
+    return Hashing.murmur3_128()
+        .hashStream()
+        .putBoolean(kind == Verdict.Kind.VIOLATION)
+        .putLong(rule.key())
+        .putLong(rule.fromNs())
+        .putInt(binding.mask())
+        .putByteArray(binding.keys())
+        .putLong(timeNs);
+  }
+
+  private static VerdictId finish(HashStream128 stream) {
+    HashValue128 hash = stream.get();
+    return new VerdictId(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+}
