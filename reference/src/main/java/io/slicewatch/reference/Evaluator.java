@@ -1,0 +1,94 @@
+package io.slicewatch.reference;
+
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.wire.FieldType;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Evaluates expressions with unbounded numbers, and then asks whether each result fits. */
+record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs) {
+  private static final BigDecimal DECIMAL_LIMIT = BigDecimal.TEN.pow(12);
+  private static final int DECIMAL_PLACES = 6;
+
+  /**
+   * Returns a String, a Long, a BigDecimal or a Boolean.
+   *
+   * @throws ArithmeticException on overflow
+   */
+  Object value(Expr expr) {
+    return switch (expr) {
+      case Expr.IntLiteral literal -> literal.value();
+      case Expr.DecimalLiteral literal -> BigDecimal.valueOf(literal.millionths(), DECIMAL_PLACES);
+      case Expr.BoolLiteral literal -> literal.value();
+      case Expr.TextLiteral literal -> literal.value();
+      case Expr.FieldRef field -> Objects.requireNonNull(fields.get(field.name()));
+      case Expr.VariableRef variable -> variables.get(variable.index());
+      case Expr.Time _ -> timeNs;
+      case Expr.Negate negate -> fit(number(negate.operand()).negate(), negate.type());
+      case Expr.Not not -> !holds(not.operand());
+      case Expr.Binary binary -> binary(binary);
+    };
+  }
+
+  boolean holds(Expr expr) {
+    return (Boolean) value(expr);
+  }
+
+  /** The value as a variable of this type would keep it. */
+  Object valueAs(Expr expr, FieldType type) {
+    return type == FieldType.DECIMAL ? fit(number(expr), type) : value(expr);
+  }
+
+  /** The value as a message shows it. */
+  String text(Expr expr) {
+    Object value = value(expr);
+    return value instanceof BigDecimal decimal
+        ? decimal.stripTrailingZeros().toPlainString()
+        : value.toString();
+  }
+
+  private Object binary(Expr.Binary binary) {
+    Expr left = binary.left();
+    Expr right = binary.right();
+    return switch (binary.operator()) {
+      case MULTIPLY -> fit(number(left).multiply(number(right)), binary.type());
+      case ADD -> fit(number(left).add(number(right)), binary.type());
+      case SUBTRACT -> fit(number(left).subtract(number(right)), binary.type());
+      case EQUAL -> equal(left, right);
+      case NOT_EQUAL -> !equal(left, right);
+      case LESS -> compare(left, right) < 0;
+      case LESS_OR_EQUAL -> compare(left, right) <= 0;
+      case GREATER -> compare(left, right) > 0;
+      case GREATER_OR_EQUAL -> compare(left, right) >= 0;
+      case AND -> holds(left) && holds(right);
+      case OR -> holds(left) || holds(right);
+    };
+  }
+
+  private boolean equal(Expr left, Expr right) {
+    boolean numeric = left.type() == FieldType.INT || left.type() == FieldType.DECIMAL;
+    return numeric ? compare(left, right) == 0 : value(left).equals(value(right));
+  }
+
+  private int compare(Expr left, Expr right) {
+    return number(left).compareTo(number(right));
+  }
+
+  private BigDecimal number(Expr expr) {
+    Object value = value(expr);
+    return value instanceof Long whole ? BigDecimal.valueOf(whole) : (BigDecimal) value;
+  }
+
+  private static Object fit(BigDecimal exact, FieldType type) {
+    if (type == FieldType.INT) {
+      return exact.longValueExact();
+    }
+    if (exact.abs().compareTo(DECIMAL_LIMIT) >= 0
+        || exact.stripTrailingZeros().scale() > DECIMAL_PLACES) {
+      throw new ArithmeticException(exact + " is not a decimal");
+    }
+    return exact;
+  }
+}

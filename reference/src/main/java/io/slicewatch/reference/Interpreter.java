@@ -1,0 +1,229 @@
+package io.slicewatch.reference;
+
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The meaning of one rule, written to be read beside docs/semantics.md and for nothing else. It
+ * scans every instance for every event, and shares only the syntax tree with the engine.
+ */
+public final class Interpreter {
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private record Instance(int state, List<Object> variables, long deadlineNs, boolean overflowed) {}
+
+  /** What a step leaves, which is nothing after {@code done}, and whether a copy is kept. */
+  private record Step(@Nullable Instance result, boolean keepsCopy) {}
+
+  private final Rule rule;
+  private final Set<Set<String>> levels = new HashSet<>();
+  private final Map<Map<String, String>, Instance> instances = new LinkedHashMap<>();
+  private final List<Finding> findings = new ArrayList<>();
+  private boolean makesFreshInstances = true;
+
+  public Interpreter(Rule rule) {
+    this.rule = rule;
+    levels.add(Set.copyOf(rule.parameters()));
+    for (Transition line : rule.states().getFirst().on()) {
+      line.triggers().forEach(trigger -> levels.add(trigger.fieldByParameter().keySet()));
+    }
+  }
+
+  /**
+   * Returns every verdict of a whole trace, sorted.
+   *
+   * @param emitted each source's events in its emission order
+   * @param untilNs deadlines up to and including this fire, as do those up to the last event
+   */
+  public static List<Finding> check(RuleSet rules, List<TraceEvent> emitted, long untilNs) {
+    List<TraceEvent> trace = TraceEvent.inTraceOrder(emitted);
+    List<Finding> findings = new ArrayList<>();
+    for (Rule rule : rules.rules()) {
+      Interpreter interpreter = new Interpreter(rule);
+      trace.forEach(interpreter::apply);
+      interpreter.advance(trace.isEmpty() ? untilNs : Math.max(untilNs, trace.getLast().timeNs()));
+      findings.addAll(interpreter.findings());
+    }
+    Collections.sort(findings);
+    return findings;
+  }
+
+  /** Applies the next event of a trace that is in order and has its effective times. */
+  public void apply(TraceEvent event) {
+    advance(event.timeNs() - 1);
+    for (Trigger trigger : rule.triggers()) {
+      if (trigger.event().equals(event.type())) {
+        apply(event, trigger);
+      }
+    }
+  }
+
+  private void apply(TraceEvent event, Trigger trigger) {
+    Map<String, String> binding = new HashMap<>();
+    trigger.fieldByParameter().forEach((name, key) -> binding.put(name, (String) event.field(key)));
+    boolean copies = levels.contains(binding.keySet()) && !instances.containsKey(binding);
+    Instance original = copies ? largestInside(binding) : null;
+    for (Map<String, String> other : matching(binding)) {
+      instances.compute(
+          other, (_, old) -> old == null ? null : on(other, old, event, trigger).result);
+    }
+    if (original != null) {
+      Step step = on(binding, original, event, trigger);
+      if (step.keepsCopy && step.result != null) {
+        instances.put(binding, step.result);
+      }
+    }
+  }
+
+  /** Fires every deadline up to and including this time. */
+  public void advance(long timeNs) {
+    // Timers of different instances never affect each other, so their order does not matter.
+    instances
+        .entrySet()
+        .removeIf(entry -> {
+          Instance now = entry.getValue();
+          while (now != null && now.deadlineNs != NO_DEADLINE && now.deadlineNs <= timeNs) {
+            List<Transition> lines = rule.states().get(now.state).after();
+            now = step(entry.getKey(), now, lines, Map.of(), now.deadlineNs).result;
+          }
+          if (now != null) {
+            entry.setValue(now);
+          }
+          return now == null;
+        });
+  }
+
+  /** From now on the rule has been replaced: its instances finish, and no fresh one is made. */
+  public void drain() {
+    makesFreshInstances = false;
+  }
+
+  public List<Finding> findings() {
+    return Collections.unmodifiableList(findings);
+  }
+
+  public int instanceCount() {
+    return instances.size();
+  }
+
+  private List<Map<String, String>> matching(Map<String, String> binding) {
+    if (binding.size() == rule.parameters().size()) {
+      return instances.containsKey(binding) ? List.of(binding) : List.of();
+    }
+    return instances.keySet().stream().filter(other -> contains(other, binding)).toList();
+  }
+
+  private static boolean contains(Map<String, String> outer, Map<String, String> inner) {
+    return outer.entrySet().containsAll(inner.entrySet());
+  }
+
+  private @Nullable Instance largestInside(Map<String, String> binding) {
+    Instance largest = null;
+    int largestSize = 0;
+    for (Set<String> level : levels) {
+      Map<String, String> inner = new HashMap<>(binding);
+      inner.keySet().retainAll(level);
+      if (inner.size() > largestSize && instances.containsKey(inner)) {
+        largest = instances.get(inner);
+        largestSize = inner.size();
+      }
+    }
+    return largest != null || !makesFreshInstances ? largest : fresh();
+  }
+
+  private Instance fresh() {
+    Evaluator literals = new Evaluator(Map.of(), List.of(), 0);
+    List<Object> values = rule.variables().stream().map(v -> literals.value(v.initial())).toList();
+    return new Instance(0, values, NO_DEADLINE, false);
+  }
+
+  private Step on(Map<String, String> binding, Instance old, TraceEvent event, Trigger trigger) {
+    List<Transition> lines =
+        rule.states().get(old.state).on().stream()
+            .filter(line -> line.triggers().contains(trigger))
+            .toList();
+    return step(binding, old, lines, event.fields(), event.timeNs());
+  }
+
+  private Step step(
+      Map<String, String> binding,
+      Instance old,
+      List<Transition> lines,
+      Map<String, Object> fields,
+      long timeNs) {
+    if (old.overflowed) {
+      return new Step(old, false);
+    }
+    Evaluator before = new Evaluator(fields, old.variables, timeNs);
+    try {
+      for (Transition line : lines) {
+        Expr guard = line.guard();
+        if (guard == null || before.holds(guard)) {
+          return take(line, binding, old, before);
+        }
+      }
+      return new Step(old, false);
+    } catch (ArithmeticException overflow) {
+      findings.add(new Finding(false, rule.name(), binding, timeNs, ""));
+      return new Step(new Instance(old.state, old.variables, NO_DEADLINE, true), true);
+    }
+  }
+
+  private Step take(Transition line, Map<String, String> binding, Instance old, Evaluator before) {
+    List<Object> variables = new ArrayList<>(old.variables);
+    for (Transition.Assignment assignment : line.assignments()) {
+      Expr.VariableRef variable = assignment.variable();
+      variables.set(variable.index(), before.valueAs(assignment.value(), variable.type()));
+    }
+    Step step =
+        switch (line.target()) {
+          case Transition.DONE -> new Step(null, false);
+          case Transition.STAY ->
+              new Step(
+                  new Instance(old.state, variables, old.deadlineNs, false),
+                  !line.assignments().isEmpty());
+          default -> {
+            long deadlineNs = deadlineNs(line, variables, before.timeNs());
+            yield new Step(new Instance(line.target(), variables, deadlineNs, false), true);
+          }
+        };
+    List<Expr> failure = line.failure();
+    if (failure != null) {
+      String message = failure.stream().map(before::text).collect(Collectors.joining());
+      findings.add(new Finding(true, rule.name(), binding, before.timeNs(), message));
+    }
+    return step;
+  }
+
+  private long deadlineNs(Transition entering, List<Object> variables, long entryNs) {
+    State state = rule.states().get(entering.target());
+    return switch (state.deadline()) {
+      case null -> NO_DEADLINE;
+      case Deadline.After after -> later(entryNs, after.durationNs());
+      case Deadline.At at -> {
+        long waitNs = entering.triggers().isEmpty() ? Deadline.MIN_WAIT_AFTER_TIMER_NS : 0;
+        long computedNs = (Long) new Evaluator(Map.of(), variables, entryNs).value(at.timeNs());
+        yield Math.max(computedNs, later(entryNs, waitNs));
+      }
+    };
+  }
+
+  private static long later(long timeNs, long durationNs) {
+    return timeNs > NO_DEADLINE - durationNs ? NO_DEADLINE : timeNs + durationNs;
+  }
+}
