@@ -23,4 +23,8 @@ public record Change(
     boolean inForce) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
+
+  Change withFiles(Map<String, String> files) {
+    return new Change(number, files, fresh, effectiveNs, typesBefore, inForce);
+  }
 }

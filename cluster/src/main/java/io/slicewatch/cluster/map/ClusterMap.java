@@ -1,5 +1,10 @@
 package io.slicewatch.cluster.map;
 
+import static io.slicewatch.cluster.map.SortedById.CHANGES;
+import static io.slicewatch.cluster.map.SortedById.LOGS;
+import static io.slicewatch.cluster.map.SortedById.MEMBERS;
+import static io.slicewatch.cluster.map.SortedById.SHARDS;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,32 +15,65 @@ import org.jspecify.annotations.Nullable;
  * <p>Every list is sorted by ID. Parts that a newer map does not change are the same objects, so a
  * reader can skip them cheaply. There are no logs and no shards until the cluster has two members.
  *
- * @param version grows with every decision
- * @param voters the members that run the controller
+ * @param version grows with every decision. Its millions are the controller's {@link #generation}
  * @param logs the verdict log and the lanes. A new lane appears in the same map that puts its
  *     change in force, and lanes are never removed
- * @param changes changes of rules or lanes, oldest first; only the last may not be in force yet.
- *     Those that no shard needs any more are dropped from the front
+ * @param changes changes of rules or lanes, oldest first; only the last may not be in force yet
  */
 public record ClusterMap(
     long version,
     Settings settings,
+    Control control,
     List<Member> members,
-    List<Integer> voters,
     List<LogChain> logs,
     List<Change> changes,
     List<ShardCopy> shards) {
+
+  public static final long VERSIONS_PER_GENERATION = 1_000_000;
+
+  /**
+   * The part that only the controller needs.
+   *
+   * @param seats the voters of this generation; the first stands for election first
+   * @param newLanes how many lanes the pending change adds
+   */
+  public record Control(List<Seat> seats, int nextNode, long nextCopy, int newLanes) {}
+
+  /** A map with nothing in it. */
+  public static ClusterMap empty(Settings settings) {
+    Control control = new Control(List.of(), 0, 0, 0);
+    return new ClusterMap(0, settings, control, List.of(), List.of(), List.of(), List.of());
+  }
+
+  /** Counts the sets of voters that the controller has had. */
+  public long generation() {
+    return version / VERSIONS_PER_GENERATION;
+  }
 
   public long sourceWaitNs() {
     return settings.sourceWaitNs();
   }
 
+  /** The members that run the controller. */
+  public List<Integer> voters() {
+    return control.seats().stream().map(Seat::node).toList();
+  }
+
   public @Nullable Member member(int id) {
-    return SortedById.find(members, Member::id, id);
+    return MEMBERS.find(members, id);
+  }
+
+  public boolean isUp(int node) {
+    Member member = member(node);
+    return member != null && member.up();
+  }
+
+  public @Nullable LogChain findLog(int id) {
+    return LOGS.find(logs, id);
   }
 
   public LogChain log(int id) {
-    LogChain log = SortedById.find(logs, LogChain::id, id);
+    LogChain log = findLog(id);
     if (log == null) {
       throw new IllegalArgumentException("no log " + id + " in map " + version);
     }
@@ -46,9 +84,9 @@ public record ClusterMap(
     return logs.isEmpty() ? logs : logs.subList(1, logs.size());
   }
 
-  /** The change with this number, or null if it is newer than this map or has been dropped. */
+  /** The change with this number, or null if it is newer than this map. */
   public @Nullable Change change(int number) {
-    return SortedById.find(changes, Change::number, number);
+    return CHANGES.find(changes, number);
   }
 
   /** The newest change that is in force. */
@@ -57,6 +95,64 @@ public record ClusterMap(
   }
 
   public @Nullable ShardCopy shard(long id) {
-    return SortedById.find(shards, ShardCopy::id, id);
+    return SHARDS.find(shards, id);
+  }
+
+  public ClusterMap withVersion(long newVersion) {
+    return new ClusterMap(newVersion, settings, control, members, logs, changes, shards);
+  }
+
+  public ClusterMap with(Settings newSettings) {
+    return new ClusterMap(version, newSettings, control, members, logs, changes, shards);
+  }
+
+  public ClusterMap withSeats(List<Seat> seats) {
+    return with(new Control(seats, control.nextNode, control.nextCopy, control.newLanes));
+  }
+
+  public ClusterMap withNewLanes(int count) {
+    return with(new Control(control.seats, control.nextNode, control.nextCopy, count));
+  }
+
+  /** Adds or replaces a member. */
+  public ClusterMap with(Member member) {
+    int nextNode = Math.max(control.nextNode, member.id() + 1);
+    Control counted = new Control(control.seats, nextNode, control.nextCopy, control.newLanes);
+    List<Member> edited = MEMBERS.edit(members, List.of(member), List.of());
+    return new ClusterMap(version, settings, counted, edited, logs, changes, shards);
+  }
+
+  /** Adds or replaces a log. */
+  public ClusterMap with(LogChain log) {
+    List<LogChain> edited = LOGS.edit(logs, List.of(log), List.of());
+    return new ClusterMap(version, settings, control, members, edited, changes, shards);
+  }
+
+  /** Adds or replaces a change. */
+  public ClusterMap with(Change change) {
+    List<Change> edited = CHANGES.edit(changes, List.of(change), List.of());
+    return new ClusterMap(version, settings, control, members, logs, edited, shards);
+  }
+
+  /** Adds or replaces a shard copy. */
+  public ClusterMap with(ShardCopy copy) {
+    long nextCopy = Math.max(control.nextCopy, copy.id() + 1);
+    Control counted = new Control(control.seats, control.nextNode, nextCopy, control.newLanes);
+    List<ShardCopy> edited = SHARDS.edit(shards, List.of(copy), List.of());
+    return new ClusterMap(version, settings, counted, members, logs, changes, edited);
+  }
+
+  private ClusterMap with(Control newControl) {
+    return new ClusterMap(version, settings, newControl, members, logs, changes, shards);
+  }
+
+  public ClusterMap withoutMember(int id) {
+    List<Member> edited = MEMBERS.edit(members, List.of(), List.of((long) id));
+    return new ClusterMap(version, settings, control, edited, logs, changes, shards);
+  }
+
+  public ClusterMap withoutShard(long id) {
+    List<ShardCopy> edited = SHARDS.edit(shards, List.of(), List.of(id));
+    return new ClusterMap(version, settings, control, members, logs, changes, edited);
   }
 }

@@ -6,6 +6,9 @@ package io.slicewatch.cluster.map;
  *
  * @param endpoint its {@code host:port}, for HTTP, emitters and peers alike
  * @param machine equal for nodes that fail together
+ * @param cores the cores that it can count on: its share, if nodes share a machine's
+ * @param bootId its latest process that the controller has heard from, or {@link #NO_BOOT}. A map
+ *     that names a process was decided after that process started
  * @param up whether the controller hears from it
  * @param draining whether its work is moving away, after which it stops being a member
  */
@@ -15,16 +18,23 @@ public record Member(
     String machine,
     int cores,
     long memoryBytes,
+    long bootId,
     boolean up,
     boolean draining) {
 
+  public static final long NO_BOOT = 0;
+
   /** A member that is up and takes work. */
   public static Member of(int id, String endpoint, String machine, int cores, long memoryBytes) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, true, false);
+    return new Member(id, endpoint, machine, cores, memoryBytes, NO_BOOT, true, false);
   }
 
   public Member withState(boolean up, boolean draining) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, up, draining);
+    return new Member(id, endpoint, machine, cores, memoryBytes, bootId, up, draining);
+  }
+
+  public Member withBoot(long newBootId) {
+    return new Member(id, endpoint, machine, cores, memoryBytes, newBootId, up, draining);
   }
 
   /** Whether new work may be placed here. */

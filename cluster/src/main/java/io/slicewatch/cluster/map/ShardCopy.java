@@ -2,12 +2,25 @@ package io.slicewatch.cluster.map;
 
 /**
  * One running copy of a range of positions. Splitting, merging, moving and repairing all create new
- * copies and remove old ones: a copy's range and node never change.
+ * copies and remove old ones: a copy's range and node never change, and its ID is never used again.
  *
  * @param firstPosition unsigned, inclusive
  * @param lastPosition unsigned, inclusive
  * @param founding whether it starts empty at the start of the logs, not from other copies
  * @param live whether it has caught up and synced a checkpoint of its own
+ * @param leaving whether it runs only until its replacements are live. The copies that are not
+ *     leaving cut the positions into ranges that do not overlap
  */
 public record ShardCopy(
-    long id, int node, long firstPosition, long lastPosition, boolean founding, boolean live) {}
+    long id,
+    int node,
+    long firstPosition,
+    long lastPosition,
+    boolean founding,
+    boolean live,
+    boolean leaving) {
+
+  public ShardCopy withState(boolean live, boolean leaving) {
+    return new ShardCopy(id, node, firstPosition, lastPosition, founding, live, leaving);
+  }
+}

@@ -8,4 +8,5 @@ import io.slicewatch.cluster.clock.ClusterClock;
  * @param bootId random, and new each time that the node's process starts
  * @param memoryBytes the memory that the node must stay inside
  */
-public record NodeServices(long bootId, ClusterClock clock, int cores, long memoryBytes) {}
+public record NodeServices(
+    long bootId, ClusterClock clock, int cores, long memoryBytes, Programs programs) {}

@@ -1,0 +1,12 @@
+package io.slicewatch.cluster.map;
+
+import io.slicewatch.cluster.runtime.Message;
+
+/**
+ * What a lane has cost its primary lately. The lane sends this to its node's agent every second or
+ * two, for the balancer.
+ *
+ * @param cpuCores CPU time divided by elapsed time
+ */
+public record LaneLoad(int lane, double cpuCores, double eventsPerSecond, int connections)
+    implements Message {}

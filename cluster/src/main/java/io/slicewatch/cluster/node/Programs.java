@@ -1,0 +1,92 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Compiles the cluster's rules once for a whole node. Any of the node's threads may call it.
+ *
+ * <p>The agent hands a map to the other actors only after the newest program in it has been built,
+ * so that a large rule file stalls no lane.
+ */
+public final class Programs {
+  private static final int CHANGES_KEPT = 4;
+
+  private record Key(int change, long fromNs) {}
+
+  private final Map<Key, Program> programs = new ConcurrentHashMap<>();
+  private final Map<Map<String, String>, RuleSet> ruleSets = new HashMap<>();
+
+  /**
+   * The program for the history up to and including a change. It is the same object for every
+   * caller, until that change comes into force and so gets a time.
+   */
+  public Program of(ClusterMap map, int change) {
+    Change last = map.change(change);
+    if (last == null) {
+      throw new IllegalArgumentException("no change " + change + " in map " + map.version());
+    }
+    Key key = new Key(change, fromNs(last));
+    Program program = programs.get(key);
+    return program != null ? program : build(map, key);
+  }
+
+  /** The program for the newest change, which may not be in force yet. */
+  public Program latest(ClusterMap map) {
+    return of(map, map.changes().getLast().number());
+  }
+
+  /**
+   * Compiles rule files that may become the cluster's.
+   *
+   * @throws io.slicewatch.rules.RuleException with every error found
+   */
+  synchronized RuleSet compile(ClusterMap map, Map<String, String> files) {
+    if (ruleSets.size() > map.changes().size() + CHANGES_KEPT) {
+      ruleSets
+          .keySet()
+          .retainAll(map.changes().stream().map(Change::ruleFiles).collect(Collectors.toSet()));
+    }
+    return ruleSets.computeIfAbsent(files, Programs::parse);
+  }
+
+  private synchronized Program build(ClusterMap map, Key key) {
+    Program program = programs.get(key);
+    if (program == null) {
+      List<AppliedRules> history = new ArrayList<>();
+      for (Change change : map.changes().subList(0, key.change + 1)) {
+        Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
+        history.add(new AppliedRules(compile(map, change.ruleFiles()), fromNs(change), past));
+      }
+      program = Program.of(history, map.settings().clusterId());
+      programs.keySet().removeIf(other -> Math.abs(other.change - key.change) > CHANGES_KEPT);
+      programs.put(key, program);
+    }
+    return program;
+  }
+
+  private static long fromNs(Change change) {
+    if (change.number() == 0) {
+      return Long.MIN_VALUE;
+    }
+    return change.inForce() ? change.effectiveNs() : AppliedRules.PENDING;
+  }
+
+  private static RuleSet parse(Map<String, String> files) {
+    List<RuleFile> sorted = new ArrayList<>();
+    new TreeMap<>(files).forEach((name, text) -> sorted.add(new RuleFile(name, text)));
+    return sorted.isEmpty() ? RuleSet.EMPTY : RuleSet.compile(sorted);
+  }
+}
