@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -15,5 +16,10 @@ import java.util.Map;
 public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change, long markNs) {
   public long ofType(String eventType) {
     return lagging.getOrDefault(eventType, commonNs);
+  }
+
+  /** The latest frontier of any of these types. */
+  public long ofAny(List<String> eventTypes) {
+    return eventTypes.stream().mapToLong(this::ofType).max().orElse(commonNs);
   }
 }

@@ -1,0 +1,103 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.log.Log;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.ArrayDeque;
+
+/**
+ * The primary's end of the log: the entry being written, the state once everything written so far
+ * has committed, and the replies that wait for that.
+ *
+ * <p>Every reply waits for the commit of a later entry, even one that acknowledges nothing new. So
+ * a deposed primary falls silent, and its emitters go and look for the new one.
+ */
+final class Draft implements RecordSink {
+  private record Waiting(long offset, Runnable reply) {}
+
+  private final Log log;
+  private final LaneState state;
+  private final EntryFormat.Writer writer = new EntryFormat.Writer();
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private long offset;
+
+  Draft(Log log, LaneState committed) {
+    this.log = log;
+    this.state = committed.copy();
+    this.offset = log.committedEnd();
+    state.writingAt(offset);
+  }
+
+  LaneState state() {
+    return state;
+  }
+
+  int size() {
+    return writer.size();
+  }
+
+  boolean hasRecords() {
+    return !writer.isEmpty();
+  }
+
+  long entriesInFlight() {
+    return offset - log.committedEnd();
+  }
+
+  int waitingReplies() {
+    return waiting.size();
+  }
+
+  /** Runs a task once all that has been written so far is committed. */
+  void afterCommit(Runnable reply) {
+    waiting.add(new Waiting(offset, reply));
+  }
+
+  void committed(long committedOffset) {
+    while (!waiting.isEmpty() && waiting.element().offset <= committedOffset) {
+      waiting.remove().reply.run();
+    }
+  }
+
+  /** Ends the entry with a frontier, and appends it. */
+  @Override
+  public void frontier(LaneFrontier frontier) {
+    writer.frontier(frontier);
+    state.frontier(frontier);
+    state.writingAt(++offset);
+    log.append(writer.take());
+  }
+
+  @Override
+  public void events(
+      int ref, long firstSequence, int count, long lastNs, byte[] bytes, int from, int length) {
+    writer.events(ref, firstSequence, count, lastNs, bytes, from, length);
+    state.events(ref, firstSequence, count, lastNs, bytes, from, length);
+  }
+
+  @Override
+  public void refused(
+      int ref,
+      long sequence,
+      boolean wasEvent,
+      long placeNs,
+      long originalNs,
+      int schemaIndex,
+      byte[] keys,
+      int from,
+      int length) {
+    writer.refused(ref, sequence, wasEvent, placeNs, originalNs, schemaIndex, keys, from, length);
+    state.refused(ref, sequence, wasEvent, placeNs, originalNs, schemaIndex, keys, from, length);
+  }
+
+  @Override
+  public void note(Note note) {
+    writer.note(note);
+    state.note(note);
+  }
+
+  @Override
+  public void gap(GapNotice notice) {
+    writer.gap(notice);
+    state.gap(notice);
+  }
+}

@@ -1,0 +1,174 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The bytes of a lane's entries: a version, then tagged records, of which the last is a frontier.
+ * The log adds the checksum.
+ */
+final class EntryFormat {
+  private static final int VERSION = 1;
+  private static final int EVENTS = 1;
+  private static final int REFUSED = 2;
+  private static final int NOTE = 3;
+  private static final int GAP = 4;
+  private static final int FRONTIER = 5;
+
+  private EntryFormat() {}
+
+  /** Builds one entry after another. */
+  static final class Writer implements RecordSink {
+    private final ByteWriter out = new ByteWriter(1 << 10);
+
+    Writer() {
+      out.writeByte(VERSION);
+    }
+
+    int size() {
+      return out.size();
+    }
+
+    boolean isEmpty() {
+      return out.size() == 1;
+    }
+
+    byte[] take() {
+      byte[] entry = out.toArray();
+      out.clear();
+      out.writeByte(VERSION);
+      return entry;
+    }
+
+    @Override
+    public void events(
+        int ref, long firstSequence, int count, long lastNs, byte[] bytes, int offset, int length) {
+      begin(EVENTS, ref, firstSequence);
+      out.writeVarint(count);
+      out.writeLong(lastNs);
+      out.writeVarint(length);
+      out.writeRaw(bytes, offset, length);
+    }
+
+    @Override
+    public void refused(
+        int ref,
+        long sequence,
+        boolean wasEvent,
+        long placeNs,
+        long originalNs,
+        int schemaIndex,
+        byte[] keys,
+        int offset,
+        int length) {
+      begin(REFUSED, ref, sequence);
+      out.writeByte(wasEvent ? 1 : 0);
+      out.writeLong(placeNs);
+      out.writeLong(originalNs);
+      out.writeVarint(schemaIndex);
+      out.writeVarint(length);
+      out.writeRaw(keys, offset, length);
+    }
+
+    @Override
+    public void note(Note note) {
+      out.writeByte(NOTE);
+      out.writeByte(Note.KINDS.indexOf(note.getClass()));
+      out.writeBytes(Codec.encode(note));
+    }
+
+    @Override
+    public void gap(GapNotice notice) {
+      out.writeByte(GAP);
+      out.writeBytes(notice.encode());
+    }
+
+    @Override
+    public void frontier(LaneFrontier frontier) {
+      out.writeByte(FRONTIER);
+      out.writeLong(frontier.commonNs());
+      out.writeVarint(frontier.lagging().size());
+      frontier
+          .lagging()
+          .forEach((type, timeNs) -> {
+            out.writeString(type);
+            out.writeVarint(frontier.commonNs() - timeNs);
+          });
+      out.writeVarint(frontier.change());
+      out.writeLong(frontier.markNs());
+    }
+
+    private void begin(int tag, int ref, long sequence) {
+      out.writeByte(tag);
+      out.writeVarint(ref);
+      out.writeVarint(sequence);
+    }
+  }
+
+  static void read(byte[] entry, RecordSink sink) {
+    ByteReader in = new ByteReader(entry, 0, entry.length);
+    int version = in.readByte();
+    if (version != VERSION) {
+      throw new IllegalStateException("a lane's entry has the unknown version " + version);
+    }
+    while (in.hasMore()) {
+      int tag = in.readByte();
+      switch (tag) {
+        case EVENTS -> readEvents(in, sink);
+        case REFUSED -> readRefused(in, sink);
+        case NOTE -> {
+          Class<? extends Note> kind = Note.KINDS.get(in.readByte());
+          sink.note(Codec.decode(in.readBytes(), kind));
+        }
+        case GAP -> {
+          int length = in.readCount();
+          sink.gap(GapNotice.decode(entry, in.skip(length), length));
+        }
+        case FRONTIER -> sink.frontier(readFrontier(in));
+        default -> throw new IllegalStateException("a lane's entry has the unknown tag " + tag);
+      }
+    }
+  }
+
+  private static void readEvents(ByteReader in, RecordSink sink) {
+    int ref = in.readCount();
+    long firstSequence = in.readVarint();
+    int count = in.readCount();
+    long lastNs = in.readLong();
+    int length = in.readCount();
+    sink.events(ref, firstSequence, count, lastNs, in.array(), in.skip(length), length);
+  }
+
+  private static void readRefused(ByteReader in, RecordSink sink) {
+    int ref = in.readCount();
+    long sequence = in.readVarint();
+    boolean wasEvent = in.readByte() != 0;
+    long placeNs = in.readLong();
+    long originalNs = in.readLong();
+    int schemaIndex = in.readCount();
+    int length = in.readCount();
+    sink.refused(
+        ref,
+        sequence,
+        wasEvent,
+        placeNs,
+        originalNs,
+        schemaIndex,
+        in.array(),
+        in.skip(length),
+        length);
+  }
+
+  private static LaneFrontier readFrontier(ByteReader in) {
+    long commonNs = in.readLong();
+    Map<String, Long> lagging = new TreeMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      lagging.put(in.readString(), commonNs - in.readVarint());
+    }
+    return new LaneFrontier(commonNs, lagging, in.readCount(), in.readLong());
+  }
+}

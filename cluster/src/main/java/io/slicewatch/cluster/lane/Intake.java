@@ -1,0 +1,245 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.wire.BlockWriter;
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.EventCursor;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Varints;
+import io.slicewatch.wire.WireException;
+import java.util.List;
+
+/**
+ * Takes the records of data frames into the log, exactly once each.
+ *
+ * <p>Nearly every frame is one run of acceptable records, which is validated and then logged as the
+ * emitter wrote it. A repeated, late or unknown record ends the run and is dealt with on its own.
+ */
+final class Intake {
+  /** Hears what could not be taken from a frame. */
+  interface Refusals {
+    /** These records became a gap. */
+    void refused(long firstSequence, int count, DropReason reason);
+
+    /** The records from this one on must be sent again later. */
+    void heldBack(long fromSequence);
+  }
+
+  /**
+   * An emitter that stamps with the cluster's clock runs ahead of it only by the cluster's own
+   * fault, which must make no gap. Its events wait, unless they would wait longer than this.
+   */
+  private static final long MAX_CLOCK_WAIT_NS = 60_000_000_000L;
+
+  private final Draft draft;
+  private final Watch watch;
+  private final SourceGaps gaps;
+  private final EventCursor cursor = new EventCursor();
+  private byte[] scratch = new byte[0];
+  private long accepted;
+
+  // The run of records that is not logged yet.
+  private int runOffset;
+  private int runEnd;
+  private int runCount;
+  private long runFirstNs;
+  private long runLastNs;
+
+  Intake(Draft draft, Watch watch, SourceGaps gaps) {
+    this.draft = draft;
+    this.watch = watch;
+    this.gaps = gaps;
+  }
+
+  /** The events taken in this term. */
+  long accepted() {
+    return accepted;
+  }
+
+  void take(
+      Source source, DataFrame frame, byte[] bytes, long nowNs, long horizonNs, Refusals refusals) {
+    if (source.ended() || frame.firstSequence() > source.nextSequence) {
+      return;
+    }
+    long endSequence = frame.firstSequence() + frame.count();
+    if (endSequence > source.nextSequence) {
+      watch.heard(source);
+      try {
+        takeRecords(source, frame, bytes, nowNs, horizonNs, refusals);
+      } catch (WireException malformed) {
+        logRun(source, frame);
+        refuseMalformed(source, endSequence, Math.max(nowNs, source.lastNs), refusals);
+      }
+      watch.promised(source, source.lastNs - 1, nowNs);
+    }
+    if (source.nextSequence >= endSequence) {
+      watch.promised(source, frame.promiseNs(), nowNs);
+    }
+  }
+
+  private void takeRecords(
+      Source source, DataFrame frame, byte[] bytes, long nowNs, long horizonNs, Refusals refusals) {
+    Declarations declared = source.declarations;
+    LaneFrontier frontier = draft.state().frontier();
+    long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
+    long latestNs = Math.min(horizonNs, aheadNs);
+    long wildNs = source.info.ownTimes() ? aheadNs : nowNs + MAX_CLOCK_WAIT_NS;
+    long endSequence = frame.firstSequence() + frame.count();
+    cursor.reset(declared.layouts, bytes, frame.blockOffset(), frame.blockLength());
+    for (long sequence = frame.firstSequence(); sequence < endSequence; sequence++) {
+      if (!cursor.nextChecked()) {
+        throw new WireException("a block has fewer records than its frame says");
+      }
+      long timeNs = cursor.timeNs();
+      if (sequence < source.nextSequence) {
+        continue;
+      }
+      if (timeNs > latestNs && (timeNs <= wildNs || horizonNs < nowNs)) {
+        logRun(source, frame);
+        watch.promised(source, Math.min(timeNs - 1, nowNs), nowNs);
+        watch.heldBack(source);
+        refusals.heldBack(sequence);
+        return;
+      }
+      if (cursor.kind() == EventCursor.Kind.UNKNOWN) {
+        logRun(source, frame);
+        takeStretch(source, aheadNs);
+        continue;
+      }
+      int schema = cursor.schemaIndex();
+      boolean late =
+          timeNs < source.lastNs
+              || (timeNs <= frontier.commonNs()
+                  && timeNs <= frontier.ofType(declared.names.get(schema)));
+      if (late || timeNs > wildNs) {
+        logRun(source, frame);
+        refuse(source, late ? DropReason.LATE : DropReason.FUTURE, nowNs, refusals);
+      } else {
+        noteUse(declared, schema, timeNs);
+        extendRun(declared, schema, timeNs);
+      }
+    }
+    logRun(source, frame);
+  }
+
+  private void extendRun(Declarations declared, int schema, long timeNs) {
+    if (runCount++ == 0) {
+      runOffset = cursor.recordOffset();
+      runFirstNs = timeNs;
+    }
+    runEnd = cursor.recordEnd();
+    runLastNs = timeNs;
+    if (cursor.kind() == EventCursor.Kind.EVENT) {
+      declared.taken[schema]++;
+      accepted++;
+    }
+  }
+
+  private void logRun(Source source, DataFrame frame) {
+    if (runCount == 0) {
+      return;
+    }
+    byte[] bytes = cursor.bytes();
+    int offset = runOffset;
+    int length = runEnd - runOffset;
+    if (offset != frame.blockOffset()) {
+      length = rebase(bytes);
+      bytes = scratch;
+      offset = 0;
+    }
+    draft.events(source.ref(), source.nextSequence, runCount, runLastNs, bytes, offset, length);
+    runCount = 0;
+  }
+
+  /** Copies the run with its first time in full, as a block needs it, and gives its length. */
+  private int rebase(byte[] bytes) {
+    reserve(runEnd - runOffset + BlockWriter.MAX_OVERHEAD_BYTES);
+    int time = runOffset + Varints.length(bytes, runOffset);
+    int body = time + Varints.length(bytes, time);
+    System.arraycopy(bytes, runOffset, scratch, 0, time - runOffset);
+    int at = Varints.write(runFirstNs, scratch, time - runOffset);
+    System.arraycopy(bytes, body, scratch, at, runEnd - body);
+    return at + runEnd - body;
+  }
+
+  private void refuse(Source source, DropReason reason, long nowNs, Refusals refusals) {
+    int schema = cursor.schemaIndex();
+    long openNs = draft.state().frontier().ofType(source.declarations.names.get(schema)) + 1;
+    // A time from the future says nothing, so that event counts as happening on arrival.
+    long originalNs = Math.max(source.lastNs, reason == DropReason.LATE ? cursor.timeNs() : nowNs);
+    long sequence = source.nextSequence;
+    boolean wasEvent = cursor.kind() == EventCursor.Kind.EVENT;
+    noteUse(source.declarations, schema, originalNs);
+    reserve(cursor.valuesLength());
+    int length = cursor.copyKeys(scratch, 0);
+    draft.refused(
+        source.ref(),
+        sequence,
+        wasEvent,
+        Math.max(openNs, originalNs),
+        originalNs,
+        schema,
+        scratch,
+        0,
+        length);
+    if (wasEvent) {
+      refusals.refused(sequence, 1, reason);
+    }
+  }
+
+  private void takeStretch(Source source, long aheadNs) {
+    List<String> names = source.declarations.names;
+    int schema = cursor.schemaIndex();
+    Gap.Reason reason =
+        switch (cursor.reason()) {
+          case OVERFLOW -> Gap.Reason.OVERFLOW;
+          case MALFORMED -> Gap.Reason.MALFORMED;
+          case FUTURE -> Gap.Reason.FUTURE;
+          case LATE -> Gap.Reason.LATE;
+        };
+    long fromNs = cursor.timeNs() > aheadNs ? source.promiseNs + 1 : cursor.timeNs();
+    stretch(
+        source,
+        schema < 0 ? names : List.of(names.get(schema)),
+        fromNs,
+        Math.min(cursor.untilNs(), aheadNs),
+        reason);
+    draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0));
+  }
+
+  private void refuseMalformed(Source source, long endSequence, long untilNs, Refusals refusals) {
+    long sequence = source.nextSequence;
+    long fromNs = Math.max(source.lastNs, source.promiseNs + 1);
+    stretch(source, source.declarations.names, fromNs, untilNs, Gap.Reason.MALFORMED);
+    draft.note(new Note.Skipped(source.ref(), endSequence, endSequence - sequence));
+    refusals.refused(sequence, (int) (endSequence - sequence), DropReason.MALFORMED);
+  }
+
+  private void stretch(
+      Source source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
+    types.forEach(type -> noteUse(type, fromNs));
+    gaps.stretch(source, types, fromNs, untilNs, reason);
+  }
+
+  private void noteUse(Declarations declared, int schema, long timeNs) {
+    if (timeNs < declared.notedFromNs[schema]) {
+      declared.notedFromNs[schema] = noteUse(declared.names.get(schema), timeNs);
+    }
+  }
+
+  /** Makes sure that the type counts as used by this time, and gives the time of its first use. */
+  private long noteUse(String type, long timeNs) {
+    long firstNs = draft.state().firstUseNs().getOrDefault(type, Long.MAX_VALUE);
+    if (timeNs < firstNs) {
+      draft.note(new Note.TypeUsed(type, timeNs));
+    }
+    return Math.min(timeNs, firstNs);
+  }
+
+  private void reserve(int length) {
+    if (scratch.length < length) {
+      scratch = new byte[Math.max(length, 2 * scratch.length)];
+    }
+  }
+}

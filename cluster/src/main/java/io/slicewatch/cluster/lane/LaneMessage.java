@@ -1,0 +1,44 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.wire.SourceInfo;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What operators ask of a lane's primary. Each request goes to every lane. */
+public interface LaneMessage extends Message {
+  /**
+   * Asks for a {@link LaneStatus}.
+   *
+   * @param allSources whether to list every open source, or only those that something waits for
+   */
+  record Query(boolean allSources) implements LaneMessage {}
+
+  /**
+   * Declares silent sources dead, which ends their gaps. The answer is {@link Retired}.
+   *
+   * @param names the sources to retire
+   * @param liveHosts if given, the sources on all other hosts are retired too
+   */
+  record Retire(Set<String> names, @Nullable Set<String> liveHosts) implements LaneMessage {
+    boolean chooses(SourceInfo source) {
+      return names.contains(source.name())
+          || (liveHosts != null && !liveHosts.contains(source.host()));
+    }
+  }
+
+  /**
+   * The retirement is committed.
+   *
+   * @param stillHeard the chosen sources that were left alone, because they are not silent
+   */
+  record Retired(List<String> retired, List<String> stillHeard) implements LaneMessage {}
+
+  /** Dismisses one gap, or {@link Gap#ALL}. The answer is {@link Dismissed}. */
+  record Dismiss(long gapId) implements LaneMessage {}
+
+  /** The dismissal is committed. */
+  record Dismissed() implements LaneMessage {}
+}

@@ -1,0 +1,32 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.wire.EventCursor;
+
+/** Takes what shards need from an entry of a lane's log. Arrays are valid only during a call. */
+public interface LaneRecords {
+  /** A block for {@link EventCursor}, of events and lost events. It has no unknown stretch. */
+  void events(
+      LaneSource source, long firstSequence, int count, byte[] bytes, int offset, int length);
+
+  /**
+   * An event that the lane refused, with the values of its keys.
+   *
+   * @param placeNs its place in time, after its type's frontier
+   * @param originalNs when it happened, which is no later
+   */
+  void refused(
+      LaneSource source,
+      long sequence,
+      long placeNs,
+      long originalNs,
+      int schemaIndex,
+      byte[] keys,
+      int offset,
+      int length);
+
+  void gap(GapNotice notice);
+
+  /** Comes last in every entry. */
+  void frontier(LaneFrontier frontier);
+}

@@ -1,0 +1,293 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.SourceInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a lane's log adds up to: its sources, the event types used so far, and its frontier. */
+final class LaneState implements RecordSink {
+  private static final int HEAD_VERSION = 1;
+
+  /** A retired source may come back, and then only its old sequence number removes repeats. */
+  private static final int REMEMBERED_RETIRED = 10_000;
+
+  private record Identity(String name, long incarnation) {}
+
+  /** The stored form. Declarations are listed once, and sources refer to them by index. */
+  record Head(
+      int version,
+      int nextRef,
+      long greatestNs,
+      LaneFrontier frontier,
+      Map<String, Long> firstUseNs,
+      List<List<EventSchema>> declarations,
+      List<StoredSource> sources) {}
+
+  /** One source in a {@link Head}. */
+  record StoredSource(
+      int ref,
+      String name,
+      long incarnation,
+      String host,
+      long pid,
+      boolean ownTimes,
+      int declarations,
+      long next,
+      long refused,
+      long lastNs,
+      Note.Phase phase,
+      long gap,
+      long sinceNs,
+      long phaseOffset) {}
+
+  private final Map<Integer, Source> byRef = new LinkedHashMap<>();
+  private final Map<Identity, Source> byIdentity = new HashMap<>();
+  private final Map<List<EventSchema>, Declarations> declarations = new LinkedHashMap<>();
+  private final Map<String, Long> firstUseNs = new TreeMap<>();
+  private LaneFrontier frontier;
+  private int nextRef;
+  private int openSources;
+  private long greatestNs;
+  private long offset;
+
+  /** The state of an empty lane that accepts nothing before {@code fromNs}. */
+  LaneState(long fromNs) {
+    frontier = new LaneFrontier(Math.max(0, fromNs - 1), Map.of(), 0, 0);
+  }
+
+  static LaneState fromHead(byte[] bytes) {
+    Head head = Codec.decode(bytes, Head.class);
+    if (head.version() != HEAD_VERSION) {
+      throw new IllegalStateException("a lane's head has the unknown version " + head.version());
+    }
+    return of(head);
+  }
+
+  byte[] toHead() {
+    return Codec.encode(head());
+  }
+
+  LaneState copy() {
+    return of(head());
+  }
+
+  void apply(long entryOffset, byte[] entry) {
+    offset = entryOffset;
+    EntryFormat.read(entry, this);
+  }
+
+  /** Tells the state the offset of the entry that the next records belong to. */
+  void writingAt(long entryOffset) {
+    offset = entryOffset;
+  }
+
+  /** Forgets the sources that ended before every entry that can still be read. */
+  void trim(long trimOffset) {
+    long spareRetired =
+        byRef.values().stream().filter(s -> s.phase == Note.Phase.RETIRED).count()
+            - REMEMBERED_RETIRED;
+    Set<Declarations> used = new HashSet<>();
+    for (Iterator<Source> all = byRef.values().iterator(); all.hasNext(); ) {
+      Source source = all.next();
+      boolean unread = source.ended() && source.phaseOffset < trimOffset;
+      if (unread && (source.phase == Note.Phase.CLOSED || spareRetired-- > 0)) {
+        all.remove();
+        byIdentity.remove(identityOf(source.info), source);
+      } else {
+        used.add(source.declarations);
+      }
+    }
+    declarations.values().retainAll(used);
+  }
+
+  Source source(int ref) {
+    return Objects.requireNonNull(byRef.get(ref), "the log names a source that it never opened");
+  }
+
+  @Nullable Source find(SourceInfo info) {
+    return byIdentity.get(identityOf(info));
+  }
+
+  Collection<Source> sources() {
+    return byRef.values();
+  }
+
+  int openSources() {
+    return openSources;
+  }
+
+  Collection<Declarations> declarations() {
+    return declarations.values();
+  }
+
+  boolean declares(List<EventSchema> schemas) {
+    return declarations.containsKey(schemas);
+  }
+
+  Map<String, Long> firstUseNs() {
+    return firstUseNs;
+  }
+
+  int nextRef() {
+    return nextRef;
+  }
+
+  /** The greatest time of any record so far. */
+  long greatestNs() {
+    return Math.max(greatestNs, frontier.commonNs());
+  }
+
+  LaneFrontier frontier() {
+    return frontier;
+  }
+
+  @Override
+  public void frontier(LaneFrontier next) {
+    frontier = next;
+  }
+
+  @Override
+  public void events(
+      int ref, long firstSequence, int count, long lastNs, byte[] bytes, int from, int length) {
+    Source source = source(ref);
+    source.nextSequence = firstSequence + count;
+    source.lastNs = lastNs;
+    greatestNs = Math.max(greatestNs, lastNs);
+  }
+
+  @Override
+  public void refused(
+      int ref,
+      long sequence,
+      boolean wasEvent,
+      long placeNs,
+      long originalNs,
+      int schemaIndex,
+      byte[] keys,
+      int from,
+      int length) {
+    Source source = source(ref);
+    source.nextSequence = sequence + 1;
+    source.refused += wasEvent ? 1 : 0;
+    source.lastNs = Math.max(source.lastNs, originalNs);
+    greatestNs = Math.max(greatestNs, placeNs);
+  }
+
+  @Override
+  public void gap(GapNotice notice) {
+    greatestNs = Math.max(greatestNs, notice.atNs());
+  }
+
+  @Override
+  public void note(Note note) {
+    switch (note) {
+      case Note.Opened opened -> {
+        Source source =
+            add(opened.ref(), SourceInfo.decode(opened.info(), 0, opened.info().length));
+        source.nextSequence = opened.nextSequence();
+        source.lastNs = opened.earliestNs();
+        nextRef = opened.ref() + 1;
+      }
+      case Note.Skipped skipped -> {
+        Source source = source(skipped.ref());
+        source.nextSequence = skipped.nextSequence();
+        source.refused += skipped.refused();
+      }
+      case Note.Standing standing ->
+          stand(
+              source(standing.ref()),
+              standing.phase(),
+              standing.gapId(),
+              standing.sinceNs(),
+              offset);
+      case Note.TypeUsed used -> firstUseNs.merge(used.type(), used.firstNs(), Math::min);
+    }
+  }
+
+  private void stand(Source source, Note.Phase phase, long gapId, long sinceNs, long atOffset) {
+    openSources -= source.ended() ? 0 : 1;
+    source.phase = phase;
+    source.gapId = gapId;
+    source.sinceNs = sinceNs;
+    source.phaseOffset = atOffset;
+    openSources += source.ended() ? 0 : 1;
+  }
+
+  private Source add(int ref, SourceInfo info) {
+    Source source =
+        new Source(ref, info, declarations.computeIfAbsent(info.schemas(), Declarations::new));
+    byRef.put(ref, source);
+    byIdentity.put(identityOf(info), source);
+    openSources++;
+    return source;
+  }
+
+  private static Identity identityOf(SourceInfo info) {
+    return new Identity(info.name(), info.incarnation());
+  }
+
+  private Head head() {
+    Map<Declarations, Integer> indexes = new HashMap<>();
+    declarations.values().forEach(each -> indexes.put(each, indexes.size()));
+    List<StoredSource> stored = new ArrayList<>();
+    for (Source s : byRef.values()) {
+      stored.add(
+          new StoredSource(
+              s.ref(),
+              s.info.name(),
+              s.info.incarnation(),
+              s.info.host(),
+              s.info.pid(),
+              s.info.ownTimes(),
+              Objects.requireNonNull(indexes.get(s.declarations)),
+              s.nextSequence,
+              s.refused,
+              s.lastNs,
+              s.phase,
+              s.gapId,
+              s.sinceNs,
+              s.phaseOffset));
+    }
+    return new Head(
+        HEAD_VERSION,
+        nextRef,
+        greatestNs,
+        frontier,
+        firstUseNs,
+        List.copyOf(declarations.keySet()),
+        stored);
+  }
+
+  private static LaneState of(Head head) {
+    LaneState state = new LaneState(0);
+    state.nextRef = head.nextRef();
+    state.greatestNs = head.greatestNs();
+    state.frontier = head.frontier();
+    state.firstUseNs.putAll(head.firstUseNs());
+    for (StoredSource s : head.sources()) {
+      List<EventSchema> schemas = head.declarations().get(s.declarations());
+      Source source =
+          state.add(
+              s.ref(),
+              new SourceInfo(s.name(), s.incarnation(), s.host(), s.pid(), s.ownTimes(), schemas));
+      source.nextSequence = s.next();
+      source.refused = s.refused();
+      source.lastNs = s.lastNs();
+      state.stand(source, s.phase(), s.gap(), s.sinceNs(), s.phaseOffset());
+    }
+    return state;
+  }
+}

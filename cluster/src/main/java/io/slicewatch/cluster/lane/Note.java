@@ -1,0 +1,43 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.wire.SourceInfo;
+import java.util.List;
+
+/** A rare record of a lane's log, which only the lane itself reads. */
+sealed interface Note {
+  /** Every kind. The order is stored. */
+  List<Class<? extends Note>> KINDS =
+      List.of(Opened.class, Skipped.class, Standing.class, TypeUsed.class);
+
+  /**
+   * A source's first contact.
+   *
+   * @param info an encoded {@link SourceInfo}
+   */
+  record Opened(int ref, byte[] info, long nextSequence, long earliestNs) implements Note {}
+
+  /** Sequence numbers that were used up without a record of their own. */
+  record Skipped(int ref, long nextSequence, long refused) implements Note {}
+
+  /**
+   * A source's new phase.
+   *
+   * @param gapId its open gap, or 0
+   * @param sinceNs where that gap starts, or when the source ended
+   */
+  record Standing(int ref, Phase phase, long gapId, long sinceNs) implements Note {}
+
+  /** The earliest time so far of an event of this type. */
+  record TypeUsed(String type, long firstNs) implements Note {}
+
+  /** Where a source is in its life. */
+  enum Phase {
+    WATCHED,
+    /** It was silent for too long, and has an open gap. */
+    SILENT,
+    /** The same, but an operator has dismissed the gap. */
+    DISMISSED,
+    CLOSED,
+    RETIRED
+  }
+}

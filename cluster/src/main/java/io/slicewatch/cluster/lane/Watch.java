@@ -1,0 +1,161 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.wire.Protocol;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Turns the sources' promises into frontiers, and silence into gaps.
+ *
+ * <p>Sources that keep up share one common frontier, so that shards sort once for all rules. A
+ * source that falls behind the others is overdue, and holds back only the types that it declared.
+ *
+ * <p>Silence is measured on a clock of its own, which runs only while the lane commits. A pause or
+ * an outage of the cluster therefore counts against no source.
+ */
+final class Watch {
+  /** How far the frontier stays behind the clock, so that a new source's first events fit in. */
+  static final long NEWCOMER_SLACK_NS = 300_000_000;
+
+  /** How much further behind than that a promise may be before its source is overdue. */
+  private static final long OVERDUE_NS = 250_000_000;
+
+  /** A longer time between two commits is an outage, in which the lane heard nobody. */
+  private static final long OUTAGE_NS = 1_000_000_000;
+
+  // After an outage, the frontier waits for sources that were born during it. After a failover the
+  // wait is shorter, because emitters are still trying often and alerts are still nearly on time.
+  private static final long FAILOVER_NS = 4_000_000_000L;
+  private static final long WAIT_AFTER_FAILOVER_NS = 500_000_000;
+  private static final long WAIT_AFTER_OUTAGE_NS = 3_000_000_000L;
+
+  /** A source counts as held back, not as overdue, for this long after backpressure. */
+  private static final long HELD_BACK_NS = 1_000_000_000;
+
+  private final LaneState state;
+  private final SourceGaps gaps;
+  private final ClusterClock clock;
+  private long listenedNs;
+  private long lastCommitNs;
+  private long frozenUntilNs;
+
+  Watch(LaneState state, SourceGaps gaps, ClusterClock clock, boolean newLane) {
+    this.state = state;
+    this.gaps = gaps;
+    this.clock = clock;
+    this.lastCommitNs = newLane ? clock.nowNs() : state.frontier().commonNs() + NEWCOMER_SLACK_NS;
+    for (Source source : state.sources()) {
+      source.holdsFrontier = source.phase == Note.Phase.WATCHED;
+      source.promiseNs =
+          source.holdsFrontier
+              ? state.frontier().ofAny(source.declarations.names)
+              : source.sinceNs - 1;
+      source.promiseNs = Math.max(source.promiseNs, source.lastNs - 1);
+    }
+  }
+
+  void committed() {
+    long nowNs = clock.nowNs();
+    long sinceNs = nowNs - lastCommitNs;
+    if (sinceNs <= OUTAGE_NS) {
+      listenedNs += Math.max(0, sinceNs);
+    } else {
+      long waitNs = sinceNs <= FAILOVER_NS ? WAIT_AFTER_FAILOVER_NS : WAIT_AFTER_OUTAGE_NS;
+      frozenUntilNs = Math.max(frozenUntilNs, nowNs + waitNs);
+    }
+    lastCommitNs = nowNs;
+  }
+
+  /** The source is alive and has moved on, so the lane waits for it again. */
+  void heard(Source source) {
+    source.heardAtNs = listenedNs;
+    source.holdsFrontier = !source.ended();
+  }
+
+  /** Takes a promise. One that is stuck in the past is as good as silence. */
+  void promised(Source source, long promiseNs, long nowNs) {
+    if (promiseNs > source.promiseNs) {
+      source.promiseNs =
+          Math.max(source.promiseNs, Math.min(promiseNs, nowNs + Protocol.MAX_AHEAD_NS));
+      heard(source);
+    }
+  }
+
+  /** The lane has refused a source's events for now, which is no fault of the source. */
+  void heldBack(Source source) {
+    source.heldBackUntilNs = listenedNs + HELD_BACK_NS;
+    heard(source);
+  }
+
+  boolean isHeldBack(Source source) {
+    return source.heldBackUntilNs > listenedNs;
+  }
+
+  long silentForNs(Source source) {
+    return listenedNs - source.heardAtNs;
+  }
+
+  /** Whether the frontier stands still for sources that were born during an outage. */
+  boolean waitsForNewcomers() {
+    long nowNs = clock.nowNs();
+    return nowNs < frozenUntilNs || nowNs - lastCommitNs > OUTAGE_NS;
+  }
+
+  /**
+   * Opens and ends the gaps that are due, and gives the next frontier.
+   *
+   * @param horizonNs the latest time that the lane admits at present
+   */
+  LaneFrontier advance(long sourceWaitNs, long horizonNs) {
+    LaneFrontier before = state.frontier();
+    if (waitsForNewcomers()) {
+      return before;
+    }
+    long commonNs = Math.min(clock.nowNs() - NEWCOMER_SLACK_NS, horizonNs);
+    long overdueNs = commonNs - OVERDUE_NS;
+    Map<Declarations, Long> overdue = new HashMap<>();
+    for (Source source : state.sources()) {
+      if (!source.holdsFrontier || !isStillAwaited(source, sourceWaitNs)) {
+        continue;
+      }
+      if (source.promiseNs >= before.commonNs()
+          && (source.promiseNs >= overdueNs || isHeldBack(source))) {
+        commonNs = Math.min(commonNs, source.promiseNs);
+      } else {
+        overdue.merge(source.declarations, source.promiseNs, Math::min);
+      }
+    }
+    commonNs = Math.max(commonNs, before.commonNs());
+    return new LaneFrontier(
+        commonNs, lagging(overdue, before, commonNs), before.change(), before.markNs());
+  }
+
+  private boolean isStillAwaited(Source source, long sourceWaitNs) {
+    if (silentForNs(source) > sourceWaitNs) {
+      source.holdsFrontier = false;
+      if (!source.hasOpenGap()) {
+        gaps.open(source);
+      }
+    } else if (source.hasOpenGap()
+        && source.promiseNs >= state.frontier().ofAny(source.declarations.names)) {
+      gaps.caughtUp(source);
+    }
+    return source.holdsFrontier;
+  }
+
+  private static Map<String, Long> lagging(
+      Map<Declarations, Long> overdue, LaneFrontier before, long commonNs) {
+    Map<String, Long> lagging = new TreeMap<>();
+    overdue.forEach((declarations, promiseNs) -> {
+      for (String type : declarations.names) {
+        long frontierNs = Math.max(promiseNs, before.ofType(type));
+        if (frontierNs < commonNs) {
+          lagging.merge(type, frontierNs, Math::min);
+        }
+      }
+    });
+    return lagging;
+  }
+}
