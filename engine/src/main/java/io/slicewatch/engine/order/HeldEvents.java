@@ -1,0 +1,139 @@
+package io.slicewatch.engine.order;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The events that some rule has yet to see: batches as they arrived, and a backlog on disk. */
+final class HeldEvents {
+  /** What a batch costs beside its bytes. */
+  private static final int BATCH_OVERHEAD_BYTES = 80;
+
+  private record Ending(long maxNs, int events) {}
+
+  private final List<Batch> batches = new ArrayList<>();
+  private final @Nullable Backlog backlog;
+  private long memoryBytes;
+  private long eventsInMemory;
+
+  HeldEvents(@Nullable Spill spill) {
+    this.backlog = spill == null ? null : new Backlog(spill);
+  }
+
+  void add(Batch batch) {
+    batches.add(batch);
+    memoryBytes += cost(batch);
+    eventsInMemory += batch.count;
+  }
+
+  private static long cost(Batch batch) {
+    return (long) batch.bytes.length + BATCH_OVERHEAD_BYTES;
+  }
+
+  /**
+   * Returns where a window that starts after {@code afterNs} should end to hold about {@code
+   * events} events. It holds more if batches overlap much in time.
+   */
+  long windowEndNs(long afterNs, long limitNs, int events) {
+    if (eventsInMemory <= events && (backlog == null || backlog.isEmpty())) {
+      return limitNs;
+    }
+    List<Ending> endings = new ArrayList<>();
+    for (Batch batch : batches) {
+      if (batch.maxNs > afterNs && batch.maxNs < limitNs) {
+        endings.add(new Ending(batch.maxNs, batch.count));
+      }
+    }
+    if (backlog != null) {
+      backlog.forFirstPages(
+          afterNs, limitNs, events, page -> endings.add(new Ending(page.maxNs, page.events)));
+    }
+    endings.sort(Comparator.comparingLong(Ending::maxNs));
+    long counted = 0;
+    for (Ending ending : endings) {
+      counted += ending.events;
+      if (counted >= events) {
+        return Math.min(ending.maxNs, limitNs);
+      }
+    }
+    return limitNs;
+  }
+
+  /** Starts to fetch a stretch from disk, and tells whether all of it is in memory. */
+  boolean load(long afterNs, long untilNs) {
+    return backlog == null || backlog.isEmpty() || backlog.load(afterNs, untilNs);
+  }
+
+  /** Fills a window with a stretch that is in memory. See {@link Window#pick}. */
+  void pick(Window window, long afterNs, long untilNs, long @Nullable [] afterNsByType) {
+    for (Batch batch : batches) {
+      window.pick(batch, afterNs, untilNs, afterNsByType);
+    }
+    if (backlog != null && !backlog.isEmpty()) {
+      backlog.take(afterNs, untilNs, page -> window.pick(page, afterNs, untilNs, afterNsByType));
+    }
+  }
+
+  /** Forgets the batches with nothing after a time. */
+  void release(long untilNs) {
+    remove(untilNs);
+    if (backlog != null) {
+      backlog.release(untilNs);
+    }
+  }
+
+  private void remove(long untilNs) {
+    int kept = 0;
+    for (int i = 0; i < batches.size(); i++) {
+      Batch batch = batches.get(i);
+      if (batch.maxNs > untilNs) {
+        batches.set(kept++, batch);
+      } else {
+        memoryBytes -= cost(batch);
+        eventsInMemory -= batch.count;
+      }
+    }
+    batches.subList(kept, batches.size()).clear();
+  }
+
+  /**
+   * Moves batches to disk if they take more memory than allowed. Those that only stalled rules need
+   * go first, so that the other rules keep running from memory.
+   *
+   * @param leadNs the cut of the rules that are furthest ahead
+   * @param afterNsByType for each type, the time after which some rule still needs its events
+   */
+  void fit(long maxBytes, long leadNs, Supplier<long[]> afterNsByType, Window scratch) {
+    if (backlog == null || memoryBytes <= maxBytes) {
+      return;
+    }
+    long behindBytes = 0;
+    for (Batch batch : batches) {
+      behindBytes += batch.maxNs <= leadNs ? cost(batch) : 0;
+    }
+    long untilNs = behindBytes >= memoryBytes / 4 ? leadNs : Long.MAX_VALUE;
+    long[] neededAfterNs = afterNsByType.get();
+    for (Batch batch : batches) {
+      if (batch.maxNs <= untilNs) {
+        scratch.pick(batch, Long.MIN_VALUE, untilNs, neededAfterNs);
+      }
+    }
+    scratch.sort();
+    backlog.add(scratch);
+    remove(untilNs);
+  }
+
+  long memoryBytes() {
+    return memoryBytes;
+  }
+
+  long spilledBytes() {
+    return backlog == null ? 0 : backlog.sizeBytes();
+  }
+
+  boolean isDamaged() {
+    return backlog != null && backlog.isDamaged();
+  }
+}

@@ -1,0 +1,252 @@
+package io.slicewatch.engine.order;
+
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds routed batches from several inputs, and applies them in the trace's order, to each rule up
+ * to its own frontier.
+ *
+ * <p>Rules with the same cut and frontier form a cohort, and share one sort and one pass. Normally
+ * that is all of them. A rule that waits for a source drops out, its input stays here, on disk if
+ * need be, and it joins the others again when it reaches their cut.
+ *
+ * <p>The cuts belong to the sink, so several sinks can read one inbox at their own pace. An event
+ * at or before a rule's cut is never applied to it, which makes replay after a restart harmless.
+ *
+ * <pre>
+ * inbox.add(input, offset, batch);
+ * while (inbox.advance(TraceSink.of(engine), rule -> frontierNs)) {}
+ * inbox.release(engine::cutNs, maxBytes);
+ * </pre>
+ */
+public final class Inbox {
+  /** Bounds the time that one call takes, and keeps a sort inside the processor's cache. */
+  private static final int WINDOW_EVENTS = 32_768;
+
+  private static final int BLOCK_EVENTS = 256;
+
+  /** Rules with the same cut and frontier. */
+  private record Cohort(long cutNs, long frontierNs) {
+    static final Comparator<Cohort> LEADERS_FIRST =
+        Comparator.comparingLong(Cohort::cutNs).thenComparingLong(Cohort::frontierNs).reversed();
+  }
+
+  /** The batch at an offset has something at this time, and no earlier batch has anything later. */
+  private record Mark(long offset, long maxNs) {}
+
+  private record Input(SourceRefs refs, ArrayDeque<Mark> marks) {}
+
+  private final Sources sources;
+  private final HeldEvents held;
+  private final Window window;
+  private final EventBlock block = new EventBlock(BLOCK_EVENTS);
+  private final Map<Integer, Input> inputs = new HashMap<>();
+  private final List<GapNotice> notices = new ArrayList<>();
+  private Program program;
+  private boolean noticesSorted = true;
+
+  /** With no {@code spill}, the caller must bound what it adds ahead of the frontiers. */
+  public Inbox(Program program, Sources sources, @Nullable Spill spill) {
+    this.program = program;
+    this.sources = sources;
+    this.held = new HeldEvents(spill);
+    this.window = new Window(sources);
+  }
+
+  /** Moves to the program for a longer history. What is held stays valid, as indexes only grow. */
+  public void setProgram(Program program) {
+    this.program = program;
+  }
+
+  /**
+   * Takes a batch from a {@link Router}, without copying it, and returns its number of events.
+   *
+   * @param input tells apart routers with different {@link SourceNames}
+   * @param offset where in the input the batch starts; never less than the one before
+   */
+  public int add(int input, long offset, byte[] bytes) {
+    Input from =
+        inputs.computeIfAbsent(input, _ -> new Input(new SourceRefs(), new ArrayDeque<>()));
+    Batch batch = new Batch(bytes, from.refs);
+    from.refs.learn(batch.names(), sources);
+    long maxNs = batch.maxNs;
+    for (GapNotice notice : batch.notices()) {
+      notices.add(notice);
+      noticesSorted = false;
+      maxNs = Math.max(maxNs, notice.atNs());
+    }
+    if (from.marks.isEmpty() || from.marks.getLast().maxNs < maxNs) {
+      from.marks.add(new Mark(offset, maxNs));
+    }
+    if (batch.count > 0) {
+      held.add(batch);
+    }
+    return batch.count;
+  }
+
+  /**
+   * Applies one window of events to each cohort that is short of its frontier.
+   *
+   * @param frontierNs for each rule, a time up to which all its input has been added
+   * @return whether another call would get further. It is false while a read from the {@link Spill}
+   *     is all that is missing
+   */
+  public boolean advance(TraceSink sink, IntToLongFunction frontierNs) {
+    boolean more = false;
+    for (Map.Entry<Cohort, BitSet> entry : cohorts(sink, frontierNs).entrySet()) {
+      long cutNs = entry.getKey().cutNs;
+      long limitNs = entry.getKey().frontierNs;
+      long untilNs = held.windowEndNs(cutNs, limitNs, WINDOW_EVENTS);
+      if (!held.load(cutNs, untilNs)) {
+        continue;
+      }
+      if (untilNs < limitNs) {
+        more = true;
+        held.load(untilNs, held.windowEndNs(untilNs, limitNs, WINDOW_EVENTS));
+      }
+      apply(sink, entry.getValue(), cutNs, untilNs);
+    }
+    return more;
+  }
+
+  private Map<Cohort, BitSet> cohorts(TraceSink sink, IntToLongFunction frontierNs) {
+    Map<Cohort, BitSet> cohorts = new TreeMap<>(Cohort.LEADERS_FIRST);
+    Cohort last = null;
+    BitSet members = new BitSet();
+    for (int rule = 0; rule < program.rules().size(); rule++) {
+      long cutNs = sink.cutNs(rule);
+      long limitNs = frontierNs.applyAsLong(rule);
+      if (limitNs <= cutNs) {
+        continue;
+      }
+      if (last == null || last.cutNs != cutNs || last.frontierNs != limitNs) {
+        last = new Cohort(cutNs, limitNs);
+        members = cohorts.computeIfAbsent(last, _ -> new BitSet());
+      }
+      members.set(rule);
+    }
+    return cohorts;
+  }
+
+  private void apply(TraceSink sink, BitSet rules, long cutNs, long untilNs) {
+    long[] afterNsByType =
+        rules.cardinality() == program.rules().size()
+            ? null
+            : afterNsByType(rule -> rules.get(rule) ? cutNs : Long.MAX_VALUE);
+    held.pick(window, cutNs, untilNs, afterNsByType);
+    window.sort();
+    if (!noticesSorted) {
+      notices.sort(GapNotice.ORDER);
+      noticesSorted = true;
+    }
+    int rank = 0;
+    for (GapNotice notice : notices) {
+      if (notice.atNs() > cutNs && notice.atNs() <= untilNs) {
+        rank = applyEvents(sink, rules, rank, notice.atNs() - (notice.precedesEvents() ? 1 : 0));
+        sink.apply(notice, rules);
+      }
+    }
+    applyEvents(sink, rules, rank, untilNs);
+    window.clear();
+    sink.advance(rules, untilNs);
+  }
+
+  /** Applies the window from a rank up to a time, and returns the rank after that. */
+  private int applyEvents(TraceSink sink, BitSet rules, int from, long untilNs) {
+    int rank = from;
+    while (rank < window.size() && window.timeNs(rank) <= untilNs) {
+      int end = Math.min(window.size(), rank + BLOCK_EVENTS);
+      for (; rank < end && window.timeNs(rank) <= untilNs; rank++) {
+        window.batch(rank).addTo(block, window.event(rank), window.timeNs(rank));
+      }
+      sink.apply(block, rules);
+      block.clear();
+    }
+    return rank;
+  }
+
+  /** For each event type, the least cut of the rules that use it. */
+  private long[] afterNsByType(IntToLongFunction cutNs) {
+    long[] afterNs = new long[program.types().size()];
+    Arrays.fill(afterNs, Long.MAX_VALUE);
+    for (int type = 0; type < afterNs.length; type++) {
+      for (Route route : program.type(type).routes()) {
+        afterNs[type] = Math.min(afterNs[type], cutNs.applyAsLong(route.rule().index()));
+      }
+    }
+    return afterNs;
+  }
+
+  /**
+   * Forgets what every rule has passed, and spills some of the rest if it takes over {@code
+   * maxBytes} of memory.
+   *
+   * @param cutNs for each rule, its least cut in any sink that still reads this inbox
+   */
+  public void release(IntToLongFunction cutNs, long maxBytes) {
+    long leastNs = Long.MAX_VALUE;
+    long leadNs = Long.MIN_VALUE;
+    for (int rule = 0; rule < program.rules().size(); rule++) {
+      long ruleNs = cutNs.applyAsLong(rule);
+      leastNs = Math.min(leastNs, ruleNs);
+      leadNs = Math.max(leadNs, ruleNs);
+    }
+    release(leastNs);
+    if (held.memoryBytes() > maxBytes) {
+      // A window of its own, since this one may grow far larger than any that is applied.
+      held.fit(maxBytes, leadNs, () -> afterNsByType(cutNs), new Window(sources));
+    }
+  }
+
+  private void release(long untilNs) {
+    held.release(untilNs);
+    notices.removeIf(notice -> notice.atNs() <= untilNs);
+    for (Input input : inputs.values()) {
+      while (!input.marks.isEmpty() && input.marks.getFirst().maxNs <= untilNs) {
+        input.marks.removeFirst();
+      }
+    }
+  }
+
+  /** Forgets all input, and frees what was spilled. */
+  public void clear() {
+    release(Long.MAX_VALUE);
+  }
+
+  /** The offset of an input's first batch that is not released, or {@code Long.MAX_VALUE}. */
+  public long lowestOffset(int input) {
+    Input from = inputs.get(input);
+    return from == null || from.marks.isEmpty() ? Long.MAX_VALUE : from.marks.getFirst().offset;
+  }
+
+  public long memoryBytes() {
+    return held.memoryBytes();
+  }
+
+  public long spilledBytes() {
+    return held.spilledBytes();
+  }
+
+  /**
+   * Whether the spill gave back a damaged page. Rules that need it go no further, so start a new
+   * inbox from each input's {@link #lowestOffset}.
+   */
+  public boolean isDamaged() {
+    return held.isDamaged();
+  }
+}

@@ -1,0 +1,170 @@
+package io.slicewatch.engine.order;
+
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Positions;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.Destinations.Destination;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares events out among ranges of positions, as batches for each range's {@link Inbox}. An event
+ * goes once to every range that one of its routes touches, and the ranges may overlap.
+ *
+ * <p>An event is encoded once, and a range keeps only its index until its batch is taken. Route
+ * some events, {@link #take} each range's batch, and {@link #clear}.
+ */
+public final class Router {
+  private static final int MAX_TYPES = Character.MAX_VALUE + 1;
+
+  /** The events of one range, as rising indexes in the writer. */
+  private static final class Selection {
+    final BitSet toldByDefault = new BitSet();
+    int[] events = new int[16];
+    int size;
+
+    void add(int event) {
+      if (size > 0 && events[size - 1] == event) {
+        return;
+      }
+      if (size == events.length) {
+        events = Arrays.copyOf(events, size * 2);
+      }
+      events[size++] = event;
+    }
+  }
+
+  private final Program program;
+  private final SourceNames names;
+  private final RangeIndex index;
+  private final Selection[] selections;
+  private final @Nullable Destinations[] destinationsByType;
+  private final BatchWriter writer = new BatchWriter();
+  private final ByteWriter notices = new ByteWriter(0);
+  private final ByteWriter newNames = new ByteWriter(0);
+
+  public Router(Program program, List<PositionRange> ranges, SourceNames names) {
+    if (program.types().size() > MAX_TYPES) {
+      throw new IllegalArgumentException("a batch has room for " + MAX_TYPES + " event types");
+    }
+    this.program = program;
+    this.names = names;
+    this.index = new RangeIndex(ranges);
+    this.selections = new Selection[ranges.size()];
+    Arrays.setAll(selections, range -> new Selection());
+    this.destinationsByType = new Destinations[program.types().size()];
+  }
+
+  /**
+   * Routes an event.
+   *
+   * @param type its index in the program
+   * @param flags 0, or {@link EventBlock#LOST} and {@link EventBlock#LATE} as bits; then it has
+   *     only its key fields
+   * @param timeNs its place in time
+   * @param originalNs the time that a late event really had; otherwise ignored
+   * @param source its number in the {@link SourceNames}
+   * @param offset where its valid fields start, in the order of the type's declaration
+   * @param traceOffset where its trace ID is in {@code bytes}, or -1
+   */
+  public void route(
+      int type,
+      int flags,
+      long timeNs,
+      long originalNs,
+      int source,
+      long sequence,
+      byte[] bytes,
+      int offset,
+      int length,
+      int traceOffset) {
+    Destinations destinations = destinationsByType[type];
+    if (destinations == null) {
+      destinations = new Destinations(program, program.type(type));
+      destinationsByType[type] = destinations;
+    }
+    destinations.hashKeys(bytes, offset, flags != 0);
+    int event = writer.count();
+    boolean wanted = false;
+    for (Destination destination : destinations.all) {
+      if (timeNs >= destination.fromNs() && timeNs < destination.untilNs()) {
+        Route route = destination.route();
+        long eventHash =
+            route.isReader() ? Positions.eventHash(names.incarnation(source), sequence) : 0;
+        long first = route.firstPosition(destinations.hashByField, eventHash);
+        wanted |= select(event, first, route.lastPosition(first));
+      }
+    }
+    if (wanted) {
+      writer.add(
+          type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset);
+    }
+  }
+
+  private boolean select(int event, long first, long last) {
+    boolean wanted = false;
+    int firstPiece = index.pieceOf(first);
+    int lastPiece = last == first ? firstPiece : index.pieceOf(last);
+    for (int piece = firstPiece; piece <= lastPiece; piece++) {
+      for (int range : index.rangesOver(piece)) {
+        selections[range].add(event);
+        wanted = true;
+      }
+    }
+    return wanted;
+  }
+
+  /** Sends a notice to every range. */
+  public void route(GapNotice notice) {
+    notices.writeBytes(notice.encode());
+  }
+
+  /** About how many bytes have been routed since the last {@link #clear}, each event once. */
+  public int sizeBytes() {
+    return writer.sizeBytes() + notices.size();
+  }
+
+  /** Returns a range's batch for the one inbox that gets all of them, or null if it is empty. */
+  public byte @Nullable [] take(int range) {
+    return take(range, List.of(selections[range].toldByDefault));
+  }
+
+  /**
+   * Returns a range's batch, or null if it is empty.
+   *
+   * @param told for each inbox that will get it, the sources that its earlier batches have named.
+   *     Those that this one names are added
+   */
+  public byte @Nullable [] take(int range, List<BitSet> told) {
+    Selection selection = selections[range];
+    if (selection.size == 0 && notices.size() == 0) {
+      return null;
+    }
+    newNames.clear();
+    for (BitSet known : told) {
+      for (int i = 0; i < selection.size; i++) {
+        int source = writer.source(selection.events[i]);
+        if (!known.get(source)) {
+          names.write(source, newNames);
+          told.forEach(each -> each.set(source));
+        }
+      }
+    }
+    return writer.build(selection.events, selection.size, notices, newNames);
+  }
+
+  /** Forgets what has been routed. */
+  public void clear() {
+    writer.clear();
+    notices.clear();
+    for (Selection selection : selections) {
+      selection.size = 0;
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.slicewatch.engine.order;
+
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.BitSet;
+
+/**
+ * Takes the trace in order, with a separate cut for each rule. Sets of rules hold indexes in the
+ * program, and the rules of one call all have the same cut.
+ */
+public interface TraceSink {
+  /** The sink that is an engine. */
+  static TraceSink of(Engine engine) {
+    return new TraceSink() {
+      @Override
+      public long cutNs(int rule) {
+        return engine.cutNs(rule);
+      }
+
+      @Override
+      public void apply(EventBlock block, BitSet rules) {
+        engine.apply(block, rules);
+      }
+
+      @Override
+      public void apply(GapNotice notice, BitSet rules) {
+        engine.apply(notice, rules);
+      }
+
+      @Override
+      public void advance(BitSet rules, long timeNs) {
+        engine.advance(rules, timeNs);
+      }
+    };
+  }
+
+  /** The time up to which the rule has seen everything, that instant included. */
+  long cutNs(int rule);
+
+  /** Applies events that are later than the rules' cut. */
+  void apply(EventBlock block, BitSet rules);
+
+  /** Applies a notice, in its place among the events. */
+  void apply(GapNotice notice, BitSet rules);
+
+  /** Fires the rules' timers up to and including a time, which becomes their cut. */
+  void advance(BitSet rules, long timeNs);
+}
