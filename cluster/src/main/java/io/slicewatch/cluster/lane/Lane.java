@@ -1,0 +1,66 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.log.LogOwner;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import org.jspecify.annotations.Nullable;
+
+/** A lane's state machine on its log. It replays the log, and then serves as {@link Primary}. */
+public final class Lane implements LogOwner {
+  private final Context context;
+  private final NodeServices services;
+  private final ClusterMap map;
+  private final int lane;
+  private LaneState committed;
+  private @Nullable Primary primary;
+
+  public Lane(Context context, NodeServices services, ClusterMap map, int lane) {
+    this.context = context;
+    this.services = services;
+    this.map = map;
+    this.lane = lane;
+    this.committed = new LaneState(map.log(lane).fromNs());
+  }
+
+  @Override
+  public void restore(byte[] head) {
+    committed = LaneState.fromHead(head);
+  }
+
+  @Override
+  public void apply(long offset, byte[] entry) {
+    committed.apply(offset, entry);
+    if (primary != null) {
+      primary.committed(offset, entry);
+    }
+  }
+
+  @Override
+  public byte[] head() {
+    return committed.toHead();
+  }
+
+  @Override
+  public void lead(Log log) {
+    primary = new Primary(context, services, map, lane, log, committed);
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (primary != null) {
+      primary.receive(from, message);
+    }
+  }
+
+  @Override
+  public void resign() {
+    if (primary != null) {
+      primary.resign();
+      primary = null;
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.feed.Feed;
+import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.Reply;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane during one term as primary: it serves emitters, and decides when to write an entry.
+ *
+ * <p>An entry costs two syncs and a frame to every node, whatever its size, so a busy lane writes
+ * one a tick. A quiet lane writes at once when someone waits for an answer, and an idle one only
+ * often enough to keep timers on time.
+ */
+final class Primary implements ClientListener {
+  private static final long TICK_NS = 50_000_000;
+  private static final long MAX_TICK_NS = 250_000_000;
+  private static final int MEMBERS_PER_TICK = 48;
+  private static final long QUIET_NS = 100_000_000;
+  private static final long IDLE_NS = 250_000_000;
+  private static final long PROMPT_NS = 1_000_000;
+  private static final int MAX_REPLIES_A_TICK_TO_BE_PROMPT = 24;
+  private static final int ENTRY_BYTES = 512 << 10;
+  private static final int MAX_WAITING_REPLIES = 500_000;
+  private static final long EVENT_COST_NS = 300;
+  private static final long FRAME_COST_NS = 8_000;
+  private static final long REPORT_NS = 2_000_000_000L;
+
+  private final Context context;
+  private final ClusterClock clock;
+  private final int lane;
+  private final LaneState committed;
+  private final Draft draft;
+  private final SourceGaps gaps;
+  private final Watch watch;
+  private final Registry registry;
+  private final Intake intake;
+  private final Admission admission;
+  private final ChangeMarks marks;
+  private final Feed feed;
+  private final DataFrame frameView = new DataFrame();
+  private final Runnable stopListening;
+  private final Context.Timer reporting;
+  private Context.Timer ticking;
+  private Context.@Nullable Timer prompting;
+  private ClusterMap map;
+  private long advancedAtNs;
+  private int repliesThisTick;
+  private int repliesLastTick;
+  private int connections;
+  private long heldBackFrames;
+  private long reportedEvents;
+  private long frames;
+
+  Primary(
+      Context context,
+      NodeServices services,
+      ClusterMap map,
+      int lane,
+      Log log,
+      LaneState committed) {
+    this.context = context;
+    this.clock = services.clock();
+    this.map = map;
+    this.lane = lane;
+    this.committed = committed;
+    boolean newLane = log.committedEnd() == 0;
+    draft = new Draft(log, committed);
+    gaps = new SourceGaps(draft, clock, context.random());
+    watch = new Watch(draft.state(), gaps, clock, newLane);
+    registry = new Registry(draft, watch, gaps);
+    intake = new Intake(draft, watch, gaps);
+    marks = new ChangeMarks(context, clock, lane);
+    feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
+    admission =
+        new Admission(
+            log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
+    admission.update(draft.state(), clock.nowNs());
+    advancedAtNs = context.monotonicNs() - IDLE_NS;
+    stopListening = context.listen(lane, this);
+    reporting = context.every(REPORT_NS, this::reportLoad);
+    ticking = context.schedule(0, this::tick);
+  }
+
+  void committed(long offset, byte[] entry) {
+    watch.committed();
+    feed.committed(offset, entry);
+    draft.committed(offset);
+    marks.report(map, committed);
+  }
+
+  void receive(Address from, Message message) {
+    switch (message) {
+      case LaneMessage.Query query -> context.send(from, status(query.allSources()));
+      case LaneMessage.Retire retire -> {
+        LaneMessage.Retired retired = registry.retire(retire);
+        afterCommit(() -> context.send(from, retired));
+      }
+      case LaneMessage.Dismiss dismiss -> {
+        gaps.dismiss(dismiss.gapId());
+        afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
+      }
+      case MapUpdate update -> {
+        feed.receive(from, message);
+        follow(update.map());
+      }
+      default -> feed.receive(from, message);
+    }
+  }
+
+  void resign() {
+    ticking.cancel();
+    reporting.cancel();
+    if (prompting != null) {
+      prompting.cancel();
+    }
+    stopListening.run();
+    feed.close();
+  }
+
+  @Override
+  public Connection accept(Client client) {
+    connections++;
+    return new Session(this, client);
+  }
+
+  void connectionClosed() {
+    connections--;
+  }
+
+  long nowNs() {
+    return clock.nowNs();
+  }
+
+  DataFrame frameView() {
+    return frameView;
+  }
+
+  Registry registry() {
+    return registry;
+  }
+
+  long floorNs(Source source) {
+    return draft.state().frontier().ofAny(source.declarations.names);
+  }
+
+  Reply.Directory directory(long stampNs) {
+    return Directory.of(map, clock, context.random(), stampNs);
+  }
+
+  /** A delay for backpressure, spread so that sources do not all return at once. */
+  long retryDelayNs(long leastNs) {
+    heldBackFrames++;
+    return leastNs + context.random().nextLong(leastNs);
+  }
+
+  boolean owesTooManyReplies() {
+    return draft.waitingReplies() > MAX_WAITING_REPLIES;
+  }
+
+  void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
+    frames++;
+    intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
+    if (draft.size() >= ENTRY_BYTES) {
+      draft.frontier(draft.state().frontier());
+    }
+  }
+
+  void afterCommit(Runnable reply) {
+    draft.afterCommit(reply);
+    boolean quiet = Math.max(++repliesThisTick, repliesLastTick) <= MAX_REPLIES_A_TICK_TO_BE_PROMPT;
+    if (quiet && prompting == null && draft.hasRecords()) {
+      prompting =
+          context.schedule(
+              PROMPT_NS,
+              () -> {
+                prompting = null;
+                if (draft.hasRecords() && draft.entriesInFlight() == 0) {
+                  draft.frontier(draft.state().frontier());
+                }
+              });
+    }
+  }
+
+  private void follow(ClusterMap newer) {
+    long trimOffset = newer.log(lane).trimOffset();
+    if (trimOffset > map.log(lane).trimOffset()) {
+      committed.trim(trimOffset);
+      draft.state().trim(trimOffset);
+    }
+    map = newer;
+    marks.report(map, committed);
+  }
+
+  private void tick() {
+    boolean idle = draft.state().openSources() == 0 && !draft.hasRecords();
+    long busyTickNs =
+        Math.min(MAX_TICK_NS, TICK_NS * (1 + map.members().size() / MEMBERS_PER_TICK));
+    ticking = context.schedule(idle ? IDLE_NS : busyTickNs, this::tick);
+    repliesLastTick = repliesThisTick;
+    repliesThisTick = 0;
+    admission.update(draft.state(), clock.nowNs());
+    boolean due =
+        context.monotonicNs() - advancedAtNs >= QUIET_NS - TICK_NS / 2
+            && draft.entriesInFlight() == 0;
+    if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
+      LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
+      draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
+      advancedAtNs = context.monotonicNs();
+    }
+  }
+
+  private void reportLoad() {
+    double seconds = REPORT_NS / 1e9;
+    long events = intake.accepted() - reportedEvents;
+    // A lane shares its thread, so its cost is estimated from what it has handled.
+    double cores = (events * EVENT_COST_NS + frames * FRAME_COST_NS) / (double) REPORT_NS;
+    context.send(
+        Address.agent(context.self().node()),
+        new LaneLoad(lane, cores, events / seconds, connections));
+    reportedEvents = intake.accepted();
+    frames = 0;
+  }
+
+  private LaneStatus status(boolean allSources) {
+    LaneState state = draft.state();
+    Map<String, Long> byType = new TreeMap<>();
+    for (Declarations declared : state.declarations()) {
+      for (int i = 0; i < declared.taken.length; i++) {
+        byType.merge(declared.names.get(i), declared.taken[i], Long::sum);
+      }
+    }
+    long refused = state.sources().stream().mapToLong(source -> source.refused).sum();
+    return new LaneStatus(
+        lane,
+        clock.nowNs(),
+        committed.frontier(),
+        admission.pressure(),
+        watch.waitsForNewcomers(),
+        state.openSources(),
+        connections,
+        intake.accepted(),
+        byType,
+        refused,
+        heldBackFrames,
+        LaneStatus.describeSources(state, watch, allSources));
+  }
+}

@@ -1,0 +1,168 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.wire.ClockReading;
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.WireException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One emitter's connection to a lane, which may carry many sources. */
+final class Session implements ClientListener.Connection, Intake.Refusals {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+  private static final int MAX_SOURCES = 50_000;
+  private static final long RETRY_NS = 100_000_000;
+
+  private final Primary lane;
+  private final ClientListener.Client client;
+  private final Map<Integer, Source> sources = new HashMap<>();
+  private @Nullable Source lastSource;
+  private int handle;
+  private Reply.@Nullable Refused refusal;
+
+  Session(Primary lane, ClientListener.Client client) {
+    this.lane = lane;
+    this.client = client;
+  }
+
+  @Override
+  public void frame(byte[] bytes, int offset, int length) {
+    try {
+      if (lane.owesTooManyReplies()) {
+        client.close();
+      } else if (DataFrame.isData(bytes, offset, length)) {
+        data(lane.frameView().read(bytes, offset, length), bytes);
+      } else {
+        request(Request.decode(bytes, offset, length));
+      }
+    } catch (WireException damaged) {
+      LOG.debug("Closing an emitter's connection: {}", damaged.getMessage());
+      client.close();
+    }
+  }
+
+  @Override
+  public void closed() {
+    sources.values().forEach(source -> source.connections--);
+    sources.clear();
+    lastSource = null;
+    lane.connectionClosed();
+  }
+
+  @Override
+  public void refused(long firstSequence, int count, DropReason reason) {
+    if (refusal != null
+        && refusal.reason() == reason
+        && refusal.firstSequence() + refusal.count() == firstSequence) {
+      refusal = new Reply.Refused(handle, refusal.firstSequence(), refusal.count() + count, reason);
+    } else {
+      sendRefusal();
+      refusal = new Reply.Refused(handle, firstSequence, count, reason);
+    }
+  }
+
+  @Override
+  public void heldBack(long fromSequence) {
+    sendRefusal();
+    reply(new Reply.Backpressure(handle, fromSequence, lane.retryDelayNs(RETRY_NS)));
+  }
+
+  private void data(DataFrame frame, byte[] bytes) {
+    Source source = source(frame.handle());
+    long nowNs = lane.nowNs();
+    lane.take(source, frame, bytes, nowNs, this);
+    sendRefusal();
+    if (frame.wantsAck()) {
+      int asker = handle;
+      long next = source.nextSequence;
+      long refused = source.refused;
+      reply(frame.stampNs(), nowNs, clock -> new Reply.Ack(asker, next, refused, clock));
+    }
+  }
+
+  private void request(Request request) {
+    long nowNs = lane.nowNs();
+    switch (request) {
+      case Request.AskDirectory ask -> client.send(lane.directory(ask.stampNs()).encode());
+      case Request.Hello hello -> hello(hello, nowNs);
+      case Request.Close close -> close(close);
+    }
+  }
+
+  private void hello(Request.Hello hello, long nowNs) {
+    Reply.Rejected rejected =
+        sources.size() >= MAX_SOURCES
+            ? new Reply.Rejected(
+                hello.handle(),
+                Reply.Rejection.BUSY,
+                "a connection carries at most " + MAX_SOURCES + " sources")
+            : lane.registry().objectionTo(hello);
+    if (rejected != null) {
+      reply(rejected);
+      return;
+    }
+    Source source = lane.registry().admit(hello, nowNs);
+    release(hello.handle());
+    sources.put(hello.handle(), source);
+    source.connections++;
+    long next = source.nextSequence;
+    long refused = source.refused;
+    long floorNs = lane.floorNs(source);
+    reply(
+        hello.stampNs(),
+        nowNs,
+        clock -> new Reply.Welcome(hello.handle(), next, refused, floorNs, clock));
+  }
+
+  private void close(Request.Close close) {
+    Source source = source(close.handle());
+    if (close.nextSequence() > source.nextSequence) {
+      throw new WireException("a source closed before all its records were taken");
+    }
+    lane.registry().close(source, close.ending());
+    release(close.handle());
+    reply(new Reply.Closed(close.handle()));
+  }
+
+  private Source source(int asked) {
+    if (lastSource == null || handle != asked) {
+      lastSource = sources.get(asked);
+      handle = asked;
+    }
+    if (lastSource == null) {
+      throw new WireException("no source has said hello as " + asked);
+    }
+    return lastSource;
+  }
+
+  private void release(int released) {
+    Source source = sources.remove(released);
+    lastSource = null;
+    if (source != null) {
+      source.connections--;
+    }
+  }
+
+  private void sendRefusal() {
+    if (refusal != null) {
+      reply(refusal);
+      refusal = null;
+    }
+  }
+
+  private void reply(Reply reply) {
+    lane.afterCommit(() -> client.send(reply.encode()));
+  }
+
+  private void reply(long stampNs, long receivedNs, Function<ClockReading, Reply> reply) {
+    lane.afterCommit(() ->
+        client.send(reply.apply(new ClockReading(stampNs, receivedNs, lane.nowNs())).encode()));
+  }
+}
