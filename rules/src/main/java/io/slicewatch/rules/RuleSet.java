@@ -1,6 +1,7 @@
 package io.slicewatch.rules;
 
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.syntax.RuleCompiler;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,7 @@ public record RuleSet(List<RuleFile> files, Map<String, EventSchema> events, Lis
    * @throws RuleException with every error found
    */
   public static RuleSet compile(List<RuleFile> files) {
-    if (files.isEmpty()) {
-      return EMPTY;
-    }
-    throw new UnsupportedOperationException("no parser yet");
+    return RuleCompiler.compile(files);
   }
 
   /** Compiles one text, which errors call {@code rules}. */

@@ -15,9 +15,9 @@ import java.util.TreeMap;
 
 /** Prints checked rules and their parts in one normal form, for people. */
 public final class RuleText {
-  private static final String[] UNITS = {"d", "h", "m", "s", "ms"};
+  private static final String[] UNITS = {"d", "h", "m", "s", "ms", "us", "ns"};
   private static final long[] UNIT_NS = {
-    86_400_000_000_000L, 3_600_000_000_000L, 60_000_000_000L, 1_000_000_000L, 1_000_000L
+    86_400_000_000_000L, 3_600_000_000_000L, 60_000_000_000L, 1_000_000_000L, 1_000_000L, 1_000L, 1L
   };
   private static final int NOT_PRECEDENCE = 3;
   private static final int COMPARISON_PRECEDENCE = 4;
@@ -101,12 +101,11 @@ public final class RuleText {
 
   /** A duration in the largest unit that divides it. */
   public static String duration(long durationNs) {
-    for (int i = 0; i < UNITS.length; i++) {
-      if (durationNs % UNIT_NS[i] == 0) {
-        return durationNs / UNIT_NS[i] + UNITS[i];
-      }
+    int unit = 0;
+    while (durationNs % UNIT_NS[unit] != 0) {
+      unit++;
     }
-    return durationNs + "ns";
+    return durationNs / UNIT_NS[unit] + UNITS[unit];
   }
 
   /** The nanoseconds in a unit such as {@code ms}, or 0 if the language has no such unit. */
@@ -143,7 +142,8 @@ public final class RuleText {
 
   private static String expr(Expr expr, int outer) {
     return switch (expr) {
-      case Expr.IntLiteral literal -> Long.toString(literal.value());
+      case Expr.IntLiteral literal ->
+          literal.isDuration() ? duration(literal.value()) : Long.toString(literal.value());
       case Expr.DecimalLiteral literal -> {
         String digits = decimal(literal.millionths());
         yield digits.contains(".") ? digits : digits + ".0";

@@ -45,7 +45,12 @@ public sealed interface Expr {
   sealed interface Literal extends Expr {}
 
   /** A whole number. A duration in an expression is one of these, in nanoseconds. */
-  record IntLiteral(long value) implements Literal {
+  record IntLiteral(long value, boolean isDuration) implements Literal {
+    /** A number that was not written as a duration. */
+    public IntLiteral(long value) {
+      this(value, false);
+    }
+
     @Override
     public FieldType type() {
       return FieldType.INT;

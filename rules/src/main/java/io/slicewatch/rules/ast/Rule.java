@@ -27,10 +27,10 @@ public record Rule(
   public static final int MAX_VARIABLES = 256;
 
   /** The most states that a rule may have. */
-  public static final int MAX_STATES = 4096;
+  public static final int MAX_STATES = 1024;
 
   /** The most triggers that a rule may have. */
-  public static final int MAX_TRIGGERS = 4096;
+  public static final int MAX_TRIGGERS = 1024;
 
   /** The parameters that a trigger binds: bit i stands for parameter i. */
   public int mask(Trigger trigger) {

@@ -1,0 +1,286 @@
+package io.slicewatch.rules.syntax;
+
+import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.ast.RuleInfo;
+import io.slicewatch.rules.syntax.Syntax.Assign;
+import io.slicewatch.rules.syntax.Syntax.EventDecl;
+import io.slicewatch.rules.syntax.Syntax.EventRef;
+import io.slicewatch.rules.syntax.Syntax.LineDecl;
+import io.slicewatch.rules.syntax.Syntax.Machine;
+import io.slicewatch.rules.syntax.Syntax.RuleDecl;
+import io.slicewatch.rules.syntax.Syntax.StateDecl;
+import io.slicewatch.rules.syntax.Syntax.Term;
+import io.slicewatch.rules.syntax.Syntax.Typed;
+import io.slicewatch.rules.syntax.Token.Kind;
+import io.slicewatch.rules.syntax.Tokens.Abandon;
+import io.slicewatch.wire.FieldType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses one file by recursive descent.
+ *
+ * <p>Every declaration and line starts with a reserved word, so after an error the parser skips to
+ * the next such word and loses one line at most. Words that the language gained later ({@code
+ * expect}, {@code owner}, {@code at}, {@code since} and so on) are not reserved: each is recognised
+ * only where a name could never stand.
+ */
+final class Parser {
+  private static final Set<String> DECLARATIONS = Set.of("event", "rule");
+  private static final Set<String> RULE_PARTS = Set.of("event", "rule", "var", "state");
+  private static final Set<String> ENDS_STATE = Set.of("event", "rule", "state", "}");
+  private static final Set<String> STATE_PARTS =
+      Set.of("event", "rule", "state", "}", "on", "after");
+  private static final Set<String> INFO = Set.of("about", "owner", "severity", "runbook", "shadow");
+  private static final List<String> RULE_WORDS =
+      List.of("state", "var", "expect", "about", "owner", "severity", "runbook", "shadow");
+  private static final List<String> TYPES = List.of("key", "text", "int", "decimal", "bool");
+
+  final List<EventDecl> events = new ArrayList<>();
+  final List<RuleDecl> rules = new ArrayList<>();
+  private final Tokens tokens;
+  private final TermParser terms;
+  private final Errors errors;
+  private boolean skipped;
+
+  Parser(RuleFile file, Errors errors) {
+    this.tokens = new Tokens(file, errors);
+    this.terms = new TermParser(tokens);
+    this.errors = errors;
+    while (!tokens.atEnd()) {
+      try {
+        declaration();
+      } catch (Abandon e) {
+        tokens.skipTo(DECLARATIONS);
+      }
+    }
+  }
+
+  private void declaration() {
+    skipped = false;
+    if (tokens.accept("event")) {
+      event();
+    } else if (tokens.accept("rule")) {
+      rule(tokens.previous());
+    } else {
+      throw tokens.expected(
+          "'event' or 'rule'",
+          List.of("event", "rule"),
+          tokens.at("}") || tokens.at("state")
+              ? "remove the extra '}'"
+              : "a file holds only events and rules; a comment starts with #");
+    }
+  }
+
+  private void event() {
+    Token name = tokens.name("an event's name");
+    List<Typed> fields = new ArrayList<>();
+    try {
+      tokens.expect("(", "list the fields, as in " + name.text() + "(id: key)");
+      if (!tokens.at(")")) {
+        do {
+          fields.add(typed("a field's name"));
+        } while (tokens.accept(","));
+      }
+      tokens.expect(")", "put ',' between fields and ')' after the last");
+    } catch (Abandon e) {
+      recover(DECLARATIONS);
+    }
+    events.add(new EventDecl(name, fields, skipped));
+  }
+
+  private Typed typed(String what) {
+    Token name = tokens.name(what);
+    tokens.expect(":", "give the type, as in " + name.text() + ": key");
+    for (FieldType type : FieldType.values()) {
+      if (tokens.accept(type.keyword())) {
+        return new Typed(name, type);
+      }
+    }
+    throw tokens.expected("a type", TYPES, "use one of " + String.join(", ", TYPES));
+  }
+
+  private void rule(Token start) {
+    Token name = tokens.name("a rule's name");
+    List<Token> parameters = new ArrayList<>();
+    tokens.expect("per", "name the key that the rule is checked for, as in 'per account'");
+    do {
+      parameters.add(tokens.name("a parameter"));
+    } while (tokens.accept(","));
+    tokens.expect("{", "put ',' between parameters and '{' after the last");
+    RuleInfo info = RuleInfo.NONE;
+    Machine machine = new Machine(new ArrayList<>(), new ArrayList<>(), List.of());
+    try {
+      info = info();
+      if (tokens.at("expect")) {
+        machine = new Shorthands(tokens, terms, this).parse();
+        tokens.expect("}", "a rule has one 'expect', and nothing after it");
+      } else {
+        body(machine);
+      }
+    } catch (Abandon e) {
+      recover(DECLARATIONS);
+    }
+    String text = start.file().text().substring(start.start(), tokens.previous().end());
+    rules.add(new RuleDecl(name, parameters, info, machine, text, skipped));
+  }
+
+  private RuleInfo info() {
+    Map<String, String> given = new HashMap<>();
+    while (!tokens.atEnd() && tokens.atAnyOrEnd(INFO)) {
+      Token word = tokens.take();
+      Token value = word;
+      if (word.is("severity") && tokens.peek().kind() == Kind.NAME) {
+        value = tokens.take();
+      } else if (!word.is("shadow")) {
+        value = tokens.expect(Kind.STRING, "a string", "write " + word.text() + " \"...\"");
+      }
+      if (given.put(word.text(), value.text()) != null) {
+        errors.add(word, word.describe() + " is given twice", "keep one");
+      } else if (word.is("runbook") && !value.text().matches("https?://\\S+")) {
+        errors.add(value, "a runbook is a link", "start it with https://");
+      }
+    }
+    return new RuleInfo(
+        given.getOrDefault("about", ""),
+        given.getOrDefault("owner", ""),
+        given.getOrDefault("severity", ""),
+        given.getOrDefault("runbook", ""),
+        given.containsKey("shadow"));
+  }
+
+  private void body(Machine machine) {
+    while (!tokens.atAnyOrEnd(DECLARATIONS) && !tokens.at("}")) {
+      try {
+        if (tokens.at("var")) {
+          variable(machine);
+        } else if (tokens.accept("state")) {
+          state(machine.states());
+        } else if (tokens.atAnyOrEnd(INFO)) {
+          throw tokens.abandon(
+              tokens.peek(),
+              tokens.peek().describe() + " comes before variables and states",
+              "move it to the top of the rule");
+        } else {
+          throw tokens.expected(
+              "'state'", RULE_WORDS, "put lines inside a state: state start { on ... }");
+        }
+      } catch (Abandon e) {
+        recover(RULE_PARTS);
+      }
+    }
+    if (skipped && !tokens.at("}")) {
+      return;
+    }
+    Token end = tokens.expect("}", "close the rule");
+    if (machine.states().isEmpty() && !skipped) {
+      throw tokens.abandon(end, "a rule needs a state", "add state start { on ... }");
+    }
+  }
+
+  private void variable(Machine machine) {
+    Token start = tokens.take();
+    if (!machine.states().isEmpty()) {
+      errors.add(start, "variables come before states", "move it above the first state");
+    }
+    Typed variable = typed("a variable's name");
+    tokens.expect("=", "give the value that a fresh instance starts with");
+    machine
+        .variables()
+        .add(
+            new Syntax.VarDecl(
+                variable,
+                terms.literal("a literal", "start with a number, a string, true or false")));
+  }
+
+  private void state(List<StateDecl> states) {
+    StateDecl state =
+        new StateDecl(tokens.name("a state's name"), new ArrayList<>(), new ArrayList<>());
+    states.add(state);
+    tokens.expect("{", "put the state's lines in braces");
+    while (!tokens.atAnyOrEnd(ENDS_STATE)) {
+      try {
+        line(state);
+      } catch (Abandon e) {
+        recover(STATE_PARTS);
+      }
+    }
+    tokens.expect("}", "close state '" + state.name().text() + "'");
+  }
+
+  private void line(StateDecl state) {
+    Token start = tokens.peek();
+    if (tokens.accept("on")) {
+      if (!state.after().isEmpty()) {
+        errors.add(start, "'on' lines come before 'after' lines", "move this line up");
+      }
+      state.on().add(effects(start, eventRefs(), null));
+    } else if (tokens.accept("after") || tokens.accept("at")) {
+      LineDecl line = effects(start, List.of(), waitOf(start));
+      if (line.target() == null) {
+        throw tokens.expected(
+            "'->'", List.of("set", "fail", "since"), "a timer's line ends with -> done or a state");
+      }
+      state.after().add(line);
+    } else {
+      throw tokens.expected(
+          "'on', 'after' or '}'",
+          List.of("on", "after", "if", "set", "fail"),
+          "a line is: on EVENT if TEST set NAME = VALUE fail \"MESSAGE\" -> STATE, in this order");
+    }
+  }
+
+  private Syntax.Wait waitOf(Token start) {
+    if (start.is("at") || !terms.atFixedDuration()) {
+      return new Syntax.Computed(terms.expression(), start.is("after"));
+    }
+    long durationNs = terms.timerDurationNs();
+    return new Syntax.Fixed(durationNs, tokens.accept("since") ? tokens.name("a state") : null);
+  }
+
+  List<EventRef> eventRefs() {
+    List<EventRef> named = new ArrayList<>();
+    do {
+      Token name = tokens.name("an event's name");
+      List<Syntax.Rename> renames = new ArrayList<>();
+      if (tokens.accept("(")) {
+        String fix = "write " + name.text() + "(PARAMETER = FIELD), or just " + name.text();
+        do {
+          Token parameter = tokens.expect(Kind.NAME, "a parameter", fix);
+          tokens.expect("=", fix);
+          renames.add(new Syntax.Rename(parameter, tokens.name("a field")));
+        } while (tokens.accept(","));
+        tokens.expect(")", fix);
+      }
+      named.add(new EventRef(name, renames));
+    } while (tokens.accept("or"));
+    return named;
+  }
+
+  private LineDecl effects(Token start, List<EventRef> named, Syntax.@Nullable Wait waits) {
+    Term guard = tokens.accept("if") ? terms.expression() : null;
+    List<Assign> assignments = new ArrayList<>();
+    if (tokens.accept("set")) {
+      do {
+        Token variable = tokens.name("a variable");
+        tokens.expect("=", "write set " + variable.text() + " = VALUE");
+        assignments.add(new Assign(variable, terms.expression()));
+      } while (tokens.accept(","));
+    }
+    List<Term> failure = tokens.accept("fail") ? terms.message() : null;
+    Token target = null;
+    if (tokens.accept("->")) {
+      target = tokens.at("done") ? tokens.take() : tokens.name("a state or 'done'");
+    }
+    return new LineDecl(start, named, waits, guard, assignments, failure, target);
+  }
+
+  private void recover(Set<String> words) {
+    skipped = true;
+    tokens.skipTo(words);
+  }
+}

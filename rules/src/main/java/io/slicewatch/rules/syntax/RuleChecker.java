@@ -1,0 +1,343 @@
+package io.slicewatch.rules.syntax;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.slicewatch.rules.Spelling;
+import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Transition.Assignment;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.ast.Variable;
+import io.slicewatch.rules.syntax.Syntax.LineDecl;
+import io.slicewatch.rules.syntax.Syntax.RuleDecl;
+import io.slicewatch.rules.syntax.Syntax.StateDecl;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Values;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one rule's names, types and timers, and builds its checked form. */
+final class RuleChecker {
+  private static final long MILLION = 1_000_000;
+
+  private final RuleDecl declared;
+  private final Errors errors;
+  private final List<String> parameters = new ArrayList<>();
+  private final Triggers triggers;
+  private final Map<String, EventSchema> ruleEvents = new LinkedHashMap<>();
+  private final Map<String, Integer> stateIndexes = new LinkedHashMap<>();
+  private final List<Variable> variables = new ArrayList<>();
+  private final Map<String, Expr.VariableRef> variablesByName = new LinkedHashMap<>();
+
+  /** For each state that a {@code since} names, the variable that holds its time of entry. */
+  private final Map<Integer, Expr.VariableRef> entryTimes = new HashMap<>();
+
+  private boolean arrowsResolved = true;
+
+  RuleChecker(
+      RuleDecl declared, Map<String, EventSchema> events, Set<String> brokenEvents, Errors errors) {
+    this.declared = declared;
+    this.errors = errors;
+    this.triggers = new Triggers(parameters, events, brokenEvents, errors);
+  }
+
+  /** The checked rule, or null if it has errors. */
+  @Nullable Rule check() {
+    int errorsBefore = errors.count();
+    declareNames();
+    declared.machine().variables().forEach(this::declareVariable);
+    declareEntryTimes();
+    List<State> states = new ArrayList<>();
+    for (StateDecl state : declared.machine().states()) {
+      states.add(state(state, states.isEmpty()));
+    }
+    if (declared.broken() || !triggers.isComplete()) {
+      return null;
+    }
+    Rule rule =
+        new Rule(
+            declared.name().text(),
+            List.copyOf(parameters),
+            declared.info(),
+            List.copyOf(variables),
+            List.copyOf(triggers.firstUse.keySet()),
+            List.copyOf(states),
+            declared.text(),
+            declared.name().place());
+    if (variables.size() > Rule.MAX_VARIABLES || rule.triggers().size() > Rule.MAX_TRIGGERS) {
+      errors.add(
+          declared.name(),
+          "a rule has at most %d variables and names at most %d events"
+              .formatted(Rule.MAX_VARIABLES, Rule.MAX_TRIGGERS),
+          "split it");
+    } else {
+      new SlicingChecker(declared, rule, triggers, errors).check(arrowsResolved);
+    }
+    return errors.count() == errorsBefore ? rule : null;
+  }
+
+  private void declareNames() {
+    for (Token parameter : declared.parameters()) {
+      if (parameters.contains(parameter.text())) {
+        errors.add(parameter, "parameter " + parameter.describe() + " is listed twice", "keep one");
+      } else {
+        parameters.add(parameter.text());
+      }
+    }
+    int index = 0;
+    for (StateDecl state : declared.machine().states()) {
+      if (stateIndexes.putIfAbsent(state.name().text(), index++) != null) {
+        errors.add(
+            state.name(),
+            "state " + state.name().describe() + " is defined twice",
+            "join the two, or rename one");
+      }
+      for (LineDecl line : state.on()) {
+        schemas(line).forEach(event -> ruleEvents.put(event.name(), event));
+      }
+    }
+  }
+
+  private List<EventSchema> schemas(LineDecl line) {
+    List<EventSchema> schemas = new ArrayList<>();
+    for (Syntax.EventRef ref : line.events()) {
+      EventSchema event = triggers.schema(ref);
+      if (event != null) {
+        schemas.add(event);
+      }
+    }
+    return schemas;
+  }
+
+  private void declareVariable(Syntax.VarDecl variable) {
+    Token name = variable.variable().name();
+    FieldType type = variable.variable().type();
+    if (variablesByName.containsKey(name.text())) {
+      errors.add(name, "variable " + name.describe() + " is declared twice", "rename one");
+    }
+    for (EventSchema event : ruleEvents.values()) {
+      if (event.indexOf(name.text()) >= 0) {
+        errors.add(
+            name,
+            "variable " + name.describe() + " has the name of a field of '" + event.name() + "'",
+            "rename the variable, say to 'last_" + name.text() + "'");
+        break;
+      }
+    }
+    add(new Variable(name.text(), type, initialValue(type, variable.initial())));
+  }
+
+  private Expr.Literal initialValue(FieldType type, Syntax.Constant initial) {
+    Expr.Literal value = initial.value();
+    if (!TermChecker.takes(type, value.type())) {
+      errors.add(
+          initial.token(),
+          "the variable is " + type.keyword() + ", but this is " + value.type().keyword(),
+          "change the value or the type");
+    } else if (type == FieldType.DECIMAL && value instanceof Expr.IntLiteral whole) {
+      long limit = Values.MAX_MILLIONTHS / MILLION;
+      if (whole.value() > limit || whole.value() < -limit) {
+        errors.add(initial.token(), "a decimal is under 10^12 in size", "use an int");
+      }
+      return new Expr.DecimalLiteral(whole.value() * MILLION);
+    } else if (type == FieldType.KEY
+        && initial.token().text().getBytes(UTF_8).length > Keys.MAX_KEY_BYTES) {
+      errors.add(initial.token(), "a key has at most " + Keys.MAX_KEY_BYTES + " bytes", "use text");
+    }
+    return value;
+  }
+
+  private Expr.VariableRef add(Variable variable) {
+    Expr.VariableRef ref = new Expr.VariableRef(variables.size(), variable.name(), variable.type());
+    variables.add(variable);
+    variablesByName.put(variable.name(), ref);
+    return ref;
+  }
+
+  private void declareEntryTimes() {
+    for (StateDecl state : declared.machine().states()) {
+      for (LineDecl line : state.after()) {
+        if (line.waits() instanceof Syntax.Fixed fixed && fixed.since() != null) {
+          String name = "_entered_" + fixed.since().text();
+          entryTimes.computeIfAbsent(
+              stateIndex(fixed.since()),
+              _ -> add(new Variable(name, FieldType.INT, new Expr.IntLiteral(0))));
+        }
+      }
+    }
+    entryTimes.remove(Transition.STAY);
+  }
+
+  private State state(StateDecl state, boolean isFirst) {
+    List<Transition> on = new ArrayList<>();
+    state.on().forEach(line -> on.add(transition(line)));
+    List<Transition> after = new ArrayList<>();
+    Deadline deadline = null;
+    for (LineDecl line : state.after()) {
+      Deadline own = line.waits() == null ? null : deadline(line.waits(), line.start());
+      deadline = deadline == null ? own : deadline;
+      if (own != null && !own.equals(deadline)) {
+        errors.add(
+            line.start(),
+            "a state's timer lines share one duration",
+            "go to another state at the first deadline, and wait there for the rest");
+      }
+      after.add(transition(line));
+    }
+    if (isFirst && !after.isEmpty()) {
+      errors.add(
+          state.after().getFirst().start(),
+          "the first state has no timer, because no instance exists until an event makes one",
+          "add a state before it: state start { on EVENT -> " + state.name().text() + " }");
+    }
+    if (!after.isEmpty() && state.after().getLast().guard() != null && !declared.broken()) {
+      errors.add(
+          state.after().getLast().start(),
+          "the last timer line of a state has no 'if'",
+          "add a line for the other case, with the same duration and '-> done'");
+    }
+    Token name = state.name();
+    return new State(name.text(), List.copyOf(on), deadline, List.copyOf(after), name.place());
+  }
+
+  private @Nullable Deadline deadline(Syntax.Wait waits, Token start) {
+    return switch (waits) {
+      case Syntax.Fixed fixed -> {
+        if (fixed.since() == null) {
+          yield new Deadline.After(fixed.durationNs());
+        }
+        Expr entered = entryTimes.get(stateIndex(fixed.since()));
+        yield entered == null ? null : sum(entered, new Expr.IntLiteral(fixed.durationNs(), true));
+      }
+      case Syntax.Computed computed -> computedDeadline(computed, start);
+    };
+  }
+
+  private @Nullable Deadline computedDeadline(Syntax.Computed computed, Token start) {
+    String fix = "multiply an int by its unit, as in ttl * 1s";
+    Expr value =
+        termChecker(List.of(), false).check(computed.value(), FieldType.INT, "a deadline", fix);
+    if (value == null) {
+      return null;
+    }
+    if (!computed.relative()) {
+      return new Deadline.At(value);
+    }
+    List<Expr> parts = new ArrayList<>();
+    value.forEach(parts::add);
+    if (parts.stream().noneMatch(part -> part instanceof Expr.IntLiteral n && n.isDuration())) {
+      errors.add(start, "this duration has no unit", fix);
+    } else if (parts.stream().noneMatch(part -> part instanceof Expr.VariableRef)) {
+      errors.add(start, "this duration reads no variable", "write one duration, as in 90s");
+    }
+    return sum(new Expr.Time(), value);
+  }
+
+  private static Deadline sum(Expr timeNs, Expr durationNs) {
+    return new Deadline.At(new Expr.Binary(Expr.Operator.ADD, timeNs, durationNs, FieldType.INT));
+  }
+
+  private TermChecker termChecker(List<EventSchema> events, boolean eventIsMissing) {
+    boolean namesAreMissing = eventIsMissing || declared.broken();
+    return new TermChecker(variablesByName, events, ruleEvents.values(), namesAreMissing, errors);
+  }
+
+  private Transition transition(LineDecl line) {
+    Set<Trigger> named = new LinkedHashSet<>();
+    for (Syntax.EventRef ref : line.events()) {
+      Trigger trigger = triggers.resolve(ref);
+      if (trigger != null) {
+        named.add(trigger);
+      }
+    }
+    List<EventSchema> events = schemas(line);
+    TermChecker terms = termChecker(events, events.size() < line.events().size());
+    Expr guard = null;
+    if (line.guard() != null) {
+      guard = terms.check(line.guard(), FieldType.BOOL, "an 'if'", "compare it with something");
+    }
+    List<Assignment> assignments = assignments(line, terms);
+    int target = Transition.STAY;
+    if (line.target() != null) {
+      target = line.target().is("done") ? Transition.DONE : stateIndex(line.target());
+    }
+    Expr.VariableRef entryTime = entryTimes.get(target);
+    if (entryTime != null) {
+      assignments.add(new Assignment(entryTime, new Expr.Time()));
+    }
+    return new Transition(
+        List.copyOf(named),
+        guard,
+        List.copyOf(assignments),
+        line.failure() == null ? null : message(line.failure(), terms),
+        target,
+        line.start().place());
+  }
+
+  private List<Assignment> assignments(LineDecl line, TermChecker terms) {
+    Map<String, Assignment> assignments = new LinkedHashMap<>();
+    for (Syntax.Assign assign : line.assignments()) {
+      Token name = assign.variable();
+      Expr.VariableRef variable = variablesByName.get(name.text());
+      if (variable == null) {
+        Expr value = terms.check(assign.value());
+        if (!declared.broken()) {
+          String type = value == null ? "int" : value.type().keyword();
+          String fix = "declare it above the states: var " + name.text() + ": " + type + " = ...";
+          errors.add(
+              name,
+              name.describe() + " is not a variable",
+              Spelling.suggest(name.text(), variablesByName.keySet(), fix));
+        }
+        continue;
+      }
+      String what = "the value of " + name.describe();
+      Expr value = terms.check(assign.value(), variable.type(), what, "change the variable's type");
+      if (value != null && assignments.put(name.text(), new Assignment(variable, value)) != null) {
+        errors.add(
+            name, name.describe() + " is set twice", "a 'set' assigns all at once: keep one");
+      }
+    }
+    return new ArrayList<>(assignments.values());
+  }
+
+  private static List<Expr> message(List<Syntax.Term> parts, TermChecker terms) {
+    List<Expr> checked = new ArrayList<>();
+    for (Syntax.Term part : parts) {
+      Expr expr = terms.check(part);
+      if (expr != null) {
+        checked.add(expr);
+      }
+    }
+    return List.copyOf(checked);
+  }
+
+  /** The index of a state, or {@link Transition#STAY} after an error. */
+  private int stateIndex(Token name) {
+    Integer index = stateIndexes.get(name.text());
+    if (index != null) {
+      return index;
+    }
+    arrowsResolved = false;
+    if (!declared.broken()) {
+      List<String> known = new ArrayList<>(stateIndexes.keySet());
+      known.add("done");
+      errors.add(
+          name,
+          "unknown state " + name.describe(),
+          Spelling.suggest(name.text(), known, "add it: state " + name.text() + " { }"));
+    }
+    return Transition.STAY;
+  }
+}

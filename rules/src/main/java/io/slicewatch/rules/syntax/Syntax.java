@@ -1,0 +1,79 @@
+package io.slicewatch.rules.syntax;
+
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.RuleInfo;
+import io.slicewatch.wire.FieldType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the parser makes: rules as written, with the tokens that errors point at. */
+final class Syntax {
+  private Syntax() {}
+
+  /** A field or a variable, with its type. */
+  record Typed(Token name, FieldType type) {}
+
+  /** An event's declaration. A broken one had a syntax error, and may lack fields. */
+  record EventDecl(Token name, List<Typed> fields, boolean broken) {}
+
+  /** A rule. A broken one had a syntax error, and may lack parts. */
+  record RuleDecl(
+      Token name,
+      List<Token> parameters,
+      RuleInfo info,
+      Machine machine,
+      String text,
+      boolean broken) {}
+
+  /** A rule's variables and states, and pairs of events that a shorthand needs to agree. */
+  record Machine(List<VarDecl> variables, List<StateDecl> states, List<Covers> covers) {}
+
+  /** Demands that {@code later} binds every parameter that {@code earlier} does. */
+  record Covers(EventRef later, EventRef earlier) {}
+
+  record VarDecl(Typed variable, Constant initial) {}
+
+  record StateDecl(Token name, List<LineDecl> on, List<LineDecl> after) {}
+
+  /** An {@code on} line, which has events, or a timer's line, which has a wait. */
+  record LineDecl(
+      Token start,
+      List<EventRef> events,
+      @Nullable Wait waits,
+      @Nullable Term guard,
+      List<Assign> assignments,
+      @Nullable List<Term> failure,
+      @Nullable Token target) {}
+
+  record EventRef(Token name, List<Rename> renames) {}
+
+  record Rename(Token parameter, Token field) {}
+
+  record Assign(Token variable, Term value) {}
+
+  /** When a timer fires. */
+  sealed interface Wait {}
+
+  /** {@code after 30s}, or {@code after 30s since open}. */
+  record Fixed(long durationNs, @Nullable Token since) implements Wait {}
+
+  /** {@code at EXPR}, or {@code after EXPR} if it is relative. */
+  record Computed(Term value, boolean relative) implements Wait {}
+
+  /** An expression whose names are not yet resolved. */
+  sealed interface Term {
+    /** The token that an error about the whole term points at. */
+    Token token();
+  }
+
+  record Constant(Token token, Expr.Literal value) implements Term {}
+
+  record Name(Token token) implements Term {}
+
+  /** The time of the step, even in a rule that has something else called {@code time}. */
+  record Now(Token token) implements Term {}
+
+  record Unary(Token token, Term operand) implements Term {}
+
+  record Binary(Token token, Expr.Operator operator, Term left, Term right) implements Term {}
+}

@@ -1,0 +1,181 @@
+package io.slicewatch.rules.syntax;
+
+import io.slicewatch.rules.Spelling;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Expr.Operator;
+import io.slicewatch.rules.syntax.Syntax.Term;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves names and checks types in the expressions of one line. A term with an error gives null,
+ * and so does every term around it, without a second error.
+ */
+final class TermChecker {
+  private final Map<String, Expr.VariableRef> variables;
+  private final List<EventSchema> events;
+  private final Collection<EventSchema> ruleEvents;
+  private final boolean namesAreMissing;
+  private final Errors errors;
+
+  /**
+   * Makes the checker for one line.
+   *
+   * @param events those that the line names; none for a timer
+   * @param namesAreMissing whether an earlier error may have hidden a declaration
+   */
+  TermChecker(
+      Map<String, Expr.VariableRef> variables,
+      List<EventSchema> events,
+      Collection<EventSchema> ruleEvents,
+      boolean namesAreMissing,
+      Errors errors) {
+    this.variables = variables;
+    this.events = events;
+    this.ruleEvents = ruleEvents;
+    this.namesAreMissing = namesAreMissing;
+    this.errors = errors;
+  }
+
+  /** Whether a variable of one type can be given a value of another. */
+  static boolean takes(FieldType variable, FieldType value) {
+    return variable == value
+        || (isText(variable) && isText(value))
+        || (variable == FieldType.DECIMAL && value == FieldType.INT);
+  }
+
+  /** Checks a term that must be of a type that {@code wanted} takes. */
+  @Nullable Expr check(Term term, FieldType wanted, String what, String fix) {
+    Expr expr = check(term);
+    if (expr == null || takes(wanted, expr.type())) {
+      return expr;
+    }
+    String found = expr.type().keyword();
+    return error(term, what + " must be " + wanted.keyword() + ", but this is " + found, fix);
+  }
+
+  @Nullable Expr check(Term term) {
+    return switch (term) {
+      case Syntax.Constant constant -> constant.value();
+      case Syntax.Now _ -> new Expr.Time();
+      case Syntax.Name name -> resolve(name);
+      case Syntax.Unary unary -> unary(unary);
+      case Syntax.Binary binary -> binary(binary);
+    };
+  }
+
+  private @Nullable Expr resolve(Syntax.Name term) {
+    String name = term.token().text();
+    Expr.VariableRef variable = variables.get(name);
+    if (variable != null) {
+      return variable;
+    }
+    for (EventSchema event : events) {
+      if (event.indexOf(name) >= 0) {
+        return field(term, event);
+      }
+    }
+    for (EventSchema other : ruleEvents) {
+      if (other.indexOf(name) >= 0 && !namesAreMissing) {
+        String reader =
+            events.isEmpty() ? "a timer reads only variables" : notIn(events.getFirst());
+        return error(
+            term,
+            "'" + name + "' is a field of '" + other.name() + "', but " + reader,
+            "keep it in a variable: on " + other.name() + " set last_" + name + " = " + name);
+      }
+    }
+    if (name.equals("time")) {
+      return new Expr.Time();
+    }
+    if (namesAreMissing) {
+      return null;
+    }
+    List<String> known = new ArrayList<>(variables.keySet());
+    events.forEach(event -> event.fields().forEach(field -> known.add(field.name())));
+    String fix = "declare it as a variable or a field; a string needs \"quotes\"";
+    return error(term, "unknown name '" + name + "'", Spelling.suggest(name, known, fix));
+  }
+
+  private @Nullable Expr field(Syntax.Name term, EventSchema first) {
+    String name = term.token().text();
+    FieldType type = first.fields().get(first.indexOf(name)).type();
+    String here = "field '" + name + "' is " + type.keyword() + " in '" + first.name() + "', but ";
+    for (EventSchema event : events) {
+      int index = event.indexOf(name);
+      if (index < 0) {
+        return error(term, here + notIn(event), "give each event its own line");
+      }
+      FieldType other = event.fields().get(index).type();
+      if (other != type) {
+        return error(
+            term,
+            here + other.keyword() + " in '" + event.name() + "'",
+            "declare it with one type, or give each event its own line");
+      }
+    }
+    return new Expr.FieldRef(name, type);
+  }
+
+  private static String notIn(EventSchema event) {
+    return "'" + event.name() + "' does not have it";
+  }
+
+  private @Nullable Expr unary(Syntax.Unary term) {
+    if (term.token().is("not")) {
+      Expr operand = check(term.operand(), FieldType.BOOL, "what 'not' takes", "compare it");
+      return operand == null ? null : new Expr.Not(operand);
+    }
+    Expr operand = check(term.operand());
+    if (operand != null && !isNumber(operand.type())) {
+      return error(term, "'-' takes a number, not " + operand.type().keyword(), "remove the sign");
+    }
+    return operand == null ? null : new Expr.Negate(operand, operand.type());
+  }
+
+  private @Nullable Expr binary(Syntax.Binary term) {
+    Expr left = check(term.left());
+    Expr right = check(term.right());
+    if (left == null || right == null) {
+      return null;
+    }
+    Operator operator = term.operator();
+    FieldType a = left.type();
+    FieldType b = right.type();
+    boolean numbers = isNumber(a) && isNumber(b);
+    String fix =
+        switch (operator) {
+          case AND, OR ->
+              a == FieldType.BOOL && b == FieldType.BOOL ? null : "make each side a comparison";
+          case EQUAL, NOT_EQUAL ->
+              numbers || takes(a, b) ? null : "compare like with like; a key is text, as in \"42\"";
+          case ADD, SUBTRACT, MULTIPLY -> numbers ? null : "only int and decimal have arithmetic";
+          default -> numbers ? null : "keys, text and bools compare with == and != only";
+        };
+    if (fix != null) {
+      String types = a.keyword() + " and " + b.keyword();
+      return error(term, "'" + operator.symbol() + "' cannot take " + types, fix);
+    }
+    FieldType number = a == b ? a : FieldType.DECIMAL;
+    return new Expr.Binary(
+        operator, left, right, operator.isArithmetic() ? number : FieldType.BOOL);
+  }
+
+  private @Nullable Expr error(Term term, String message, String fix) {
+    errors.add(term.token(), message, fix);
+    return null;
+  }
+
+  private static boolean isNumber(FieldType type) {
+    return type == FieldType.INT || type == FieldType.DECIMAL;
+  }
+
+  private static boolean isText(FieldType type) {
+    return type == FieldType.KEY || type == FieldType.TEXT;
+  }
+}
