@@ -1,0 +1,141 @@
+package io.slicewatch.server.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.slicewatch.server.process.Fatal;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's folder, locked for as long as this object is open.
+ *
+ * <p>It holds {@code lock}, {@code pid}, a few small settings files, and under {@code state} what
+ * the actors store. A settings file is text: a line with the format's version and the checksum of
+ * the rest, then {@code name=value} lines.
+ */
+public final class DataFolder implements AutoCloseable {
+  /** The folder cannot be used, for a reason that its operator must fix. */
+  public static final class Unusable extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Unusable(String message) {
+      super(message);
+    }
+  }
+
+  private static final int FORMAT = 1;
+  private static final Pattern HEADER =
+      Pattern.compile("slicewatch format (\\d{1,9}) crc32c (\\w+)\n");
+
+  private final Path root;
+  private final FileChannel lock;
+
+  private DataFolder(Path root, FileChannel lock) {
+    this.root = root;
+    this.lock = lock;
+  }
+
+  /** Creates the folder if need be, locks it, and records this process's ID in it. */
+  public static DataFolder open(Path path) throws IOException {
+    Path root = path.toAbsolutePath().normalize();
+    if (Files.exists(root) && !Files.isDirectory(root)) {
+      throw new Unusable(path + " is not a folder");
+    }
+    if (!Files.exists(root)) {
+      Files.createDirectories(root);
+      Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+      for (Path above = root.getParent();
+          above != null && Files.isReadable(above);
+          above = above.getParent()) {
+        if (Files.getFileStore(above).equals(Files.getFileStore(root))) {
+          FileOperations.syncFolder(above);
+        }
+      }
+    }
+    FileChannel lock =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      Path pid = root.resolve("pid");
+      throw new Unusable(
+          path
+              + " is in use by "
+              + (Files.exists(pid)
+                  ? "process " + Files.readString(pid).strip()
+                  : "another process"));
+    }
+    Path draft = Files.writeString(root.resolve("pid.new"), ProcessHandle.current().pid() + "\n");
+    Files.move(draft, root.resolve("pid"), StandardCopyOption.ATOMIC_MOVE);
+    return new DataFolder(root, lock);
+  }
+
+  public Path path() {
+    return root;
+  }
+
+  /** Where the actors' files are. */
+  public Path state() {
+    return root.resolve("state");
+  }
+
+  /** The values in a settings file, or null if there is no such file. */
+  public @Nullable Map<String, String> read(String name) throws IOException {
+    return read(root, name);
+  }
+
+  /** The same for a folder that need not be locked. */
+  public static @Nullable Map<String, String> read(Path folder, String name) throws IOException {
+    Path file = folder.resolve(name);
+    if (!Files.exists(file)) {
+      return null;
+    }
+    String text = new String(Files.readAllBytes(file), UTF_8);
+    Matcher header = HEADER.matcher(text);
+    boolean known = header.lookingAt();
+    if (known && Integer.parseInt(header.group(1)) > FORMAT) {
+      throw new Unusable(file + " is in format " + header.group(1) + ", from a newer Slicewatch");
+    }
+    if (!known || !header.group(2).equals(checksum(text.substring(header.end())))) {
+      throw new Unusable(
+          file
+              + " is damaged. Delete it, and start the node with the --port that it had and --join");
+    }
+    Map<String, String> values = new TreeMap<>();
+    for (String line : text.substring(header.end()).lines().toList()) {
+      int equals = line.indexOf('=');
+      values.put(line.substring(0, equals), line.substring(equals + 1));
+    }
+    return values;
+  }
+
+  /** Replaces a settings file, atomically and durably. */
+  public synchronized void write(String name, Map<String, String> values) throws IOException {
+    StringBuilder lines = new StringBuilder();
+    new TreeMap<>(values).forEach((key, value) -> lines.append(key + "=" + value + "\n"));
+    String text =
+        "slicewatch format " + FORMAT + " crc32c " + checksum(lines.toString()) + "\n" + lines;
+    new FileOperations(root, Fatal::stop).replace(root.resolve(name), text.getBytes(UTF_8));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private static String checksum(String text) {
+    CRC32C crc = new CRC32C();
+    crc.update(text.getBytes(UTF_8));
+    return Long.toHexString(crc.getValue());
+  }
+}

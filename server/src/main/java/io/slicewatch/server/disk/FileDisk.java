@@ -1,0 +1,186 @@
+package io.slicewatch.server.disk;
+
+import io.slicewatch.cluster.runtime.Disk;
+import io.slicewatch.cluster.runtime.DiskFile;
+import io.slicewatch.server.process.Threads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The actors' {@link Disk}, on the files under one folder.
+ *
+ * <p>An actor's thread never enters the file system, where even a create can wait for another
+ * file's flush. Names and sizes come from an index in memory, and each path has a {@link PathQueue}
+ * that borrows a thread while it has work. So a slow file delays no other.
+ */
+public final class FileDisk implements AutoCloseable {
+  private static final long FREE_SPACE_AGE_NS = 500_000_000;
+
+  private final Path root;
+  private final FileOperations operations;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("disk"));
+  private final NavigableMap<String, AtomicLong> sizes = new TreeMap<>();
+  private final Map<String, PathQueue> queues = new HashMap<>();
+  private final AtomicLong freeCheckedNs = new AtomicLong(System.nanoTime());
+  private volatile long freeBytes;
+
+  /** Reads the names under {@code root}. {@code onFailure} must not let the node go on. */
+  public FileDisk(Path root, BiConsumer<String, Throwable> onFailure) throws IOException {
+    this.root = root;
+    this.operations = new FileOperations(root, onFailure);
+    operations.createFolders(root);
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (file.toString().endsWith(FileOperations.DRAFT_SUFFIX)) {
+          Files.delete(file);
+        } else {
+          sizes.put(root.relativize(file).toString(), new AtomicLong(Files.size(file)));
+        }
+      }
+    }
+    freeBytes = root.toFile().getUsableSpace();
+  }
+
+  /** The disk as one actor uses it, with callbacks that go through {@code turns}. */
+  public Disk viewFor(Executor turns) {
+    return new View(turns);
+  }
+
+  public long freeBytes() {
+    long checkedNs = freeCheckedNs.get();
+    long nowNs = System.nanoTime();
+    if (nowNs - checkedNs > FREE_SPACE_AGE_NS && freeCheckedNs.compareAndSet(checkedNs, nowNs)) {
+      threads.execute(() -> freeBytes = root.toFile().getUsableSpace());
+    }
+    return freeBytes;
+  }
+
+  public synchronized long usedBytes() {
+    return sizes.values().stream().mapToLong(AtomicLong::get).sum();
+  }
+
+  /** Finishes the operations asked so far. */
+  @Override
+  public void close() {
+    threads.close();
+  }
+
+  synchronized void enqueue(String path, PathQueue.Operation operation) {
+    PathQueue queue = queues.get(path);
+    if (queue == null) {
+      PathQueue started = new PathQueue(path, operations);
+      queues.put(path, started);
+      threads.execute(() -> started.drain(() -> takeWaiting(path, started)));
+      queue = started;
+    }
+    queue.add(operation);
+  }
+
+  private synchronized List<PathQueue.Operation> takeWaiting(String path, PathQueue queue) {
+    List<PathQueue.Operation> waiting = queue.takeWaiting();
+    if (waiting.isEmpty()) {
+      queues.remove(path);
+    }
+    return waiting;
+  }
+
+  private synchronized DiskFile open(String path, Executor turns) {
+    AtomicLong size = sizes.computeIfAbsent(path, _ -> new AtomicLong());
+    return new OpenFile(path, root.resolve(path), size, this, operations, turns);
+  }
+
+  private synchronized List<String> list(String folder) {
+    String prefix = folder.isEmpty() || folder.endsWith("/") ? folder : folder + "/";
+    SortedSet<String> names = new TreeSet<>();
+    for (String path : under(prefix).keySet()) {
+      int slash = path.indexOf('/', prefix.length());
+      names.add(path.substring(prefix.length(), slash < 0 ? path.length() : slash));
+    }
+    return List.copyOf(names);
+  }
+
+  private synchronized void delete(String path) {
+    List<String> doomed = new ArrayList<>(under(path.endsWith("/") ? path : path + "/").keySet());
+    doomed.add(path);
+    for (String file : doomed) {
+      if (sizes.remove(file) != null) {
+        enqueue(file, _ -> operations.delete(root.resolve(file)));
+      }
+    }
+  }
+
+  private synchronized void replace(String path, byte[] content, Runnable done) {
+    sizes.put(path, new AtomicLong(content.length));
+    enqueue(
+        path,
+        queue -> {
+          operations.replace(root.resolve(path), content);
+          queue.callBack(done);
+        });
+  }
+
+  private Map<String, AtomicLong> under(String prefix) {
+    return sizes.subMap(prefix, prefix + Character.MAX_VALUE);
+  }
+
+  private final class View implements Disk {
+    private final Executor turns;
+
+    View(Executor turns) {
+      this.turns = turns;
+    }
+
+    @Override
+    public DiskFile open(String path) {
+      return FileDisk.this.open(path, turns);
+    }
+
+    @Override
+    public List<String> list(String folder) {
+      return FileDisk.this.list(folder);
+    }
+
+    @Override
+    public void delete(String path) {
+      FileDisk.this.delete(path);
+    }
+
+    @Override
+    public void replace(String path, byte[] content, Runnable done) {
+      FileDisk.this.replace(path, content, () -> turns.execute(done));
+    }
+
+    @Override
+    public void readAll(String path, Consumer<byte @Nullable []> done) {
+      enqueue(
+          path,
+          queue -> {
+            Path file = root.resolve(path);
+            byte[] content = Files.exists(file) ? Files.readAllBytes(file) : null;
+            queue.callBack(() -> turns.execute(() -> done.accept(content)));
+          });
+    }
+
+    @Override
+    public long freeBytes() {
+      return FileDisk.this.freeBytes();
+    }
+  }
+}

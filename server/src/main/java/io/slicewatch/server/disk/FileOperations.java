@@ -1,0 +1,162 @@
+package io.slicewatch.server.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The blocking steps under one root folder. A step that finds the disk full waits for room. */
+final class FileOperations {
+  static final String DRAFT_SUFFIX = ".~draft";
+
+  private static final Logger LOG = LoggerFactory.getLogger(FileOperations.class);
+  private static final long FULL_RETRY_NS = 200_000_000;
+  private static final long NEARLY_FULL_BYTES = 1 << 20;
+
+  /** The JDK copies each call's bytes to a buffer that the thread keeps, so calls stay small. */
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private interface Step<T> {
+    T run() throws IOException;
+  }
+
+  private final Path root;
+  private final BiConsumer<String, Throwable> onFailure;
+
+  FileOperations(Path root, BiConsumer<String, Throwable> onFailure) {
+    this.root = root.toAbsolutePath().normalize();
+    this.onFailure = onFailure;
+  }
+
+  void failed(String path, IOException cause) {
+    onFailure.accept("the disk failed at " + root.resolve(path), cause);
+  }
+
+  FileChannel open(Path file) throws IOException {
+    while (true) {
+      try {
+        return withRoom(() -> FileChannel.open(file, CREATE, READ, WRITE));
+      } catch (NoSuchFileException noFolder) {
+        if (!Files.isDirectory(root)) {
+          throw noFolder;
+        }
+        createFolders(requireNonNull(file.getParent()));
+      }
+    }
+  }
+
+  /** Holds the lock so that {@link #delete} cannot remove a parent midway. */
+  void createFolders(Path folder) throws IOException {
+    withRoom(() -> {
+      synchronized (this) {
+        return Files.createDirectories(folder);
+      }
+    });
+  }
+
+  int writeSome(FileChannel channel, long position, byte[] bytes, int offset, int length)
+      throws IOException {
+    ByteBuffer chunk = ByteBuffer.wrap(bytes, offset, Math.min(length, CHUNK_BYTES));
+    return withRoom(() -> channel.write(chunk, position));
+  }
+
+  static byte[] read(FileChannel channel, long position, int length) throws IOException {
+    byte[] bytes = new byte[Math.clamp(channel.size() - position, 0, length)];
+    for (int done = 0; done < bytes.length; ) {
+      int chunk = Math.min(bytes.length - done, CHUNK_BYTES);
+      int read = channel.read(ByteBuffer.wrap(bytes, done, chunk), position + done);
+      if (read < 0) {
+        return Arrays.copyOf(bytes, done);
+      }
+      done += read;
+    }
+    return bytes;
+  }
+
+  void replace(Path file, byte[] content) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + DRAFT_SUFFIX);
+    try (FileChannel channel = open(draft)) {
+      channel.truncate(0);
+      for (int done = 0; done < content.length; ) {
+        done += writeSome(channel, done, content, done, content.length - done);
+      }
+      channel.force(false);
+    }
+    withRoom(() -> Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE));
+    syncName(file);
+  }
+
+  /** Removes a file, and the folders that this leaves empty. */
+  void delete(Path file) throws IOException {
+    Files.deleteIfExists(file);
+    synchronized (this) {
+      Path folder = parentOf(file);
+      while (!folder.equals(root) && folder.toFile().delete()) {
+        folder = parentOf(folder);
+      }
+    }
+  }
+
+  /** Makes a file's name durable, with those of the folders above it. */
+  void syncName(Path file) throws IOException {
+    for (Path folder = parentOf(file); folder.startsWith(root); folder = parentOf(folder)) {
+      try {
+        syncFolder(folder);
+      } catch (NoSuchFileException deletedMeanwhile) {
+        return;
+      }
+      if (folder.equals(root)) {
+        return;
+      }
+    }
+  }
+
+  static void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path parentOf(Path path) {
+    return requireNonNull(path.toAbsolutePath().normalize().getParent());
+  }
+
+  private <T> T withRoom(Step<T> step) throws IOException {
+    for (boolean told = false; ; told = true) {
+      try {
+        return step.run();
+      } catch (IOException e) {
+        if (!isFull(e)) {
+          throw e;
+        }
+        if (!told) {
+          LOG.warn("The disk of {} is full. Waiting for room.", root);
+        }
+        LockSupport.parkNanos(FULL_RETRY_NS);
+      }
+    }
+  }
+
+  /** Java gives no error number, and the message depends on the locale, so look at both. */
+  private boolean isFull(IOException e) {
+    String message = String.valueOf(e.getMessage());
+    return message.contains("No space left")
+        || message.contains("quota exceeded")
+        || (!(e instanceof NoSuchFileException)
+            && Files.isDirectory(root)
+            && root.toFile().getUsableSpace() < NEARLY_FULL_BYTES);
+  }
+}

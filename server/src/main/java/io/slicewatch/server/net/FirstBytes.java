@@ -1,0 +1,201 @@
+package io.slicewatch.server.net;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.slicewatch.server.security.Guard;
+import io.slicewatch.server.security.Role;
+import io.slicewatch.server.security.Token;
+import io.slicewatch.wire.Protocol;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the start of a connection, and hands the connection to whoever it is for: an emitter's to
+ * its lane's thread, a peer's to a link's thread, and anything else to HTTP. On a secured node TLS
+ * comes first, and a peer's certificate or an emitter's token is checked before the hand-over.
+ */
+final class FirstBytes extends ChannelInboundHandlerAdapter {
+  private static final int TLS_HANDSHAKE = 0x16;
+  private static final int MAX_TOKEN_BYTES = 512;
+  private static final long PATIENCE_SECONDS = 30;
+  private static final String NEEDS_TLS =
+      "{\"error\":\"this node is secured: use https, or pass --credentials\"}\n";
+
+  private final Port.Services services;
+  private final BooleanSupplier roomForClient;
+  private final ByteBuf received = Unpooled.buffer(64);
+  private @Nullable Future<?> timeout;
+  private @Nullable SslHandler tls;
+  private boolean decided;
+
+  FirstBytes(Port.Services services, BooleanSupplier roomForClient) {
+    this.services = services;
+    this.roomForClient = roomForClient;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    timeout =
+        context
+            .executor()
+            .schedule(() -> Sockets.abort(context.channel()), PATIENCE_SECONDS, SECONDS);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    decide();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf in = (ByteBuf) message;
+    received.writeBytes(in);
+    in.release();
+    if (decided || received.readableBytes() < Integer.BYTES) {
+      return;
+    }
+    Channel channel = context.channel();
+    Guard guard = services.guard();
+    int magic = received.getInt(received.readerIndex());
+    if (guard != null && tls == null) {
+      startTls(channel, guard, magic);
+    } else if (magic == PeerHello.MAGIC) {
+      takePeer(channel, guard);
+    } else if (!roomForClient.getAsBoolean()) {
+      refuse(channel, Unpooled.EMPTY_BUFFER);
+    } else if (magic == Protocol.MAGIC) {
+      takeEmitter(channel, guard);
+    } else if (magic >>> 24 >= 'A' && magic >>> 24 <= 'Z') {
+      decide();
+      services.http().accept(channel.pipeline());
+      passOn(channel);
+    } else {
+      if (magic >>> 8 == PeerHello.MAGIC >>> 8) {
+        services
+            .peers()
+            .warn(
+                channel.remoteAddress()
+                    + " speaks version "
+                    + (magic & 0xFF)
+                    + " of the peers' protocol");
+      }
+      refuse(channel, Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  private void startTls(Channel channel, Guard guard, int magic) {
+    if (magic >>> 24 == TLS_HANDSHAKE) {
+      tls = guard.newServerHandler(channel.alloc());
+      tls.setHandshakeTimeout(PATIENCE_SECONDS, SECONDS);
+      channel.pipeline().addFirst(tls);
+      ByteBuf handshake = received.copy();
+      received.clear();
+      channel.pipeline().fireChannelRead(handshake).fireChannelReadComplete();
+    } else if (magic == Protocol.MAGIC) {
+      refuse(channel, Unpooled.copyInt(Protocol.UNAUTHORIZED));
+    } else {
+      String head = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: ";
+      refuse(
+          channel,
+          Unpooled.copiedBuffer(head + NEEDS_TLS.length() + "\r\n\r\n" + NEEDS_TLS, US_ASCII));
+    }
+  }
+
+  private void takePeer(Channel channel, @Nullable Guard guard) {
+    if (guard != null && !guard.isPeer(requireNonNull(tls).engine().getSession())) {
+      services.peers().warn(channel.remoteAddress() + " does not have the cluster's key");
+      refuse(channel, Unpooled.EMPTY_BUFFER);
+      return;
+    }
+    PeerHello hello = PeerHello.read(received);
+    if (hello != null) {
+      IoLoop loop = services.peers().admit(hello);
+      if (loop == null) {
+        refuse(channel, Unpooled.EMPTY_BUFFER);
+      } else {
+        handOver(channel, loop, () -> services.peers().newReader(channel, hello));
+      }
+    }
+  }
+
+  private void takeEmitter(Channel channel, @Nullable Guard guard) {
+    int openingBytes = Protocol.PREAMBLE_BYTES + (guard == null ? 0 : Integer.BYTES);
+    if (received.readableBytes() < openingBytes) {
+      return;
+    }
+    Token token = null;
+    if (guard != null) {
+      int length = received.getInt(Protocol.PREAMBLE_BYTES);
+      if (length > 0 && length <= MAX_TOKEN_BYTES) {
+        if (received.readableBytes() < openingBytes + length) {
+          return;
+        }
+        token = guard.check(received.toString(openingBytes, length, US_ASCII));
+        openingBytes += length;
+      }
+      if (token == null || !token.role().includes(Role.EMIT)) {
+        refuse(channel, Unpooled.copyInt(Protocol.UNAUTHORIZED));
+        return;
+      }
+    }
+    Listening listening = services.listeners().find(received.getInt(Integer.BYTES));
+    received.skipBytes(openingBytes);
+    if (listening == null) {
+      refuse(channel, Unpooled.EMPTY_BUFFER);
+    } else {
+      Token checked = token;
+      handOver(channel, listening.loop, () -> new EmitterConnection(channel, listening, checked));
+    }
+  }
+
+  private void handOver(Channel channel, IoLoop loop, Supplier<FrameHandler> handler) {
+    decide();
+    channel.config().setAutoRead(false);
+    Sockets.move(
+        channel,
+        loop,
+        () -> {
+          if (tls == null) {
+            loop.shareReadBuffer(channel);
+          }
+          channel.pipeline().addLast(handler.get());
+          passOn(channel);
+          channel.config().setAutoRead(true);
+        });
+  }
+
+  private void passOn(Channel channel) {
+    ChannelHandlerContext context = channel.pipeline().context(this);
+    channel.pipeline().remove(this);
+    context.fireChannelRead(received).fireChannelReadComplete();
+  }
+
+  private void refuse(Channel channel, ByteBuf lastWords) {
+    decide();
+    channel.config().setAutoRead(false);
+    Sockets.writeLast(channel, lastWords);
+  }
+
+  private void decide() {
+    decided = true;
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    decide();
+    Sockets.abort(context.channel());
+  }
+}

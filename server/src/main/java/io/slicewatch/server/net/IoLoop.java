@@ -1,0 +1,140 @@
+package io.slicewatch.server.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.slicewatch.server.process.Threads;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread that serves sockets, timers and tasks.
+ *
+ * <p>Waking a thread costs more than reading a small frame. So a loop that gets thousands of frames
+ * a second stops waiting on its sockets, and visits them every {@link #PACE_NS}: one wake-up then
+ * serves dozens of frames, and senders have nobody to wake. A quiet loop answers at once.
+ */
+public final class IoLoop extends SingleThreadIoEventLoop {
+  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final long PACE_NS = Long.getLong("slicewatch.paceMicros", 3000) * 1000;
+  private static final long WINDOW_NS = 100_000_000;
+  private static final int BUSY_FRAMES_PER_WINDOW = 100;
+  private static final long MAX_TASKS_BETWEEN_READS_MS = 10;
+  private static final int READ_BYTES = 128 << 10;
+
+  private final HeldBytes held = new HeldBytes();
+  private final List<Channel> unflushed = new ArrayList<>();
+  private byte @Nullable [] scratch;
+  private @Nullable ByteBuf readBuffer;
+  private long windowStartNs = System.nanoTime();
+  private long lastVisitNs;
+  private int framesInWindow;
+  private boolean busy;
+
+  public IoLoop(String name) {
+    super(
+        null,
+        Threads.named(name),
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        MAX_TASKS_BETWEEN_READS_MS);
+  }
+
+  public static IoLoop of(Channel channel) {
+    return (IoLoop) channel.eventLoop();
+  }
+
+  static ServerChannel newServerChannel() {
+    return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  /**
+   * A socket that gives up when what it sends goes unanswered, rather than back off for minutes.
+   */
+  static Channel newImpatientChannel(int timeoutMs) {
+    if (!EPOLL) {
+      return new NioSocketChannel();
+    }
+    EpollSocketChannel channel = new EpollSocketChannel();
+    channel.config().setTcpUserTimeout(timeoutMs);
+    return channel;
+  }
+
+  /** The memory that this loop holds for clients. */
+  public HeldBytes held() {
+    return held;
+  }
+
+  /** Ends the thread, and closes its sockets. */
+  public void stop() {
+    var _ = shutdownGracefully(0, 1, SECONDS);
+  }
+
+  void countFrame() {
+    framesInWindow++;
+  }
+
+  /** Space for the bytes of one read, valid until the next. */
+  byte[] scratch() {
+    if (scratch == null) {
+      scratch = new byte[READ_BYTES];
+    }
+    return scratch;
+  }
+
+  /** Makes a channel read into this loop's one buffer. Its handler must keep none of it. */
+  void shareReadBuffer(Channel channel) {
+    if (readBuffer == null) {
+      readBuffer = Unpooled.unreleasableBuffer(Unpooled.directBuffer(READ_BYTES, READ_BYTES));
+    }
+    ByteBuf shared = readBuffer;
+    channel.config().setAllocator(new SharedBufferAllocator(shared));
+  }
+
+  /** Flushes a channel after this round of work, so that several writes make one system call. */
+  void flushSoon(Channel channel) {
+    if (unflushed.isEmpty() || !channel.equals(unflushed.getLast())) {
+      unflushed.add(channel);
+    }
+  }
+
+  @Override
+  protected int runIo() {
+    flushAll();
+    long nowNs = System.nanoTime();
+    if (nowNs - windowStartNs >= WINDOW_NS) {
+      busy = framesInWindow * WINDOW_NS >= BUSY_FRAMES_PER_WINDOW * (nowNs - windowStartNs);
+      framesInWindow = 0;
+      windowStartNs = nowNs;
+    }
+    if (busy && !hasTasks() && !hasScheduledTasks()) {
+      LockSupport.parkNanos(lastVisitNs + PACE_NS - nowNs);
+      lastVisitNs = System.nanoTime();
+    }
+    int handled = super.runIo();
+    flushAll();
+    return handled;
+  }
+
+  private void flushAll() {
+    for (int i = 0; i < unflushed.size(); i++) {
+      unflushed.get(i).flush();
+    }
+    unflushed.clear();
+  }
+}

@@ -1,0 +1,31 @@
+package io.slicewatch.server.net;
+
+import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.server.security.Guard;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the actor that takes an emitter's connection. */
+public final class Listeners {
+  private final Map<Integer, Listening> byLane = new ConcurrentHashMap<>();
+
+  /** Starts to take a lane's connections. The listener runs on {@code loop}. */
+  public Listening listen(int lane, ClientListener listener, IoLoop loop) {
+    Listening listening = new Listening(listener, loop, stopped -> byLane.remove(lane, stopped));
+    byLane.put(lane, listening);
+    return listening;
+  }
+
+  /** Closes the connections whose token has been revoked. */
+  public void closeRevoked(Guard guard) {
+    for (Listening listening : byLane.values()) {
+      listening.loop.execute(() -> listening.closeIf(guard::isRevoked));
+    }
+  }
+
+  @Nullable Listening find(int lane) {
+    Listening listening = byLane.get(lane);
+    return listening != null ? listening : byLane.get(ClientListener.DIRECTORY);
+  }
+}

@@ -1,0 +1,68 @@
+package io.slicewatch.server.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first bytes on a link. A link carries messages one way, from the node that opened it.
+ *
+ * <p>On the wire: the magic with the version, a 16-bit length, these components, and their CRC32C.
+ *
+ * @param endpoint the sender's, for a receiver that has not heard of it yet
+ */
+record PeerHello(long clusterId, int from, int to, Traffic traffic, String endpoint) {
+  /** {@code 0x8A S W} and the version of the peers' protocol. */
+  static final int MAGIC = 0x8A535701;
+
+  private static final int FIXED_BYTES = Long.BYTES + 2 * Integer.BYTES + 1;
+  private static final int MAX_BYTES = 512;
+
+  ByteBuf encode() {
+    ByteBuf body = Unpooled.buffer();
+    body.writeLong(clusterId).writeInt(from).writeInt(to).writeByte(traffic.ordinal());
+    body.writeCharSequence(endpoint, UTF_8);
+    ByteBuf hello = Unpooled.buffer().writeInt(MAGIC).writeShort(body.readableBytes());
+    int checksum = checksum(body);
+    return hello.writeBytes(body).writeInt(checksum);
+  }
+
+  /**
+   * Takes a hello off the front of a buffer, or returns null if it has not all arrived.
+   *
+   * @throws IllegalArgumentException if it is damaged
+   */
+  static @Nullable PeerHello read(ByteBuf in) {
+    int headerBytes = Integer.BYTES + Short.BYTES;
+    if (in.readableBytes() < headerBytes) {
+      return null;
+    }
+    int length = in.getUnsignedShort(in.readerIndex() + Integer.BYTES);
+    if (length < FIXED_BYTES || length > MAX_BYTES) {
+      throw new IllegalArgumentException("a peer's hello has a wrong length");
+    }
+    if (in.readableBytes() < headerBytes + length + Integer.BYTES) {
+      return null;
+    }
+    ByteBuf body = in.skipBytes(headerBytes).readSlice(length);
+    int traffic = body.getUnsignedByte(FIXED_BYTES - 1);
+    if (checksum(body) != in.readInt() || traffic >= Traffic.values().length) {
+      throw new IllegalArgumentException("a peer's hello is damaged");
+    }
+    return new PeerHello(
+        body.readLong(),
+        body.readInt(),
+        body.readInt(),
+        Traffic.values()[traffic],
+        body.skipBytes(1).toString(UTF_8));
+  }
+
+  private static int checksum(ByteBuf bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.nioBuffer());
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,197 @@
+package io.slicewatch.server.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.slicewatch.server.security.Guard;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection that carries one kind of traffic to one peer.
+ *
+ * <p>Any thread adds to the queue, and the link's loop writes all that has gathered in one system
+ * call. The connection opens on the first message. When it breaks or cannot be made, the queue is
+ * dropped, since actors repeat what matters, and the next message tries again shortly.
+ */
+final class PeerLink {
+  private static final int CONNECT_TIMEOUT_MS = 900;
+  private static final int UNANSWERED_TIMEOUT_MS = 3000;
+  private static final long RETRY_MS = 100;
+  private static final int WRITE_BYTES = 256 << 10;
+
+  private final PeerHello hello;
+  private final Peers peers;
+  private final IoLoop loop;
+  private final Queue<Envelope.Encoded> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean drainDue = new AtomicBoolean();
+  private @Nullable Channel channel;
+  private boolean connecting;
+  private boolean draining;
+
+  PeerLink(PeerHello hello, Peers peers, IoLoop loop) {
+    this.hello = hello;
+    this.peers = peers;
+    this.loop = loop;
+  }
+
+  /** Queues a frame, or returns false if the queue is full. */
+  boolean offer(Envelope.Encoded frame) {
+    if (queuedBytes.get() > hello.traffic().maxQueuedBytes) {
+      return false;
+    }
+    count(frame.size());
+    queue.add(frame);
+    if (drainDue.compareAndSet(false, true)) {
+      loop.execute(() -> {
+        drainDue.set(false);
+        drain();
+      });
+    }
+    return true;
+  }
+
+  /** Drops the connection, because the peer has moved or left. */
+  void reset() {
+    loop.execute(() -> Optional.ofNullable(channel).ifPresent(Sockets::abort));
+  }
+
+  private void drain() {
+    Channel open = channel;
+    if (open == null) {
+      connect();
+    } else if (!draining) {
+      draining = true;
+      while (open.isWritable() && !queue.isEmpty()) {
+        Sockets.write(open, gather());
+        open.flush();
+      }
+      draining = false;
+    }
+  }
+
+  private ByteBuf gather() {
+    List<Envelope.Encoded> frames = new ArrayList<>();
+    int bytes = 0;
+    while (bytes < WRITE_BYTES && !queue.isEmpty()) {
+      frames.add(queue.remove());
+      bytes += frames.getLast().size();
+    }
+    ByteBuf out = ByteBufAllocator.DEFAULT.directBuffer(bytes);
+    for (Envelope.Encoded frame : frames) {
+      out.writeBytes(frame.head()).writeBytes(frame.body());
+    }
+    count(-bytes);
+    peers.sentBytes.add(bytes);
+    return out;
+  }
+
+  private void connect() {
+    if (connecting || queue.isEmpty()) {
+      return;
+    }
+    connecting = true;
+    String endpoint = peers.endpointOf(hello.to());
+    if (endpoint == null) {
+      lost();
+      return;
+    }
+    // Looking a name up can block, so it is done off the loop.
+    CompletableFuture.supplyAsync(() -> Sockets.resolve(endpoint), Thread::startVirtualThread)
+        .thenAcceptAsync(this::connect, loop)
+        .exceptionally(_ -> null);
+  }
+
+  private void connect(InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      lost();
+      return;
+    }
+    ChannelFactory<Channel> sockets = () -> IoLoop.newImpatientChannel(UNANSWERED_TIMEOUT_MS);
+    ChannelFuture connection =
+        new Bootstrap()
+            .group(loop)
+            .channelFactory(sockets)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(WRITE_BYTES, 2 * WRITE_BYTES))
+            .handler(new Watcher())
+            .connect(address);
+    Sockets.when(
+        connection,
+        connected -> {
+          if (connected) {
+            opened(connection.channel());
+          } else {
+            loop.execute(this::lost);
+          }
+        });
+  }
+
+  private void opened(Channel open) {
+    Guard guard = peers.guard();
+    if (guard != null) {
+      open.pipeline().addFirst(guard.newPeerHandler(open.alloc()));
+    }
+    channel = open;
+    Sockets.when(open.closeFuture(), _ -> lost());
+    Sockets.write(open, hello.encode());
+    drain();
+  }
+
+  private void lost() {
+    channel = null;
+    for (Envelope.Encoded frame = queue.poll(); frame != null; frame = queue.poll()) {
+      count(-frame.size());
+    }
+    if (!loop.isShuttingDown()) {
+      var _ =
+          loop.schedule(
+              () -> {
+                connecting = false;
+                drain();
+              },
+              RETRY_MS,
+              MILLISECONDS);
+    }
+  }
+
+  private void count(long bytes) {
+    queuedBytes.addAndGet(bytes);
+    peers.queuedBytes.addAndGet(bytes);
+  }
+
+  private final class Watcher extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (context.channel().isWritable()) {
+        drain();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      Sockets.abort(context.channel());
+    }
+  }
+}

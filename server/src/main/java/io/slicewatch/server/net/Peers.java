@@ -1,0 +1,160 @@
+package io.slicewatch.server.net;
+
+import io.netty.channel.Channel;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.server.security.Guard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's links to and from the other members.
+ *
+ * <p>Control traffic has a loop of its own, and the rest shares a few. A message is dropped when
+ * its link's queue is full, or, control traffic aside, when all queues together hold a quarter of
+ * the heap.
+ */
+public final class Peers implements AutoCloseable {
+  /** Takes the messages that arrive, on a link's thread. */
+  public interface Receiver {
+    void receive(Envelope envelope, int sizeBytes);
+  }
+
+  /** Totals since the node started. */
+  public record Counts(
+      long sentBytes, long receivedBytes, long droppedMessages, long queuedBytes) {}
+
+  private record LinkId(int node, Traffic traffic) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+  private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long WARNING_PAUSE_NS = 10_000_000_000L;
+
+  final AtomicLong queuedBytes = new AtomicLong();
+  final LongAdder sentBytes = new LongAdder();
+  private final LongAdder receivedBytes = new LongAdder();
+  private final LongAdder droppedMessages = new LongAdder();
+  private final long clusterId;
+  private final Member self;
+  private final @Nullable Guard guard;
+  private final Receiver receiver;
+  private final IoLoop controlLoop;
+  private final List<IoLoop> dataLoops = new ArrayList<>();
+  private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
+  private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
+  private final Map<LinkId, Channel> incoming = new ConcurrentHashMap<>();
+  private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
+
+  public Peers(
+      long clusterId, Member self, @Nullable Guard guard, IoLoop controlLoop, Receiver receiver) {
+    this.clusterId = clusterId;
+    this.self = self;
+    this.guard = guard;
+    this.controlLoop = controlLoop;
+    this.receiver = receiver;
+    for (int i = 0; i < Math.clamp(self.cores() / 4, 1, 4); i++) {
+      dataLoops.add(new IoLoop("peers-" + i));
+    }
+  }
+
+  /** Encodes on the calling thread, and sends in the background. */
+  public void send(Envelope envelope) {
+    LinkId id = new LinkId(envelope.to().node(), Traffic.between(envelope.from(), envelope.to()));
+    boolean room = id.traffic() == Traffic.CONTROL || queuedBytes.get() < MAX_QUEUED_BYTES;
+    if (!room || !outgoing.computeIfAbsent(id, this::newLink).offer(envelope.encode())) {
+      droppedMessages.increment();
+    }
+  }
+
+  /** Learns where members are. One that is missing may still be answered where it was. */
+  public void setEndpoints(Map<Integer, String> byNode) {
+    byNode.forEach((node, endpoint) -> {
+      String before = endpoints.put(node, endpoint);
+      if (before != null && !before.equals(endpoint)) {
+        for (Traffic traffic : Traffic.values()) {
+          Optional.ofNullable(outgoing.get(new LinkId(node, traffic))).ifPresent(PeerLink::reset);
+        }
+      }
+    });
+  }
+
+  public Counts counts() {
+    return new Counts(
+        sentBytes.sum(), receivedBytes.sum(), droppedMessages.sum(), queuedBytes.get());
+  }
+
+  @Override
+  public void close() {
+    dataLoops.forEach(IoLoop::stop);
+  }
+
+  @Nullable String endpointOf(int node) {
+    return endpoints.get(node);
+  }
+
+  @Nullable Guard guard() {
+    return guard;
+  }
+
+  /** The loop that reads an incoming link, or null if the link is meant for some other node. */
+  @Nullable IoLoop admit(PeerHello hello) {
+    if (hello.clusterId() != clusterId || hello.to() != self.id()) {
+      warn(
+          hello.endpoint()
+              + (hello.clusterId() != clusterId
+                  ? " is in another cluster"
+                  : " expects node " + hello.to() + " here"));
+      return null;
+    }
+    endpoints.putIfAbsent(hello.from(), hello.endpoint());
+    return loopFor(new LinkId(hello.from(), hello.traffic()));
+  }
+
+  /** The reader of an admitted link. It replaces the link before it, which may be half open. */
+  FrameHandler newReader(Channel channel, PeerHello hello) {
+    Channel before = incoming.put(new LinkId(hello.from(), hello.traffic()), channel);
+    if (before != null) {
+      Sockets.abort(before);
+    }
+    return new FrameHandler(channel, Envelope.MAX_BYTES, true) {
+      @Override
+      void frame(byte[] bytes, int offset, int length) {
+        receivedBytes.add(Integer.BYTES + length);
+        if (hello.traffic() != Traffic.CONTROL) {
+          loop.countFrame();
+        }
+        Envelope envelope = Envelope.decode(hello, bytes, offset, length);
+        if (envelope != null) {
+          receiver.receive(envelope, length);
+        }
+      }
+    };
+  }
+
+  void warn(String problem) {
+    if (System.nanoTime() - warnedNs >= WARNING_PAUSE_NS) {
+      warnedNs = System.nanoTime();
+      LOG.warn("Refused a peer's connection: {}", problem);
+    }
+  }
+
+  private PeerLink newLink(LinkId id) {
+    return new PeerLink(
+        new PeerHello(clusterId, self.id(), id.node(), id.traffic(), self.endpoint()),
+        this,
+        loopFor(id));
+  }
+
+  private IoLoop loopFor(LinkId id) {
+    return id.traffic() == Traffic.CONTROL
+        ? controlLoop
+        : dataLoops.get(Math.floorMod(id.node() + id.traffic().ordinal(), dataLoops.size()));
+  }
+}

@@ -1,0 +1,116 @@
+package io.slicewatch.server.net;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.slicewatch.server.process.Machine;
+import io.slicewatch.server.security.Guard;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's one port, for HTTP, emitters and peers. Its own loops accept connections, run TLS
+ * handshakes and serve HTTP, so none of that delays an actor.
+ *
+ * <p>Clients may not use the last of the process's file descriptors, which logs and peers need.
+ */
+public final class Port implements AutoCloseable {
+  /** Who takes the connections. {@code guard} is null on a node that is not secured. */
+  public record Services(
+      Peers peers, Listeners listeners, Consumer<ChannelPipeline> http, @Nullable Guard guard) {}
+
+  private static final int BACKLOG = 16_384;
+
+  private final List<IoLoop> loops = new ArrayList<>();
+  private final AtomicInteger open = new AtomicInteger();
+  private final long maxConnections;
+  private final long maxClients;
+  private final Channel server;
+  private volatile @Nullable Services services;
+  private int accepted;
+
+  /** Binds the port. Connections wait until {@link #serve}. */
+  public Port(InetSocketAddress address, int cores) throws IOException {
+    long files = Machine.openFileLimit();
+    maxConnections = files - Math.min(files / 8, 1000);
+    maxClients = files - Math.min(files / 4, 2000);
+    for (int i = 0; i < Math.clamp(cores / 2, 1, 4); i++) {
+      loops.add(new IoLoop("port-" + i));
+    }
+    server = IoLoop.newServerChannel();
+    server.config().setAutoRead(false);
+    server.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    server.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    server.pipeline().addLast(new Acceptor());
+    var _ = loops.getFirst().register(server).syncUninterruptibly();
+    ChannelFuture bound = server.bind(address).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new BindException(
+          "cannot listen on "
+              + address.getHostString()
+              + ":"
+              + address.getPort()
+              + ": "
+              + bound.cause().getMessage());
+    }
+  }
+
+  public void serve(Services takers) {
+    services = takers;
+    server.config().setAutoRead(true);
+  }
+
+  public int number() {
+    return ((InetSocketAddress) server.localAddress()).getPort();
+  }
+
+  /** The connections that others have open to this node. */
+  public int connections() {
+    return open.get();
+  }
+
+  @Override
+  public void close() {
+    var _ = server.close().awaitUninterruptibly();
+    loops.forEach(IoLoop::stop);
+  }
+
+  private final class Acceptor extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Channel channel = (Channel) message;
+      if (open.get() >= maxConnections) {
+        channel.unsafe().closeForcibly();
+        return;
+      }
+      open.incrementAndGet();
+      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+      channel
+          .pipeline()
+          .addLast(new FirstBytes(requireNonNull(services), () -> open.get() <= maxClients));
+      var _ = loops.get(Math.floorMod(accepted++, loops.size())).register(channel);
+      Sockets.when(channel.closeFuture(), _ -> open.decrementAndGet());
+    }
+
+    /** Accepting fails when descriptors run out all the same. Pause, or the loop would spin. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      server.config().setAutoRead(false);
+      var _ =
+          context.executor().schedule(() -> server.config().setAutoRead(true), 200, MILLISECONDS);
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.slicewatch.server.process;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops the node at once. Carrying on after a broken invariant or a failed sync could lose data.
+ */
+public final class Fatal {
+  private static final int EXIT_STATUS = 3;
+  private static final Logger LOG = LoggerFactory.getLogger(Fatal.class);
+
+  private Fatal() {}
+
+  public static void stop(String what, Throwable cause) {
+    try {
+      LOG.error("Stopping the node: {}", what, cause);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_STATUS);
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package io.slicewatch.server.runtime;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.slicewatch.cluster.runtime.Actor;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Disk;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.rules.program.Timer;
+import io.slicewatch.server.net.IoLoop;
+import io.slicewatch.server.net.Listening;
+import io.slicewatch.server.process.Threads;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One actor, with its thread and its view of the real world. */
+final class ActorContext implements Context {
+  /** Messages from other nodes are dropped while this much of them waits for the actor. */
+  private static final long MAX_WAITING_BYTES =
+      Math.max(64L << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  private final NodeRuntime runtime;
+  private final Address self;
+  private final EventExecutor thread;
+  private final Function<Context, Actor> factory;
+  private final Disk disk;
+  private final RandomGenerator random = new SplittableRandom(NodeRuntime.SEEDS.nextLong());
+  private final Set<Listening> listening = new HashSet<>();
+  private final AtomicLong waitingBytes = new AtomicLong();
+  private @Nullable Actor actor;
+  private volatile boolean ended;
+
+  ActorContext(
+      NodeRuntime runtime, Address self, EventExecutor thread, Function<Context, Actor> factory) {
+    this.runtime = runtime;
+    this.self = self;
+    this.thread = thread;
+    this.factory = factory;
+    this.disk = runtime.disk().viewFor(this::post);
+  }
+
+  void start() {
+    post(this::started);
+  }
+
+  void deliver(Address from, Message message) {
+    post(() -> started().receive(from, message));
+  }
+
+  /** Delivers a message from another node, or returns false if too many wait. */
+  boolean offer(Address from, Message message, int sizeBytes) {
+    if (waitingBytes.get() > MAX_WAITING_BYTES) {
+      return false;
+    }
+    waitingBytes.addAndGet(sizeBytes);
+    post(() -> {
+      waitingBytes.addAndGet(-sizeBytes);
+      started().receive(from, message);
+    });
+    return true;
+  }
+
+  /** Stops the actor after its current turn, and then runs {@code then} on its thread. */
+  void end(Runnable then) {
+    ended = true;
+    thread.execute(() -> {
+      try {
+        listening.forEach(Listening::abandon);
+        if (actor != null) {
+          actor.stop();
+        }
+      } catch (RuntimeException | Error e) {
+        runtime.fail(self + " failed to stop", e);
+      }
+      then.run();
+    });
+  }
+
+  private Actor started() {
+    if (actor == null) {
+      actor = factory.apply(this);
+      actor.start();
+    }
+    return actor;
+  }
+
+  private void post(Runnable task) {
+    try {
+      thread.execute(() -> takeTurn(task));
+    } catch (RejectedExecutionException threadIsGone) {
+      if (!ended) {
+        throw threadIsGone;
+      }
+    }
+  }
+
+  private void takeTurn(Runnable task) {
+    try {
+      if (!ended) {
+        task.run();
+      }
+    } catch (RuntimeException | Error e) {
+      ended = true;
+      runtime.fail(self + " failed", e);
+    }
+  }
+
+  @Override
+  public Address self() {
+    return self;
+  }
+
+  @Override
+  public long monotonicNs() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallNs() {
+    return Instant.EPOCH.until(Instant.now(), java.time.temporal.ChronoUnit.NANOS);
+  }
+
+  @Override
+  public long cpuNs() {
+    return Threads.cpuNs();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    runtime.send(self, to, message);
+  }
+
+  @Override
+  public Timer schedule(long delayNs, Runnable task) {
+    Future<?> scheduled = thread.schedule(() -> takeTurn(task), delayNs, NANOSECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public void spawn(Address address, Function<Context, Actor> factory) {
+    runtime.spawn(address, factory);
+  }
+
+  @Override
+  public void stop(Address address) {
+    runtime.stop(address);
+  }
+
+  @Override
+  public void setPeers(Map<Integer, String> endpoints) {
+    runtime.peers().setEndpoints(endpoints);
+  }
+
+  @Override
+  public Runnable listen(int lane, ClientListener listener) {
+    if (!(thread instanceof IoLoop loop)) {
+      throw new IllegalStateException(self + " has no socket loop to listen on");
+    }
+    Listening started = runtime.listeners().listen(lane, listener, loop);
+    listening.removeIf(Listening::isFinished);
+    listening.add(started);
+    return started::stop;
+  }
+}

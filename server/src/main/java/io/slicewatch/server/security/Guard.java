@@ -1,0 +1,82 @@
+package io.slicewatch.server.security;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, on a secured node, whether a connection is a peer's and what a token allows. */
+public final class Guard {
+  private static final String TLS = "TLSv1.3";
+
+  /** The cheapest suite of TLS 1.3 on processors with AES instructions, and one for the others. */
+  private static final List<String> SUITES =
+      List.of("TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256");
+
+  private final ClusterKey key;
+  private final SslContext accepting;
+  private final SslContext connecting;
+  private volatile Set<String> revoked = Set.of();
+
+  public Guard(ClusterKey key) throws SSLException {
+    this.key = key;
+    accepting =
+        SslContextBuilder.forServer(key.key(), key.certificate())
+            .trustManager(key.certificate())
+            .clientAuth(ClientAuth.OPTIONAL)
+            .protocols(TLS)
+            .ciphers(SUITES)
+            .sessionCacheSize(1024)
+            .build();
+    connecting =
+        SslContextBuilder.forClient()
+            .keyManager(key.key(), key.certificate())
+            .trustManager(key.certificate())
+            .endpointIdentificationAlgorithm(null)
+            .protocols(TLS)
+            .ciphers(SUITES)
+            .build();
+  }
+
+  public ClusterKey key() {
+    return key;
+  }
+
+  public SslHandler newServerHandler(ByteBufAllocator allocator) {
+    return accepting.newHandler(allocator);
+  }
+
+  public SslHandler newPeerHandler(ByteBufAllocator allocator) {
+    return connecting.newHandler(allocator);
+  }
+
+  /** Whether the other end proved that it holds the cluster's key. */
+  public boolean isPeer(SSLSession session) {
+    try {
+      return key.certificate().equals(session.getPeerCertificates()[0]);
+    } catch (SSLPeerUnverifiedException noCertificate) {
+      return false;
+    }
+  }
+
+  /** The token that this text stands for, or null if it is forged or revoked. */
+  public @Nullable Token check(String text) {
+    Token token = key.verify(text);
+    return token == null || isRevoked(token) ? null : token;
+  }
+
+  public boolean isRevoked(Token token) {
+    return revoked.contains(token.id());
+  }
+
+  public void setRevoked(Set<String> ids) {
+    revoked = Set.copyOf(ids);
+  }
+}
