@@ -31,6 +31,11 @@ public final class VerdictBatch {
     this.bytes = bytes;
   }
 
+  /** Tells a batch from the other entries of the verdict log. */
+  static boolean isBatch(byte[] entry) {
+    return entry[0] == FORMAT;
+  }
+
   /** Moves to the next verdict, or returns false if there is none. */
   public boolean next() {
     if (end == bytes.length) {

@@ -1,0 +1,218 @@
+package io.slicewatch.cluster.log;
+
+import io.slicewatch.cluster.log.RecordFormat.Header;
+import io.slicewatch.cluster.runtime.Disk;
+import io.slicewatch.cluster.runtime.DiskFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of consecutive entries.
+ *
+ * <p>No index is stored. Positions are learnt from writing, or by walking the headers. An entry has
+ * the same size on every copy, so a damaged one is repaired by writing it again in place.
+ */
+final class Chunk {
+  private static final int WALK_BYTES = 1 << 20;
+
+  /** Below this, copying an entry behind its header is cheaper than a second write. */
+  private static final int SMALL_ENTRY_BYTES = 16 << 10;
+
+  private static final int IDLE_SWEEPS = 30;
+
+  private final Disk disk;
+  private final RecordFormat format;
+  private final String path;
+  private final long firstOffset;
+
+  /** Where each of the first {@code known} entries starts, and then where the last ends. */
+  private int[] positions = new int[1];
+
+  private int known;
+  private @Nullable DiskFile file;
+  private long sizeBytes;
+  private int pending;
+  private boolean dirty;
+  private int idleSweeps;
+  private boolean closed;
+
+  Chunk(Disk disk, RecordFormat format, String path, long firstOffset) {
+    this.disk = disk;
+    this.format = format;
+    this.path = path;
+    this.firstOffset = firstOffset;
+  }
+
+  long firstOffset() {
+    return firstOffset;
+  }
+
+  /** The size when the file was last used, or 0 if it has not been. */
+  long sizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Whether this entry has a known place here that does not make a full chunk longer. */
+  boolean takes(long offset, int maxBytes, int maxEntries) {
+    long index = offset - firstOffset;
+    if (index > known) {
+      return false;
+    }
+    int position = positions[(int) index];
+    return position < file().size() || (position < maxBytes && index < maxEntries);
+  }
+
+  void write(long offset, long committed, byte[] entry) {
+    int index = (int) (offset - firstOffset);
+    int position = positions[index];
+    DiskFile open = file();
+    if (entry.length < SMALL_ENTRY_BYTES) {
+      byte[] whole = format.whole(offset, committed, entry);
+      open.write(position, whole, 0, whole.length);
+    } else {
+      open.write(position, format.header(offset, committed, entry), 0, RecordFormat.HEADER_BYTES);
+      open.write((long) position + RecordFormat.HEADER_BYTES, entry, 0, entry.length);
+    }
+    learn(index, entry.length);
+    sizeBytes = open.size();
+    dirty = true;
+  }
+
+  void sync(Runnable done) {
+    if (closed) {
+      done.run();
+      return;
+    }
+    dirty = false;
+    pending++;
+    file()
+        .sync(() -> {
+          pending--;
+          done.run();
+        });
+  }
+
+  /** Gives the intact entries from an offset on: none if the first is missing or damaged. */
+  void read(long offset, long end, int maxBytes, Consumer<List<byte[]>> done) {
+    long index = offset - firstOffset;
+    if (index < known) {
+      readKnown((int) index, (int) Math.min(known, end - firstOffset), maxBytes, done);
+    } else {
+      int walkedFrom = known;
+      readBytes(
+          positions[known],
+          WALK_BYTES,
+          bytes -> {
+            if (walk(bytes, walkedFrom)) {
+              read(offset, end, maxBytes, done);
+            } else {
+              done.accept(List.of());
+            }
+          });
+    }
+  }
+
+  void readWhole(Consumer<byte[]> done) {
+    readBytes(0, closed ? 0 : Math.toIntExact(file().size()), done);
+  }
+
+  /** Called every second. Gives back the file and the positions of a chunk that nobody uses. */
+  void sweep(boolean last) {
+    if (!last && file != null && !isBusy() && ++idleSweeps > IDLE_SWEEPS) {
+      file.close();
+      file = null;
+      positions = new int[1];
+      known = 0;
+    }
+  }
+
+  boolean isBusy() {
+    return pending > 0 || dirty;
+  }
+
+  void close() {
+    closed = true;
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+
+  void delete() {
+    close();
+    disk.delete(path);
+  }
+
+  private void readKnown(int first, int limit, int maxBytes, Consumer<List<byte[]>> done) {
+    int end = first + 1;
+    while (end < limit && positions[end + 1] - positions[first] <= maxBytes) {
+      end++;
+    }
+    readBytes(
+        positions[first],
+        positions[end] - positions[first],
+        bytes -> done.accept(intactEntries(bytes, firstOffset + first)));
+  }
+
+  private List<byte[]> intactEntries(byte[] bytes, long offset) {
+    List<byte[]> entries = new ArrayList<>();
+    Header header = format.headerAt(bytes, 0);
+    while (header != null && header.offset() == offset + entries.size()) {
+      byte[] entry = header.entryIn(bytes);
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      header = format.headerAt(bytes, header.end());
+    }
+    return entries;
+  }
+
+  /** Learns positions from bytes that start at an entry, and tells whether there were any. */
+  private boolean walk(byte[] bytes, int from) {
+    int index = from;
+    Header header = format.headerAt(bytes, 0);
+    while (header != null && header.offset() == firstOffset + index) {
+      learn(index++, header.length());
+      header = format.headerAt(bytes, header.end());
+    }
+    return index > from;
+  }
+
+  private void learn(int index, int entryBytes) {
+    if (index == known) {
+      if (++known == positions.length) {
+        positions = Arrays.copyOf(positions, 2 * known);
+      }
+      positions[known] = positions[index] + RecordFormat.HEADER_BYTES + entryBytes;
+    }
+  }
+
+  private void readBytes(int position, int length, Consumer<byte[]> done) {
+    if (closed) {
+      done.accept(new byte[0]);
+      return;
+    }
+    pending++;
+    file()
+        .read(
+            position,
+            length,
+            bytes -> {
+              pending--;
+              done.accept(bytes);
+            });
+  }
+
+  private DiskFile file() {
+    idleSweeps = 0;
+    if (file == null) {
+      file = disk.open(path);
+      sizeBytes = file.size();
+    }
+    return file;
+  }
+}

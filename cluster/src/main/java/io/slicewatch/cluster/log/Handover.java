@@ -1,0 +1,123 @@
+package io.slicewatch.cluster.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.slicewatch.cluster.log.LogMessage.Able;
+import io.slicewatch.cluster.log.PairSearch.Wish;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a copy that is serving should end its segment, and on which pair to go on. */
+final class Handover {
+  private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+
+  /** A backup leaves a planned move to the primary for this long, in case that is cut off. */
+  private static final int BACKUP_MOVES_AFTER_TICKS = 15;
+
+  private static final long FAST_DISK_NS = MILLISECONDS.toNanos(100);
+  private static final long LOW_DISK_BYTES = 1L << 30;
+  private static final long ROOM_TO_GAIN_BYTES = 256L << 20;
+
+  private enum Reason {
+    NONE(""),
+    SILENCE("the other copy is silent"),
+    MOVE("the controller asks for a move"),
+    SLOW_DISK("one disk is slow"),
+    FULL_DISK("one disk is nearly full");
+
+    final String text;
+
+    Reason(String text) {
+      this.text = text;
+    }
+  }
+
+  private final LogSite site;
+  private final Replica replica;
+  private Reason reason = Reason.NONE;
+  private @Nullable PairSearch search;
+  private int misplacedTicks;
+
+  Handover(LogSite site, Replica replica) {
+    this.site = site;
+    this.replica = replica;
+  }
+
+  boolean missesPeer() {
+    return reason == Reason.SILENCE;
+  }
+
+  void tick(boolean cold) {
+    List<Integer> candidates = site.chain().candidates();
+    List<Integer> wanted = candidates.subList(0, Math.min(2, candidates.size()));
+    misplacedTicks = wanted.equals(site.chain().open().holders()) ? 0 : misplacedTicks + 1;
+    if (replica.watch().suspects(cold)) {
+      look(Reason.SILENCE, Wish.anyOf(PairSearch.preference(site, site.peer())));
+    } else if (replica instanceof Primary primary && leavesBadDisk(primary)) {
+      return;
+    } else if (misplacedTicks > (replica instanceof Primary ? 0 : BACKUP_MOVES_AFTER_TICKS)) {
+      look(Reason.MOVE, Wish.anyOf(wanted));
+    } else {
+      reason = Reason.NONE;
+      search = null;
+    }
+  }
+
+  void receive(int node, Able answer) {
+    if (search != null) {
+      search.receive(node, answer);
+    }
+  }
+
+  /** The pair to hand over to now, if any. */
+  Optional<List<Integer>> decided() {
+    Optional<List<Integer>> pair = search == null ? Optional.empty() : search.found();
+    if (reason == Reason.SILENCE && !replica.watch().suspects(false)) {
+      return Optional.empty();
+    }
+    pair.ifPresent(nodes ->
+        LOG.info(
+            "log {}: moving from nodes {} to {}, because {}",
+            site.chain().id(),
+            site.chain().open().holders(),
+            nodes,
+            reason.text));
+    return pair;
+  }
+
+  /** A planned move that is due takes over every other second, in case no disk is better. */
+  private boolean leavesBadDisk(Primary primary) {
+    if (misplacedTicks / 10 % 2 == 1) {
+      return false;
+    }
+    DiskWatch disks = primary.disks();
+    if (disks.primaryIsSlow() || disks.backupIsSlow()) {
+      look(Reason.SLOW_DISK, new Wish(without(disks.primaryIsSlow()), FAST_DISK_NS, 0));
+      return true;
+    }
+    long freeBytes = primary.freeBytes();
+    if (freeBytes < LOW_DISK_BYTES) {
+      long enoughBytes = (2 * freeBytes / ROOM_TO_GAIN_BYTES + 2) * ROOM_TO_GAIN_BYTES;
+      List<Integer> nodes = without(freeBytes < primary.backupFreeBytes());
+      look(Reason.FULL_DISK, new Wish(nodes, Long.MAX_VALUE, enoughBytes));
+      return true;
+    }
+    return false;
+  }
+
+  private List<Integer> without(boolean primary) {
+    int left = primary ? site.node() : site.peer();
+    return PairSearch.preference(site, left).stream().filter(node -> node != left).toList();
+  }
+
+  private void look(Reason why, Wish wish) {
+    if (search == null || reason != why || !search.wish().equals(wish)) {
+      search = new PairSearch(site, wish);
+    }
+    reason = why;
+    search.tick();
+  }
+}

@@ -1,0 +1,13 @@
+package io.slicewatch.cluster.log;
+
+/** An owner's state after the entries below an offset, all of which are committed. */
+public record Head(long offset, byte[] state) {
+  /** The head of a log without entries. */
+  static final Head FIRST = new Head(0, new byte[0]);
+
+  void restoreInto(LogOwner owner) {
+    if (offset > 0) {
+      owner.restore(state);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.slicewatch.cluster.log;
+
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.runtime.Disk;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** This node's files for one log: {@code log/<id>/<epoch>/}. */
+final class LogFolder {
+  /** A lane's chunks are short so that trimming follows closely. Verdicts stay for weeks. */
+  private static final int LANE_CHUNK_ENTRIES = 256;
+
+  private static final int VERDICT_CHUNK_ENTRIES = 1 << 16;
+
+  private final Disk disk;
+  private final int log;
+  private final TreeMap<Long, SegmentFiles> segments = new TreeMap<>();
+
+  LogFolder(Disk disk, int log) {
+    this.disk = disk;
+    this.log = log;
+    for (String name : disk.list("log/" + log)) {
+      if (name.matches("[0-9a-f]{16}")) {
+        segment(HexFormat.fromHexDigitsToLong(name));
+      }
+    }
+  }
+
+  SegmentFiles segment(long epoch) {
+    int chunkEntries = log == LogChain.VERDICTS ? VERDICT_CHUNK_ENTRIES : LANE_CHUNK_ENTRIES;
+    return segments.computeIfAbsent(
+        epoch,
+        _ -> new SegmentFiles(disk, path(HexFormat.of().toHexDigits(epoch)), epoch, chunkEntries));
+  }
+
+  /** Calls back once the disk has synced something. */
+  void probe(Runnable done) {
+    disk.replace(path("probe"), new byte[1], done);
+  }
+
+  /**
+   * Deletes what a chain no longer needs. Any map will do, however old, because what it has trimmed
+   * or passed over never comes back.
+   */
+  void sweep(LogChain chain) {
+    long openEpoch = chain.open().epoch();
+    Set<Long> chained = chain.segments().stream().map(Segment::epoch).collect(Collectors.toSet());
+    for (long epoch : List.copyOf(segments.keySet())) {
+      SegmentFiles files = segment(epoch);
+      if (epoch == openEpoch) {
+        files.sweep(Math.min(chain.trimOffset(), files.savedHeadOffset()));
+      } else if (chained.contains(epoch)) {
+        files.sweep(chain.trimOffset());
+      } else if (Segment.generation(epoch) <= Segment.generation(openEpoch)) {
+        delete(epoch);
+      }
+    }
+  }
+
+  void delete(long epoch) {
+    SegmentFiles files = segments.get(epoch);
+    if (files != null && !files.isSavingHead()) {
+      segments.remove(epoch);
+      files.delete();
+    }
+  }
+
+  long sizeBytes() {
+    return segments.values().stream().mapToLong(SegmentFiles::sizeBytes).sum();
+  }
+
+  void close() {
+    segments.values().forEach(SegmentFiles::close);
+  }
+
+  private String path(String name) {
+    return "log/" + log + "/" + name;
+  }
+}

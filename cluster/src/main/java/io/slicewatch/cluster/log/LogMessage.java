@@ -1,0 +1,63 @@
+package io.slicewatch.cluster.log;
+
+import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
+
+/** What the actors of one log say to each other. */
+public sealed interface LogMessage extends Message {
+  /** Passes between the two copies of an open segment, and so proves that it has been opened. */
+  sealed interface InSegment extends LogMessage {
+    long epoch();
+  }
+
+  /** Primary to backup: the next entry. */
+  record Append(long epoch, long offset, long committed, byte[] entry) implements InSegment {}
+
+  /** Primary to backup, on every tick. */
+  record Beat(long epoch, long end, long committed, boolean hearsYou) implements InSegment {}
+
+  /** Primary to backup: a head to save. */
+  record SaveHead(long epoch, Head head) implements InSegment {}
+
+  /** Backup to primary, after every sync and on every tick. */
+  record Synced(long epoch, long end, long freeBytes, boolean hearsYou) implements InSegment {}
+
+  /** Backup to primary: the entries from this offset on were lost on the way. */
+  record Resend(long epoch, long offset) implements InSegment {}
+
+  /**
+   * The sender takes no more entries in this segment, and its copy ends here.
+   *
+   * @param restarted if so, the sender's disk may be old, and the segment longer
+   */
+  record Fenced(long epoch, long end, boolean restarted) implements LogMessage {}
+
+  /** Asks the other copy for its newest head. */
+  record AskHead(long epoch) implements LogMessage {}
+
+  /** The answer to {@link AskHead}. */
+  record OtherHead(long epoch, Head head) implements LogMessage {}
+
+  /** Asks a candidate to show that it runs and that its disk syncs. */
+  record Probe(long round) implements LogMessage {}
+
+  /** The answer to {@link Probe}. */
+  record Able(long round, long freeBytes) implements LogMessage {}
+
+  /**
+   * Asks one of a new pair to sync the start of the next segment. It is sent once only, so that a
+   * node that remembers it has not restarted since the segment opened.
+   */
+  record Prepare(Segment segment, Head head, List<byte[]> tail) implements LogMessage {}
+
+  /** The answer to {@link Prepare}. */
+  record Prepared(long epoch) implements LogMessage {}
+
+  /** Asks a holder for committed entries from an offset on, and below {@code end}. */
+  record Fetch(long request, long epoch, long offset, long end, int maxBytes)
+      implements LogMessage {}
+
+  /** The answer to {@link Fetch}: none if the holder cannot read the first. */
+  record Fetched(long request, List<byte[]> entries) implements LogMessage {}
+}

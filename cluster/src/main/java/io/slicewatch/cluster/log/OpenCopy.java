@@ -1,0 +1,83 @@
+package io.slicewatch.cluster.log;
+
+import io.slicewatch.cluster.log.LogMessage.Prepare;
+import io.slicewatch.cluster.map.Segment;
+
+/**
+ * One copy of a segment that is being written. Entries that arrive during a sync share the next
+ * one, which is all the group commit there is.
+ */
+final class OpenCopy {
+  private final Segment segment;
+  private final SegmentFiles files;
+  private final Tail tail;
+  private Head head;
+  private long synced;
+  private boolean syncing;
+  private boolean savingHead;
+  private Runnable onSynced = () -> {};
+
+  /** Writes the start of a segment, and calls back once it is durable. */
+  OpenCopy(SegmentFiles files, Prepare start, Runnable done) {
+    this.segment = start.segment();
+    this.files = files;
+    this.head = start.head();
+    this.tail = new Tail(segment.firstOffset());
+    start.tail().forEach(this::write);
+    this.synced = tail.end();
+    files.sync(() -> files.saveHead(start.head(), done));
+  }
+
+  Segment segment() {
+    return segment;
+  }
+
+  Tail tail() {
+    return tail;
+  }
+
+  Head head() {
+    return head;
+  }
+
+  /** The offset after the last entry that is durable here. */
+  long synced() {
+    return synced;
+  }
+
+  void onSynced(Runnable listener) {
+    onSynced = listener;
+  }
+
+  void append(byte[] entry) {
+    write(entry);
+    syncMore();
+  }
+
+  /** A slow disk skips some heads, so that they do not queue up in memory. */
+  void saveHead(Head newer) {
+    head = newer;
+    if (!savingHead) {
+      savingHead = true;
+      files.saveHead(newer, () -> savingHead = false);
+    }
+  }
+
+  private void write(byte[] entry) {
+    files.append(tail.end(), tail.committed(), entry);
+    tail.add(entry);
+  }
+
+  private void syncMore() {
+    long end = tail.end();
+    if (!syncing && synced < end) {
+      syncing = true;
+      files.sync(() -> {
+        syncing = false;
+        synced = end;
+        syncMore();
+        onSynced.run();
+      });
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.slicewatch.cluster.log;
+
+import io.slicewatch.cluster.log.LogMessage.Append;
+import io.slicewatch.cluster.log.LogMessage.Beat;
+import io.slicewatch.cluster.log.LogMessage.InSegment;
+import io.slicewatch.cluster.log.LogMessage.Resend;
+import io.slicewatch.cluster.log.LogMessage.SaveHead;
+import io.slicewatch.cluster.log.LogMessage.Synced;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Runs the log's owner, writes its entries to both copies, and commits what both have synced. */
+final class Primary implements Replica, Log {
+  /** A failover replays at most about this much. */
+  private static final long HEAD_EVERY_BYTES = 16 << 20;
+
+  private static final int HEAD_EVERY_ENTRIES = 128;
+  private static final int RESEND_EVERY_TICKS = 3;
+
+  private final LogSite site;
+  private final LogReader reader;
+  private final OpenCopy copy;
+  private final Tail tail;
+  private final long epoch;
+  private final int backup;
+  private final LogOwner owner;
+  private final PeerWatch watch = new PeerWatch();
+  private final DiskWatch disks = new DiskWatch();
+  private long backupSynced;
+  private long backupFreeBytes = Long.MAX_VALUE;
+  private long bytesSinceHead;
+  private int ticksSinceResend = RESEND_EVERY_TICKS;
+  private boolean leading = true;
+
+  Primary(LogSite site, LogReader reader, OpenCopy copy) {
+    this.site = site;
+    this.reader = reader;
+    this.copy = copy;
+    this.tail = copy.tail();
+    this.epoch = copy.segment().epoch();
+    this.backup = site.peer();
+    this.owner = site.newOwner(copy.head());
+    this.backupSynced = tail.end();
+  }
+
+  /** The segment was opened only after both copies had synced its start. */
+  void lead() {
+    applyUpTo(tail.end());
+    copy.onSynced(this::commit);
+    owner.lead(this);
+  }
+
+  LogOwner owner() {
+    return owner;
+  }
+
+  DiskWatch disks() {
+    return disks;
+  }
+
+  long backupFreeBytes() {
+    return backupFreeBytes;
+  }
+
+  @Override
+  public long append(byte[] entry) {
+    if (!leading) {
+      throw new IllegalStateException("an owner appended after it had resigned");
+    }
+    long offset = tail.end();
+    site.send(backup, new Append(epoch, offset, tail.committed(), entry));
+    copy.append(entry);
+    return offset;
+  }
+
+  @Override
+  public long uncommittedBytes() {
+    return tail.bytes();
+  }
+
+  @Override
+  public long freeBytes() {
+    return Math.min(site.context().disk().freeBytes(), backupFreeBytes);
+  }
+
+  @Override
+  public long committedEnd() {
+    return tail.committed();
+  }
+
+  @Override
+  public void read(long offset, int maxBytes, Consumer<List<byte[]>> done) {
+    reader.read(
+        offset,
+        tail.committed(),
+        maxBytes,
+        entries -> {
+          if (leading) {
+            done.accept(entries);
+          }
+        });
+  }
+
+  @Override
+  public void receive(InSegment message) {
+    if (message instanceof Synced synced) {
+      watch.heard(synced.hearsYou());
+      backupSynced = Math.max(backupSynced, synced.end());
+      backupFreeBytes = synced.freeBytes();
+      commit();
+    } else if (message instanceof Resend resend && ticksSinceResend >= RESEND_EVERY_TICKS) {
+      ticksSinceResend = 0;
+      long offset = tail.committed();
+      for (byte[] entry : tail.entries()) {
+        if (offset >= resend.offset()) {
+          site.send(backup, new Append(epoch, offset, tail.committed(), entry));
+        }
+        offset++;
+      }
+    }
+  }
+
+  @Override
+  public void tick() {
+    ticksSinceResend = Math.min(ticksSinceResend + 1, RESEND_EVERY_TICKS);
+    watch.tick();
+    disks.tick(tail.end(), copy.synced(), backupSynced);
+    site.send(backup, new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
+  }
+
+  @Override
+  public Tail tail() {
+    return tail;
+  }
+
+  @Override
+  public PeerWatch watch() {
+    return watch;
+  }
+
+  /** Only the primary knows that nobody was told of the uncommitted entries, so it drops them. */
+  @Override
+  public Remains fence() {
+    Head head = new Head(tail.committed(), owner.head());
+    stop();
+    return new Remains(head, new Tail(head.offset()));
+  }
+
+  @Override
+  public void stop() {
+    if (leading) {
+      leading = false;
+      owner.resign();
+    }
+  }
+
+  private void commit() {
+    applyUpTo(Math.min(copy.synced(), backupSynced));
+    if (leading && headIsDue()) {
+      Head head = new Head(tail.committed(), owner.head());
+      bytesSinceHead = 0;
+      copy.saveHead(head);
+      site.send(backup, new SaveHead(epoch, head));
+    }
+  }
+
+  private void applyUpTo(long end) {
+    while (leading && tail.committed() < end) {
+      long offset = tail.committed();
+      byte[] entry = tail.commitNext();
+      bytesSinceHead += entry.length;
+      owner.apply(offset, entry);
+    }
+  }
+
+  /** Large heads come less often, so that they stay a small share of what is written. */
+  private boolean headIsDue() {
+    int headBytes = copy.head().state().length;
+    long entries = tail.committed() - copy.head().offset();
+    return bytesSinceHead >= Math.max(HEAD_EVERY_BYTES, 16L * headBytes)
+        || entries >= Math.max(HEAD_EVERY_ENTRIES, headBytes >> 10);
+  }
+}

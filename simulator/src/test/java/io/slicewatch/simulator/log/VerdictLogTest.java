@@ -1,0 +1,197 @@
+package io.slicewatch.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.cluster.verdicts.VerdictMessage.End;
+import io.slicewatch.cluster.verdicts.VerdictMessage.FindEnd;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Get;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Put;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Refused;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Value;
+import io.slicewatch.cluster.verdicts.VerdictPublisher;
+import io.slicewatch.cluster.verdicts.VerdictStore;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class VerdictLogTest {
+  private static final Duration RETENTION = Duration.ofMinutes(2);
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private final LogRig rig =
+      new LogRig(
+          1,
+          4,
+          LogChain.VERDICTS,
+          new Settings(1, 0, RETENTION.toNanos(), Map.of()),
+          VerdictStore::new);
+  private final Host outside = rig.world.addHost(50);
+  private final ArrayDeque<Message> replies = new ArrayDeque<>();
+  private final Context caller =
+      LogRig.spawn(outside, new Address(50, Address.Kind.CALLER, 0), replies::add);
+  private final VerdictPublisher shard = newPublisher(1);
+  private final VerdictPublisher twin = newPublisher(2);
+
+  @BeforeEach
+  void warmUp() {
+    rig.run(6_000);
+  }
+
+  @Test
+  void storesEachIdOnceThroughTwinsFailoversAndReplays() {
+    for (int round = 0; round < 3; round++) {
+      publish(shard, "r", round * 80_000L, 80_000);
+      publish(twin, "r", round * 80_000L, 80_000);
+      rig.run(2);
+      Host primary = rig.primary();
+      primary.losePower();
+      awaitPublished();
+      rig.boot(primary);
+      rig.run(1_000);
+    }
+    publish(twin, "r", 0, 240_001);
+    awaitPublished();
+    assertThat(list()).isEqualTo(LongStream.rangeClosed(0, 240_000).boxed().toList());
+  }
+
+  @Test
+  void aCheckpointsUnpublishedVerdictsAreStoredByWhoeverRestoresIt() {
+    rig.world.network().setFilter((from, _, _) -> from.equals(Address.shard(50, 1)));
+    publish(shard, "r", 0, 100_000);
+    publish(shard, "other", 100_000, 3);
+    shard.unpublished().forEach(twin::restore);
+    assertThat(rig.world.runUntil(twin::isEmpty, PATIENCE)).isTrue();
+    assertThat(list()).hasSize(100_003);
+  }
+
+  @Test
+  void anotherRulesVerdictOvertakesAStorm() {
+    publish(shard, "storm", 0, 500_000);
+    publish(shard, "quiet", 500_000, 1);
+    awaitPublished();
+    assertThat(inLogOrder().indexOf(500_000L)).isBetween(0, 100_000);
+  }
+
+  @Test
+  void aReaderAtTheEndIsWokenByTheNextVerdict() {
+    long end = ask(new FindEnd(), End.class).end();
+    caller.send(rig.chain().primary(), new Read(end, 1_000, PATIENCE.toNanos()));
+    rig.run(3_000);
+    assertThat(replies).isEmpty();
+    publish(shard, "r", 7, 1);
+    rig.run(20);
+    assertThat(idsIn((Page) replies.remove())).containsExactly(7L);
+  }
+
+  @Test
+  void aDeposedPrimaryCannotClaimToKnowTheEnd() {
+    Address deposed = rig.chain().primary();
+    rig.world
+        .network()
+        .setFilter((from, to, _) ->
+            (from.node() == deposed.node() || to.node() == deposed.node())
+                && from.node() != 50
+                && to.node() != 50);
+    publish(shard, "r", 0, 1);
+    awaitPublished();
+    caller.send(deposed, new FindEnd());
+    rig.run(5_000);
+    assertThat(replies).isEmpty();
+    assertThat(list()).containsExactly(0L);
+  }
+
+  @Test
+  void verdictsExpireAfterTheRetentionAndNotBefore() {
+    publish(shard, "r", 0, 10);
+    rig.world.runFor(RETENTION.minusSeconds(5));
+    publish(shard, "r", 10, 1);
+    awaitPublished();
+    assertThat(list()).hasSize(11);
+    rig.run(30_000);
+    assertThat(list()).containsExactly(10L);
+    assertThat(rig.chain().trimOffset()).isPositive();
+  }
+
+  @Test
+  void smallValuesSurviveFailoverAndLargeOnesAreRefused() {
+    ask(new Put("cursor", new byte[] {4, 2}), Value.class);
+    ask(new Put("gone", new byte[] {1}), Value.class);
+    ask(new Put("gone", null), Value.class);
+    assertThat(ask(new Put("large", new byte[100_000]), Refused.class).reason()).contains("64 KiB");
+    rig.primary().losePower();
+    rig.run(2_000);
+    assertThat(ask(new Get("cursor"), Value.class).value()).containsExactly(4, 2);
+    assertThat(ask(new Get("gone"), Value.class).value()).isNull();
+  }
+
+  private VerdictPublisher newPublisher(int id) {
+    AtomicReference<VerdictPublisher> publisher = new AtomicReference<>();
+    Consumer<Message> inbox = message -> Objects.requireNonNull(publisher.get()).receive(message);
+    Context context = LogRig.spawn(outside, Address.shard(50, id), inbox);
+    VerdictPublisher created = new VerdictPublisher(context, rig.map());
+    publisher.set(created);
+    rig.follow(context.self());
+    return created;
+  }
+
+  /** A verdict's number is its time, and the upper half of its ID. */
+  private static void publish(VerdictPublisher publisher, String rule, long first, int count) {
+    for (long number = first; number < first + count; number++) {
+      publisher.publish(rule, number, new SplittableRandom(number).nextLong(), number, new byte[4]);
+    }
+    publisher.flush();
+  }
+
+  private void awaitPublished() {
+    assertThat(rig.world.runUntil(() -> shard.isEmpty() && twin.isEmpty(), PATIENCE)).isTrue();
+  }
+
+  private List<Long> list() {
+    return inLogOrder().stream().sorted().toList();
+  }
+
+  private List<Long> inLogOrder() {
+    List<Long> ids = new ArrayList<>();
+    long end = ask(new FindEnd(), End.class).end();
+    for (long cursor = 0; cursor < end; ) {
+      Page page = ask(new Read(cursor, 1 << 20, 0), Page.class);
+      ids.addAll(idsIn(page));
+      cursor = page.next();
+    }
+    return ids;
+  }
+
+  private static List<Long> idsIn(Page page) {
+    List<Long> ids = new ArrayList<>();
+    for (byte[] batch : page.batches()) {
+      for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+        ids.add(verdict.idHigh());
+      }
+    }
+    return ids;
+  }
+
+  private <T> T ask(Message request, Class<T> replyType) {
+    caller.send(rig.chain().primary(), request);
+    assertThat(rig.world.runUntil(() -> !replies.isEmpty(), PATIENCE)).isTrue();
+    return replyType.cast(replies.remove());
+  }
+}
