@@ -1,0 +1,260 @@
+package io.slicewatch.cluster.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.runtime.Actor;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.simulator.world.FakeConnection;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.BlockWriter;
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.EventCursor;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A lane on a log in memory, with scripted sources and a readable transcript of the log. */
+final class LaneRig implements Log {
+  static final long MS = 1_000_000;
+
+  final World world = new World(7);
+  final List<String> transcript = new ArrayList<>();
+  final List<GapNotice> notices = new ArrayList<>();
+  final List<Message> toAgent = new ArrayList<>();
+  LaneFrontier frontier = new LaneFrontier(0, Map.of(), 0, 0);
+  long freeBytes = Long.MAX_VALUE;
+  boolean stalled;
+
+  private final Host node = world.addHost(0);
+  private final Host application = world.addHost(100);
+  private final List<byte[]> entries = new ArrayList<>();
+  private final LaneState replayed = new LaneState(0);
+  private final Context context = node.spawn(Address.log(0, 0), _ -> new Silent());
+  private ClusterMap map =
+      ClusterMap.empty(Settings.defaults(1))
+          .with(Member.of(0, node.endpoint(), "a", 1, 1L << 30))
+          .with(LogChain.create(LogChain.VERDICTS, 0, List.of(0)))
+          .with(LogChain.create(0, 0, List.of(0)))
+          .with(new Change(0, Map.of(), false, 1, Set.of(), true));
+  private int committed;
+  private Lane lane = newLane();
+
+  LaneRig() {
+    world.network().addObserver((_, _, message) -> toAgent.add(message));
+    lane.lead(this);
+    context.every(2 * MS, this::commit);
+    run(100);
+  }
+
+  long nowNs() {
+    return world.trueTimeNs();
+  }
+
+  void run(long ms) {
+    world.runFor(Duration.ofMillis(ms));
+  }
+
+  void tell(Message message) {
+    lane.receive(Address.agent(0), message);
+  }
+
+  void decide(Change change) {
+    map = map.with(change);
+    tell(new MapUpdate(map));
+  }
+
+  /** Loses what is not committed, and after a time starts a new primary from a head. */
+  void failOver(long afterMs) {
+    byte[] head = lane.head();
+    lane.resign();
+    entries.subList(committed, entries.size()).clear();
+    run(afterMs);
+    lane = newLane();
+    lane.restore(head);
+    lane.lead(this);
+  }
+
+  Sender sender(String name, String type) {
+    return sender(name, type, nowNs());
+  }
+
+  Sender sender(String name, String type, long earliestNs) {
+    return new Sender(name, type, earliestNs);
+  }
+
+  private Lane newLane() {
+    return new Lane(
+        context, new NodeServices(1, world::trueTimeNs, 1, 1L << 30, new Programs()), map, 0);
+  }
+
+  private void commit() {
+    while (!stalled && committed < entries.size()) {
+      byte[] entry = entries.get(committed);
+      replayed.apply(committed, entry);
+      new CommittedEntries(replayed).read(entry, new Transcriber());
+      lane.apply(committed++, entry);
+    }
+  }
+
+  @Override
+  public long append(byte[] entry) {
+    entries.add(entry);
+    return entries.size() - 1L;
+  }
+
+  @Override
+  public long uncommittedBytes() {
+    return entries.stream().skip(committed).mapToLong(entry -> entry.length).sum();
+  }
+
+  @Override
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  @Override
+  public long committedEnd() {
+    return committed;
+  }
+
+  @Override
+  public void read(long offset, int maxBytes, Consumer<List<byte[]>> done) {
+    done.accept(List.of(entries.get((int) offset)));
+  }
+
+  private static final class Silent implements Actor {
+    @Override
+    public void start() {}
+
+    @Override
+    public void receive(Address from, Message message) {}
+  }
+
+  /** Writes the transcript, and checks that nothing is placed behind a frontier. */
+  private final class Transcriber implements LaneRecords {
+    @Override
+    public void events(
+        LaneSource source, long firstSequence, int count, byte[] bytes, int offset, int length) {
+      EventCursor cursor =
+          new EventCursor().reset(EventCursor.layouts(source.schemas()), bytes, offset, length);
+      while (cursor.nextChecked()) {
+        assertThat(cursor.timeNs())
+            .isGreaterThan(frontier.ofType(source.schemas().getFirst().name()));
+        transcript.add(Keys.unpack(bytes, cursor.valuesOffset()));
+      }
+    }
+
+    @Override
+    public void refused(
+        LaneSource source,
+        long sequence,
+        long placeNs,
+        long originalNs,
+        int schemaIndex,
+        byte[] keys,
+        int offset,
+        int length) {
+      assertThat(placeNs).isGreaterThan(frontier.ofType(source.schemas().getFirst().name()));
+      transcript.add("refused " + Keys.unpack(keys, offset));
+    }
+
+    @Override
+    public void gap(GapNotice notice) {
+      notices.add(notice);
+      transcript.add(notice.getClass().getSimpleName());
+    }
+
+    @Override
+    public void frontier(LaneFrontier next) {
+      assertThat(next.commonNs()).isGreaterThanOrEqualTo(frontier.commonNs());
+      next.lagging()
+          .forEach((type, ns) -> assertThat(ns).isGreaterThanOrEqualTo(frontier.ofType(type)));
+      frontier = next;
+    }
+  }
+
+  /** A source with one event type that has one key. It sends only what the test tells it to. */
+  final class Sender implements FakeConnection.Handler {
+    final List<Reply> replies = new ArrayList<>();
+    private final SourceInfo info;
+    private FakeConnection connection;
+
+    private Sender(String name, String type, long earliestNs) {
+      EventSchema schema = EventSchema.of(type, new EventSchema.Field("id", FieldType.KEY));
+      info = new SourceInfo(name, 1, name + "-host", 1, true, List.of(schema));
+      connection = open(earliestNs);
+    }
+
+    void reconnect(long earliestNs) {
+      connection = open(earliestNs);
+    }
+
+    private FakeConnection open(long earliestNs) {
+      FakeConnection opened = world.network().connect(application, node.endpoint(), 0, this);
+      opened.send(new Request.Hello(0, 0, info, 0, earliestNs).encode());
+      return opened;
+    }
+
+    /** Sends events whose keys and times alternate in the arguments, and promises the last time. */
+    void send(long firstSequence, Object... keysAndTimes) {
+      byte[] bytes = new byte[1000];
+      DataFrame frame = new DataFrame().begin(bytes, 0, 0, 0, firstSequence);
+      BlockWriter block = new BlockWriter();
+      int end = frame.blockOffset();
+      long promiseNs = nowNs();
+      for (int i = 0; i < keysAndTimes.length; i += 2) {
+        promiseNs = (long) keysAndTimes[i + 1];
+        end = Keys.pack((String) keysAndTimes[i], bytes, block.event(bytes, end, 0, promiseNs));
+      }
+      connection.send(
+          Arrays.copyOf(bytes, frame.finish(end, keysAndTimes.length / 2, promiseNs, true)));
+    }
+
+    /** Sends only promises, for a time. */
+    void keepUp(long nextSequence, long ms) {
+      for (long left = ms; left > 0; left -= 250) {
+        send(nextSequence);
+        run(250);
+      }
+    }
+
+    void close(long nextSequence, Request.Ending ending) {
+      connection.send(new Request.Close(0, 0, nextSequence, ending).encode());
+    }
+
+    <T extends Reply> List<T> got(Class<T> kind) {
+      return replies.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    @Override
+    public void frame(byte[] payload) {
+      replies.add(Reply.decode(payload, 0, payload.length));
+    }
+
+    @Override
+    public void closed() {}
+  }
+}
