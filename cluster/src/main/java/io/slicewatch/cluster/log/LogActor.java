@@ -304,6 +304,9 @@ public final class LogActor implements Actor {
 
   /** Probes that arrive during a test of the disk share its result. */
   private void answerProbe(int node, Probe probe) {
+    if (probe.releases() > site.chain().releases()) {
+      return;
+    }
     if (waitingProbes.size() == MAX_WAITING_PROBES) {
       waitingProbes.removeFirst();
     }
@@ -319,7 +322,8 @@ public final class LogActor implements Actor {
 
   private void prepare(int node, Prepare start) {
     long next = start.segment().epoch();
-    if (Segment.generation(next) > site.generation()) {
+    if (Segment.generation(next) > site.generation()
+        && start.releases() <= site.chain().releases()) {
       Runnable done = () -> site.send(node, new Prepared(next));
       prepared.put(next, new OpenCopy(site.folder().segment(next), start, done));
       if (prepared.size() > MAX_PREPARED) {

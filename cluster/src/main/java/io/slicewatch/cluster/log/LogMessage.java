@@ -39,8 +39,13 @@ public sealed interface LogMessage extends Message {
   /** The answer to {@link AskHead}. */
   record OtherHead(long epoch, Head head) implements LogMessage {}
 
-  /** Asks a candidate to show that it runs and that its disk syncs. */
-  record Probe(long round) implements LogMessage {}
+  /**
+   * Asks a candidate to show that it runs and that its disk syncs.
+   *
+   * @param releases a node whose map has fewer keeps quiet, here and for {@link Prepare}. It may be
+   *     about to learn of a release that is already over, and delete its files
+   */
+  record Probe(long round, long releases) implements LogMessage {}
 
   /** The answer to {@link Probe}. */
   record Able(long round, long freeBytes) implements LogMessage {}
@@ -49,7 +54,8 @@ public sealed interface LogMessage extends Message {
    * Asks one of a new pair to sync the start of the next segment. It is sent once only, so that a
    * node that remembers it has not restarted since the segment opened.
    */
-  record Prepare(Segment segment, Head head, List<byte[]> tail) implements LogMessage {}
+  record Prepare(Segment segment, long releases, Head head, List<byte[]> tail)
+      implements LogMessage {}
 
   /** The answer to {@link Prepare}. */
   record Prepared(long epoch) implements LogMessage {}

@@ -81,7 +81,7 @@ final class PairSearch {
       roundNs = Math.min(2 * roundNs, LONGEST_ROUND_NS);
       wish.nodes().stream()
           .filter(node -> !able.contains(node))
-          .forEach(node -> site.send(node, new Probe(nowNs)));
+          .forEach(node -> site.send(node, new Probe(nowNs, site.chain().releases())));
     }
   }
 

@@ -33,7 +33,9 @@ final class Ledger {
     return new Writer(context);
   }
 
-  /** Reads the log through its newest primary, and tells whether all of it came back. */
+  /**
+   * Reads the log through the primary that committed last, and tells whether all of it came back.
+   */
   boolean readsBack(World world, long from) {
     long end = size();
     AtomicLong next = new AtomicLong(from);
@@ -57,6 +59,7 @@ final class Ledger {
   private final class Writer implements LogOwner {
     private final Context context;
     private long hash;
+    private @Nullable Log own;
     private Context.@Nullable Timer ticker;
 
     Writer(Context context) {
@@ -72,6 +75,7 @@ final class Ledger {
     public void apply(long offset, byte[] entry) {
       hash = 31 * hash + Arrays.hashCode(entry);
       if (offset == entries.size()) {
+        leading = own;
         entries.add(entry);
         hashes.add(hash);
       }
@@ -87,7 +91,7 @@ final class Ledger {
 
     @Override
     public void lead(Log log) {
-      leading = log;
+      own = log;
       ticker =
           context.every(
               MILLISECONDS.toNanos(20),

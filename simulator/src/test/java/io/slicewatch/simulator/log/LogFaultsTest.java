@@ -17,9 +17,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Faults far denser than a whole cluster could recover between, aimed at the open segment. */
 class LogFaultsTest {
   private static final int SEEDS = Integer.getInteger("log.seeds", 60);
+  private static final long[] ONCE_FAILED = {2433, 17981};
 
   static LongStream seeds() {
-    return LongStream.range(0, SEEDS);
+    return LongStream.concat(LongStream.range(0, SEEDS), LongStream.of(ONCE_FAILED));
   }
 
   @ParameterizedTest
@@ -51,8 +52,8 @@ class LogFaultsTest {
     rig.run(15_000);
     int before = ledger.size();
     rig.run(200);
-    assertThat(ledger.size()).as("entries after the faults").isGreaterThan(before);
-    assertThat(ledger.readsBack(rig.world, rig.chain().trimOffset())).isTrue();
+    assertThat(ledger.size()).as(() -> "entries after the faults; " + rig).isGreaterThan(before);
+    assertThat(ledger.readsBack(rig.world, rig.chain().trimOffset())).as(rig::toString).isTrue();
   }
 
   private static void strike(LogRig rig, RandomGenerator random, Ledger ledger) {

@@ -132,6 +132,11 @@ final class LogRig {
     world.runFor(Duration.ofMillis(millis));
   }
 
+  @Override
+  public String toString() {
+    return chain() + " " + chain().nodes().stream().map(node -> status(world.host(node))).toList();
+  }
+
   private void decide(Message message) {
     if (message instanceof LogCommand command) {
       change(command::applyTo);
