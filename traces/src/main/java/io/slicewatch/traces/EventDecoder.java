@@ -1,0 +1,164 @@
+package io.slicewatch.traces;
+
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.rules.Spelling;
+import io.slicewatch.traces.Members.Kind;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Utf8;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Gives a line's members their meaning, the same for every format. It is for one thread. */
+final class EventDecoder {
+  private static final int TRACE_ID_CHARS = 2 * EventBlock.TRACE_ID_BYTES;
+  private static final int TRACEPARENT_CHARS = 55;
+
+  final Members line;
+  final Events events = new Events();
+  final Ignored ignored;
+  private final Declarations declared;
+  private final Sources sources;
+  private final Times times;
+  private final boolean needsTime;
+
+  EventDecoder(Declarations declared, Sources sources, Ignored ignored, boolean needsTime) {
+    this.line = new Members(declared.members);
+    this.declared = declared;
+    this.sources = sources;
+    this.ignored = ignored;
+    this.times = new Times(declared.options());
+    this.needsTime = needsTime;
+  }
+
+  /** Appends the event in {@link #line}, which is this many lines into its piece of the input. */
+  void decode(int lineOffset) {
+    int offset = events.reserve();
+    int event = events.size;
+    int name = required(declared.event, "--event-column");
+    if (line.kinds[name] != Kind.STRING && line.kinds[name] != Kind.CELL) {
+      throw line.wrong(name, "but an event's type is a string");
+    }
+    int type = declared.events.find(line.bytes, line.starts[name], line.ends[name]);
+    int time = needsTime ? required(declared.time, "--time-column") : line.find(declared.time);
+    int lost = line.find(declared.lost);
+    events.lines[event] = lineOffset;
+    events.types[event] = type;
+    events.timesNs[event] = timeNs(time);
+    events.tagsNs[event] = timeNs(line.find(declared.after));
+    events.sources[event] = source();
+    events.lost[event] = line.hasValue(lost) && FieldValues.bool(line, lost);
+    events.traceOffsets[event] = -1;
+    if (type == Events.UNDECLARED) {
+      ignored.event(line, name, declared);
+    } else if (traceId(offset)) {
+      events.traceOffsets[event] = offset;
+      offset += EventBlock.TRACE_ID_BYTES;
+    }
+    events.starts[event] = offset;
+    events.ends[event] = type < 0 ? offset : fields(type, events.lost[event], offset);
+    events.size++;
+  }
+
+  private int required(int id, String option) {
+    int member = line.find(id);
+    if (!line.hasValue(member)) {
+      throw missing(id, member, needsTime ? "; if another holds it, name that with " + option : "");
+    }
+    return member;
+  }
+
+  private TraceException missing(int id, int member, String fix) {
+    String name = declared.members.name(id);
+    if (member != Members.ABSENT) {
+      return new TraceException(1, name, line.kinds[member] == Kind.NULL ? "is null" : "is empty");
+    }
+    List<String> unknown = new ArrayList<>();
+    for (int other = 0; other < line.count; other++) {
+      if (line.id(other) < 0) {
+        unknown.add(line.name(other));
+      }
+    }
+    String near = Spelling.nearest(name, unknown).map(n -> ", but there is '" + n + "'").orElse("");
+    return new TraceException(1, name, "is missing" + near + fix);
+  }
+
+  private long timeNs(int member) {
+    if (!line.hasValue(member)) {
+      return Events.ABSENT;
+    }
+    try {
+      return times.parse(line.bytes, line.starts[member], line.ends[member]);
+    } catch (DateTimeException e) {
+      throw line.wrong(member, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private int source() {
+    int member = line.find(declared.source);
+    if (!line.hasValue(member)) {
+      return sources.intern(line.bytes, 0, 0, 0);
+    }
+    int start = line.starts[member];
+    int length = line.ends[member] - start;
+    if (!FieldValues.isWord(line.kinds[member]) || length > Protocol.MAX_NAME_BYTES) {
+      throw line.wrong(member, "but a source is a string of up to 512 bytes");
+    }
+    if (!Utf8.isValid(line.bytes, start, length)) {
+      throw line.wrong(member, FieldValues.NOT_UTF8);
+    }
+    return sources.intern(line.bytes, start, length, 0);
+  }
+
+  /** Writes the trace ID, if there is one. It changes no verdict, so a bad one is only counted. */
+  private boolean traceId(int offset) {
+    int member = line.find(declared.trace);
+    if (!line.hasValue(member)) {
+      return false;
+    }
+    int length = line.ends[member] - line.starts[member];
+    int at = line.starts[member] + (length == TRACEPARENT_CHARS ? 3 : 0);
+    boolean valid = length == TRACE_ID_CHARS || length == TRACEPARENT_CHARS;
+    byte[] target = events.bytesUpTo(offset + EventBlock.TRACE_ID_BYTES);
+    for (int i = 0; valid && i < TRACE_ID_CHARS; i++) {
+      valid = HexFormat.isHexDigit(line.bytes[at + i]);
+      int digit = valid ? HexFormat.fromHexDigit(line.bytes[at + i]) : 0;
+      target[offset + i / 2] = (byte) (target[offset + i / 2] << 4 | digit);
+    }
+    ignored.traceIds += valid ? 0 : 1;
+    return valid;
+  }
+
+  private int fields(int type, boolean keysOnly, int start) {
+    int[] ids = declared.membersByType[type];
+    FieldType[] types = declared.fieldTypesByType[type];
+    int offset = start;
+    int used = 0;
+    for (int field = 0; field < ids.length; field++) {
+      int member = line.find(ids[field]);
+      boolean given = line.hasValue(member);
+      used += given && ids[field] >= declared.reservedCount ? 1 : 0;
+      if (keysOnly && types[field] != FieldType.KEY) {
+        continue;
+      }
+      boolean emptyText =
+          types[field] == FieldType.TEXT && member >= 0 && line.kinds[member] == Kind.CELL;
+      if (!given && !emptyText) {
+        throw missing(ids[field], member, "; '" + declared.events.name(type) + "' declares it");
+      }
+      int room = line.ends[member] - line.starts[member] + FieldValues.MAX_GROWTH;
+      offset =
+          FieldValues.encode(types[field], line, member, events.bytesUpTo(offset + room), offset);
+    }
+    int given = 0;
+    for (int member = 0; member < line.count; member++) {
+      boolean reserved = line.id(member) >= 0 && line.id(member) < declared.reservedCount;
+      given += !reserved && line.hasValue(member) ? 1 : 0;
+    }
+    ignored.fields += given - used;
+    return offset;
+  }
+}

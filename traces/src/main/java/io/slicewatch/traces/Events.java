@@ -1,0 +1,119 @@
+package io.slicewatch.traces;
+
+import java.util.Arrays;
+
+/**
+ * Consecutive lines of a trace, decoded. Blank lines are left out, and undeclared ones are kept,
+ * because they move their source's clock. A reader reuses this object for its next lines.
+ */
+public final class Events {
+  /** The time or tag of a line that gives none. */
+  public static final long ABSENT = Long.MIN_VALUE;
+
+  /** The type of a line whose event is not declared. */
+  public static final int UNDECLARED = -1;
+
+  private static final int FIRST_CAPACITY = 64;
+
+  int size;
+  long firstLine = 1;
+  byte[] bytes = new byte[4096];
+  int[] lines = new int[FIRST_CAPACITY];
+  int[] types = new int[FIRST_CAPACITY];
+  int[] sources = new int[FIRST_CAPACITY];
+  long[] timesNs = new long[FIRST_CAPACITY];
+  long[] tagsNs = new long[FIRST_CAPACITY];
+  long[] sequences = new long[FIRST_CAPACITY];
+  boolean[] lost = new boolean[FIRST_CAPACITY];
+  int[] traceOffsets = new int[FIRST_CAPACITY];
+  int[] starts = new int[FIRST_CAPACITY];
+  int[] ends = new int[FIRST_CAPACITY];
+
+  Events() {}
+
+  /** Makes room for one more event, and returns the offset at which its bytes start. */
+  int reserve() {
+    if (size == types.length) {
+      int capacity = 2 * size;
+      lines = Arrays.copyOf(lines, capacity);
+      types = Arrays.copyOf(types, capacity);
+      sources = Arrays.copyOf(sources, capacity);
+      timesNs = Arrays.copyOf(timesNs, capacity);
+      tagsNs = Arrays.copyOf(tagsNs, capacity);
+      sequences = Arrays.copyOf(sequences, capacity);
+      lost = Arrays.copyOf(lost, capacity);
+      traceOffsets = Arrays.copyOf(traceOffsets, capacity);
+      starts = Arrays.copyOf(starts, capacity);
+      ends = Arrays.copyOf(ends, capacity);
+    }
+    return size == 0 ? 0 : ends[size - 1];
+  }
+
+  byte[] bytesUpTo(int end) {
+    if (end > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
+    }
+    return bytes;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The line on which an event starts, counted from 1. */
+  public long line(int event) {
+    return firstLine + lines[event];
+  }
+
+  /** The index among the declarations, or {@link #UNDECLARED}. */
+  public int type(int event) {
+    return types[event];
+  }
+
+  /** The source's number in the reader's table of sources. */
+  public int source(int event) {
+    return sources[event];
+  }
+
+  /**
+   * The effective time. From {@link TraceReader#decodeJson} it is the line's own time instead, or
+   * {@link #ABSENT}.
+   */
+  public long timeNs(int event) {
+    return timesNs[event];
+  }
+
+  /** The causal tag, or {@link #ABSENT}. */
+  public long tagNs(int event) {
+    return tagsNs[event];
+  }
+
+  /** How many lines of its source came before it. {@link TraceReader#decodeJson} leaves it 0. */
+  public long sequence(int event) {
+    return sequences[event];
+  }
+
+  /** Whether the line rehearses a drop, in which case it has only its key fields. */
+  public boolean isLost(int event) {
+    return lost[event];
+  }
+
+  /** Holds all the events' fields and trace IDs. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** Where the fields start, in the order of their declaration. */
+  public int offset(int event) {
+    return starts[event];
+  }
+
+  public int length(int event) {
+    return ends[event] - starts[event];
+  }
+
+  /** Where the 16 bytes of the trace ID are, or -1. */
+  public int traceOffset(int event) {
+    return traceOffsets[event];
+  }
+}

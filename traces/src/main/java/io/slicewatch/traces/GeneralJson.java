@@ -1,0 +1,91 @@
+package io.slicewatch.traces;
+
+import io.slicewatch.traces.Members.Kind;
+import io.slicewatch.wire.Utf8;
+import java.util.Arrays;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads any one JSON object with Jackson, which is loaded only when a trace has such a line. */
+final class GeneralJson {
+  private static final int MAX_NESTING = 500;
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_NESTING)
+                  .maxNumberLength(Pieces.MAX_RECORD_BYTES)
+                  .build())
+          .build();
+
+  private final Members line;
+  private byte[] unescaped = new byte[1024];
+  private int size;
+
+  GeneralJson(Members line) {
+    this.line = line;
+  }
+
+  /** Puts the object that starts at {@code start} in the members, and returns its end. */
+  int read(byte[] bytes, int start, int limit) {
+    size = 0;
+    line.reset(unescaped, unescaped);
+    if (limit - start > 1 && bytes[start + 1] == 0) {
+      throw new TraceException("this is UTF-16 with no byte-order mark: save the file as UTF-8");
+    }
+    try (JsonParser json =
+        JSON.createParser(ObjectReadContext.empty(), bytes, start, limit - start)) {
+      json.nextToken();
+      while (json.nextToken() == JsonToken.PROPERTY_NAME) {
+        member(json);
+      }
+      return start + (int) json.currentLocation().getByteOffset();
+    } catch (StreamConstraintsException e) {
+      throw new TraceException(
+          "this is over a limit: JSON nests up to " + MAX_NESTING + " deep, with names of 50 KB");
+    } catch (JacksonException e) {
+      int lineInObject = e.getLocation() == null ? 1 : Math.max(1, e.getLocation().getLineNr());
+      String cause = e.getOriginalMessage().replaceAll(" \\(start marker.*|: enable `.*", "");
+      throw new TraceException(lineInObject, "", "this is not valid JSON: " + cause);
+    }
+  }
+
+  private void member(JsonParser json) {
+    int nameStart = size;
+    append(json.currentName());
+    int nameEnd = size;
+    Kind kind =
+        switch (json.nextToken()) {
+          case VALUE_STRING -> Kind.STRING;
+          case VALUE_NUMBER_INT -> Kind.WHOLE;
+          case VALUE_NUMBER_FLOAT -> Kind.FRACTION;
+          case VALUE_TRUE -> Kind.TRUE;
+          case VALUE_FALSE -> Kind.FALSE;
+          case VALUE_NULL -> Kind.NULL;
+          default -> Kind.NESTED;
+        };
+    if (kind == Kind.NESTED) {
+      json.skipChildren();
+    } else if (!append(json.getString())) {
+      kind = Kind.BROKEN;
+    }
+    line.add(line.idOf(nameStart, nameEnd), nameStart, nameEnd, kind, nameEnd, size);
+  }
+
+  private boolean append(String text) {
+    int room = size + 3 * text.length() + Pieces.PADDING;
+    if (room > unescaped.length) {
+      unescaped = Arrays.copyOf(unescaped, Math.max(room, 2 * unescaped.length));
+      line.bytes = unescaped;
+      line.nameBytes = unescaped;
+    }
+    int end = Utf8.encode(text, unescaped, size, unescaped.length);
+    size = Math.max(size, end);
+    return end >= 0;
+  }
+}

@@ -1,0 +1,93 @@
+package io.slicewatch.traces;
+
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Counts what a trace holds that is not declared, and can guess the missing declarations. */
+public final class Ignored {
+  long fields;
+  long traceIds;
+  private long events;
+  private final boolean guesses;
+  private final NameTable names = new NameTable();
+  private final List<Guess> types = new ArrayList<>();
+
+  Ignored(boolean guesses) {
+    this.guesses = guesses;
+  }
+
+  void event(Members line, int name, Declarations declared) {
+    events++;
+    int id = names.find(line.bytes, line.starts[name], line.ends[name]);
+    if (id < 0 && line.ends[name] - line.starts[name] <= Protocol.MAX_NAME_BYTES) {
+      id = idOf(line.text(name));
+    }
+    if (id >= 0) {
+      types.get(id).lines++;
+      if (guesses) {
+        types.get(id).see(line, declared);
+      }
+    }
+  }
+
+  /** The number of an undeclared name, or -1 once there are too many to tell apart. */
+  private int idOf(String name) {
+    if (names.size() == Protocol.MAX_EVENT_TYPES) {
+      return -1;
+    }
+    int id = names.add(name);
+    if (id == types.size()) {
+      types.add(new Guess());
+    }
+    return id;
+  }
+
+  void add(Ignored other) {
+    fields += other.fields;
+    traceIds += other.traceIds;
+    events += other.events;
+    for (int theirs = 0; theirs < other.types.size(); theirs++) {
+      int id = idOf(other.names.name(theirs));
+      if (id >= 0) {
+        types.get(id).add(other.types.get(theirs));
+      }
+    }
+  }
+
+  /** Lines whose event type is not declared. */
+  public long events() {
+    return events;
+  }
+
+  /** Values in declared events that are none of their fields. */
+  public long fields() {
+    return fields;
+  }
+
+  /** Values of {@code trace} that are not W3C trace IDs. */
+  public long traceIds() {
+    return traceIds;
+  }
+
+  /** How many lines each undeclared type has, for the first few thousand types. */
+  public Map<String, Long> linesByType() {
+    Map<String, Long> lines = new TreeMap<>();
+    for (int id = 0; id < types.size(); id++) {
+      lines.put(names.name(id), types.get(id).lines);
+    }
+    return lines;
+  }
+
+  /** A declaration for each undeclared type, which all its lines fit. */
+  public List<EventSchema> guessedSchemas() {
+    List<EventSchema> schemas = new ArrayList<>();
+    for (int id = 0; id < types.size(); id++) {
+      schemas.add(new EventSchema(names.name(id), types.get(id).fields()));
+    }
+    return schemas;
+  }
+}

@@ -1,0 +1,140 @@
+package io.slicewatch.traces;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.slicewatch.rules.RuleText;
+import java.util.Arrays;
+
+/**
+ * One line of a trace, whatever its format, as named slices of UTF-8. A scanner fills it and the
+ * decoder reads it. Members are numbered in the order that they came.
+ */
+final class Members {
+  /** What a value was written as. */
+  enum Kind {
+    STRING,
+    /** A JSON number of digits alone, or with a minus. */
+    WHOLE,
+    /** A JSON number with a point or an exponent. */
+    FRACTION,
+    TRUE,
+    FALSE,
+    NULL,
+    /** An object or an array. */
+    NESTED,
+    /** A string with half of a surrogate pair. */
+    BROKEN,
+    /** A cell of a table, which has no type of its own. */
+    CELL
+  }
+
+  static final int ABSENT = -1;
+  private static final int REPEATED = -2;
+  private static final int SHOWN_BYTES = 60;
+
+  /** Holds the values. */
+  byte[] bytes = {};
+
+  /** Holds the names. */
+  byte[] nameBytes = {};
+
+  int count;
+  Kind[] kinds = new Kind[16];
+  int[] starts = new int[16];
+  int[] ends = new int[16];
+  private int[] nameStarts = new int[16];
+  private int[] nameEnds = new int[16];
+  private int[] ids = new int[16];
+  private final NameTable names;
+  private final int[] memberById;
+
+  Members(NameTable names) {
+    this.names = names;
+    this.memberById = new int[names.size()];
+    Arrays.fill(memberById, ABSENT);
+  }
+
+  void reset(byte[] nameBytes, byte[] bytes) {
+    for (int member = 0; member < count; member++) {
+      if (ids[member] >= 0) {
+        memberById[ids[member]] = ABSENT;
+      }
+    }
+    this.count = 0;
+    this.nameBytes = nameBytes;
+    this.bytes = bytes;
+  }
+
+  /** The number of a name that is declared or reserved, or -1. */
+  int idOf(int nameStart, int nameEnd) {
+    return names.find(nameBytes, nameStart, nameEnd);
+  }
+
+  void add(int id, int nameStart, int nameEnd, Kind kind, int start, int end) {
+    if (count == kinds.length) {
+      grow();
+    }
+    ids[count] = id;
+    nameStarts[count] = nameStart;
+    nameEnds[count] = nameEnd;
+    kinds[count] = kind;
+    starts[count] = start;
+    ends[count] = end;
+    if (id >= 0) {
+      memberById[id] = memberById[id] == ABSENT ? count : REPEATED;
+    }
+    count++;
+  }
+
+  private void grow() {
+    kinds = Arrays.copyOf(kinds, 2 * count);
+    starts = Arrays.copyOf(starts, 2 * count);
+    ends = Arrays.copyOf(ends, 2 * count);
+    nameStarts = Arrays.copyOf(nameStarts, 2 * count);
+    nameEnds = Arrays.copyOf(nameEnds, 2 * count);
+    ids = Arrays.copyOf(ids, 2 * count);
+  }
+
+  /** The member with a name, or {@link #ABSENT}. */
+  int find(int id) {
+    int member = memberById[id];
+    if (member == REPEATED) {
+      throw new TraceException(1, names.name(id), "is given twice");
+    }
+    return member;
+  }
+
+  /** Whether a member is there, and is neither null nor an empty cell. */
+  boolean hasValue(int member) {
+    return member != ABSENT
+        && kinds[member] != Kind.NULL
+        && (kinds[member] != Kind.CELL || starts[member] < ends[member]);
+  }
+
+  int id(int member) {
+    return ids[member];
+  }
+
+  String name(int member) {
+    return new String(nameBytes, nameStarts[member], nameEnds[member] - nameStarts[member], UTF_8);
+  }
+
+  String text(int member) {
+    return new String(bytes, starts[member], ends[member] - starts[member], UTF_8);
+  }
+
+  /** An error that shows a member's value and goes on with {@code problem}. */
+  TraceException wrong(int member, String problem) {
+    int length = ends[member] - starts[member];
+    String text = new String(bytes, starts[member], Math.min(length, SHOWN_BYTES), UTF_8);
+    text += length > SHOWN_BYTES ? "..." : "";
+    String shown =
+        switch (kinds[member]) {
+          case STRING, CELL -> RuleText.quote(text);
+          case NESTED -> "an object or an array";
+          case BROKEN -> "a string with half of a surrogate pair";
+          default -> text;
+        };
+    return new TraceException(1, name(member), "is " + shown + ", " + problem);
+  }
+}

@@ -1,0 +1,222 @@
+package io.slicewatch.traces;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.slicewatch.rules.RuleText;
+import io.slicewatch.traces.Members.Kind;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * CSV and its relatives: a header, then one event a row, quoted as in RFC 4180.
+ *
+ * <p>The separator is whichever of comma, tab, semicolon and bar gives the header a column for the
+ * event's type. Cells are taken as they are, spaces included, unless the header is itself padded.
+ */
+final class TableFormat implements Format {
+  private static final byte[] SEPARATORS = {',', '\t', ';', '|'};
+
+  private byte separator;
+  private boolean padded;
+  private final byte[] names;
+
+  /** Where each column's name starts in {@link #names}, and then where the last one ends. */
+  private final int[] nameOffsets;
+
+  private final int[] ids;
+
+  /** Reads the header, which starts at {@code first}, and blanks it out. */
+  TableFormat(byte[] bytes, int first, int length, Declarations declared) {
+    int start = first;
+    if (new String(bytes, start, Math.min(4, length - start), UTF_8).equals("sep=")) {
+      start = blankLine(bytes, start, length);
+      while (start < length && endsLine(bytes[start])) {
+        start++;
+      }
+    }
+    int end = start;
+    while (end < length && !endsLine(bytes[end])) {
+      end++;
+    }
+    List<String> header = header(Arrays.copyOfRange(bytes, start, end), declared.options());
+    blankLine(bytes, start, length);
+    ByteArrayOutputStream joined = new ByteArrayOutputStream();
+    this.nameOffsets = new int[header.size() + 1];
+    this.ids = new int[header.size()];
+    for (int column = 0; column < ids.length; column++) {
+      byte[] name = spelling(header.get(column), header, declared.members).getBytes(UTF_8);
+      ids[column] = declared.members.find(name, 0, name.length);
+      joined.writeBytes(name);
+      nameOffsets[column + 1] = joined.size();
+    }
+    this.names = joined.toByteArray();
+  }
+
+  /** The declared name that a column has in another case, unless a column has it exactly. */
+  private static String spelling(String column, List<String> header, NameTable declared) {
+    byte[] utf8 = column.getBytes(UTF_8);
+    for (int id = 0; id < declared.size() && declared.find(utf8, 0, utf8.length) < 0; id++) {
+      if (declared.name(id).equalsIgnoreCase(column) && !header.contains(declared.name(id))) {
+        return declared.name(id);
+      }
+    }
+    return column;
+  }
+
+  private List<String> header(byte[] text, TraceOptions options) {
+    for (byte candidate : SEPARATORS) {
+      separator = candidate;
+      padded = false;
+      List<String> cells = cells(text);
+      if (cells.stream().anyMatch(cell -> !cell.equals(cell.strip()))) {
+        padded = true;
+        cells = cells(text).stream().map(String::strip).toList();
+      }
+      if (cells.size() > 1 && cells.stream().anyMatch(options.eventColumn()::equalsIgnoreCase)) {
+        return cells;
+      }
+    }
+    throw new TraceException(
+        "%s is neither a JSON object nor a header with the column '%s': start a table with its header, and name another column with --event-column"
+            .formatted(
+                RuleText.quote(new String(text, 0, Math.min(text.length, 80), UTF_8)),
+                options.eventColumn()));
+  }
+
+  private List<String> cells(byte[] text) {
+    Rows rows = new Rows(new Members(new NameTable()));
+    byte[] copy = Arrays.copyOf(text, text.length + 1);
+    copy[text.length] = '\n';
+    rows.start(copy, text.length);
+    List<String> cells = new ArrayList<>();
+    try {
+      do {
+        rows.cell();
+        cells.add(new String(copy, rows.cellStart, rows.cellEnd - rows.cellStart, UTF_8));
+      } while (copy[rows.at++] == separator);
+    } catch (TraceException e) {
+      return List.of();
+    }
+    return cells;
+  }
+
+  private static int blankLine(byte[] bytes, int start, int length) {
+    int at = start;
+    while (at < length && !endsLine(bytes[at])) {
+      bytes[at++] = ' ';
+    }
+    return at;
+  }
+
+  private static boolean endsLine(byte c) {
+    return c == '\n' || c == '\r';
+  }
+
+  @Override
+  public int cut(byte[] bytes, int length, boolean last) {
+    int cut = 0;
+    boolean quoted = false;
+    // A quote opens a cell only at its start, or straight after the quote that seemed to close it.
+    boolean mayOpen = true;
+    for (int at = 0; !last && at < length; at++) {
+      byte c = bytes[at];
+      if (c == '"') {
+        quoted = !quoted && mayOpen;
+      } else if (!quoted) {
+        mayOpen = c == separator || endsLine(c) || (mayOpen && padded && c == ' ');
+        if (c == '\n' || (c == '\r' && at + 1 < length && bytes[at + 1] != '\n')) {
+          cut = at + 1;
+        }
+      }
+    }
+    return last ? length : cut;
+  }
+
+  @Override
+  public Scanner scanner(Members line) {
+    return new Rows(line);
+  }
+
+  private final class Rows extends Scanner {
+    private final Members line;
+    private int cellStart;
+    private int cellEnd;
+
+    Rows(Members line) {
+      this.line = line;
+    }
+
+    @Override
+    boolean next() {
+      while (at < end) {
+        recordLine = lines;
+        if (row()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Reads a row, and tells whether any cell has something in it. */
+    private boolean row() {
+      line.reset(names, bytes);
+      boolean filled = false;
+      int column = 0;
+      do {
+        cell();
+        boolean blank = FieldValues.skipSpaces(bytes, cellStart, cellEnd) == cellEnd;
+        filled |= !blank;
+        if (column < ids.length) {
+          int nameStart = nameOffsets[column];
+          line.add(ids[column], nameStart, nameOffsets[column + 1], Kind.CELL, cellStart, cellEnd);
+        } else if (!blank) {
+          throw new TraceException(
+              "this row has more cells than the header's "
+                  + ids.length
+                  + ": put quotes around a value that holds the separator");
+        }
+        column++;
+      } while (bytes[at++] == separator);
+      at += at < end && bytes[at - 1] == '\r' && bytes[at] == '\n' ? 1 : 0;
+      lines++;
+      return filled;
+    }
+
+    /** Reads a cell, and stops at the separator or line break after it. */
+    private void cell() {
+      at = padded ? FieldValues.skipSpaces(bytes, at, end) : at;
+      if (bytes[at] == '"') {
+        quotedCell();
+        return;
+      }
+      int i = at;
+      while (bytes[i] != separator && !endsLine(bytes[i])) {
+        i++;
+      }
+      cellStart = at;
+      cellEnd = padded ? FieldValues.trimSpaces(bytes, at, i) : i;
+      at = i;
+    }
+
+    /** Undoes doubled quotes in place. */
+    private void quotedCell() {
+      cellStart = ++at;
+      cellEnd = cellStart;
+      while (at < end && (bytes[at] != '"' || bytes[at + 1] == '"')) {
+        lines += bytes[at] == '\n' ? 1 : 0;
+        bytes[cellEnd++] = bytes[at];
+        at += bytes[at] == '"' ? 2 : 1;
+      }
+      if (at >= end) {
+        throw new TraceException("a quoted cell does not end");
+      }
+      at = FieldValues.skipSpaces(bytes, at + 1, end);
+      if (bytes[at] != separator && !endsLine(bytes[at])) {
+        throw new TraceException(
+            "a quoted cell has text after it: write a quote inside it as \"\"");
+      }
+    }
+  }
+}

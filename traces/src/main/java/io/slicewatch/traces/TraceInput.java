@@ -1,0 +1,119 @@
+package io.slicewatch.traces;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PushbackInputStream;
+import java.io.Reader;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+
+/** A trace's bytes as UTF-8, with any gzip and byte-order mark taken off. */
+public final class TraceInput {
+  private static final byte[] GZIP = {0x1F, (byte) 0x8B};
+  private static final byte[] ZIP = {'P', 'K', 3, 4};
+  private static final byte[] UTF8_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+  private static final byte[] UTF16_LITTLE_MARK = {(byte) 0xFF, (byte) 0xFE};
+  private static final byte[] UTF16_BIG_MARK = {(byte) 0xFE, (byte) 0xFF};
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private final InputStream stored;
+  private volatile long storedBytesRead;
+
+  /** Wraps a file or standard input, which the caller closes. */
+  public TraceInput(InputStream stored) {
+    this.stored = stored;
+  }
+
+  /** How far reading has got, in the bytes of the file as it is stored. For any thread. */
+  public long storedBytesRead() {
+    return storedBytesRead;
+  }
+
+  InputStream open() throws IOException {
+    PushbackInputStream input = new PushbackInputStream(new Counted(), ZIP.length);
+    if (startsWith(input, GZIP)) {
+      input = new PushbackInputStream(new GZIPInputStream(input, BUFFER_BYTES), ZIP.length);
+    }
+    if (startsWith(input, ZIP)) {
+      throw new TraceException("this is a zip archive or a workbook: unpack it, or save it as CSV");
+    }
+    if (startsWith(input, UTF8_MARK)) {
+      input.skipNBytes(UTF8_MARK.length);
+    } else if (startsWith(input, UTF16_LITTLE_MARK) || startsWith(input, UTF16_BIG_MARK)) {
+      return new Transcoded(new InputStreamReader(input, UTF_16.newDecoder()));
+    }
+    return input;
+  }
+
+  /** The length of the UTF-8 byte-order mark that some bytes start with, or 0. */
+  static int markLength(byte[] bytes) {
+    int length = Math.min(bytes.length, UTF8_MARK.length);
+    return Arrays.equals(bytes, 0, length, UTF8_MARK, 0, UTF8_MARK.length) ? length : 0;
+  }
+
+  private static boolean startsWith(PushbackInputStream input, byte[] mark) throws IOException {
+    byte[] first = input.readNBytes(mark.length);
+    input.unread(first);
+    return Arrays.equals(first, mark);
+  }
+
+  private final class Counted extends FilterInputStream {
+    private long count;
+
+    Counted() {
+      super(stored);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      int read = in.read(target, offset, length);
+      count += Math.max(0, read);
+      storedBytesRead = count;
+      return read;
+    }
+
+    /** Never 0: gzip takes that for the end, and would drop a second member that is on its way. */
+    @Override
+    public int available() {
+      return 1;
+    }
+  }
+
+  private static final class Transcoded extends InputStream {
+    private final Reader reader;
+    private final char[] chars = new char[BUFFER_BYTES];
+    private ByteArrayInputStream ready = new ByteArrayInputStream(new byte[0]);
+
+    Transcoded(Reader reader) {
+      this.reader = reader;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return refill().read();
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      return refill().read(target, offset, length);
+    }
+
+    private ByteArrayInputStream refill() throws IOException {
+      int count = ready.available() > 0 ? 0 : reader.read(chars, 0, chars.length - 1);
+      if (count > 0) {
+        if (Character.isHighSurrogate(chars[count - 1]) && reader.read(chars, count++, 1) < 0) {
+          throw new EOFException("half of a surrogate pair");
+        }
+        ready = new ByteArrayInputStream(new String(chars, 0, count).getBytes(UTF_8));
+      }
+      return ready;
+    }
+  }
+}
