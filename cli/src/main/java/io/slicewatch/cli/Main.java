@@ -31,6 +31,7 @@ public final class Main {
           // Running a cluster.
 
           // Feeding a cluster.
+          AgentCommand.class,
 
           // Measuring.
 

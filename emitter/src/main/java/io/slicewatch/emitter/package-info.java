@@ -1,4 +1,4 @@
-/** The client library that applications use to emit events. */
+/** The client library. Start at {@link io.slicewatch.emitter.Emitter}. */
 @NullMarked
 package io.slicewatch.emitter;
 

@@ -1,0 +1,11 @@
+package io.slicewatch.emitter;
+
+/** The result of waiting for the cluster, which covers the events since the last such result. */
+public enum Delivery {
+  /** All of them are durable on two nodes. */
+  ACCEPTED,
+  /** The cluster has answered for all of them, but some were dropped or refused. */
+  WITH_GAPS,
+  /** The wait ended first. The rest stay in the spool and are still being sent. */
+  PENDING
+}

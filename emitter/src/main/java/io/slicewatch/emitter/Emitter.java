@@ -1,0 +1,188 @@
+package io.slicewatch.emitter;
+
+import io.slicewatch.emitter.sender.Sender;
+import io.slicewatch.emitter.sender.Session;
+import io.slicewatch.emitter.sender.Totals;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One source of events. Create one for each service instance, and share it between threads.
+ *
+ * <pre>{@code
+ * EventType hold = EventType.named("hold").key("account").key("hold").integer("amount");
+ *
+ * try (Emitter emitter = Emitter.builder("auth-17").cluster("localhost:7400").declare(hold).connect()) {
+ *   emitter.event(hold).set("account", "a1").set("hold", "h1").set("amount", 1200).emit();
+ * }
+ * }</pre>
+ *
+ * <p>Emitting copies the event into a spool in shared memory, and does not block, throw or
+ * allocate. A background thread sends it, through any failure of the cluster, until it is
+ * acknowledged. If the process is killed, another on its host sends the rest.
+ */
+public final class Emitter implements AutoCloseable {
+  private static final Duration CLOSE_WAIT = Duration.ofSeconds(5);
+  private static final Duration ROOM_POLL = Duration.ofMillis(20);
+
+  private final Sender sender;
+  private final Session session;
+  private final Recorder recorder;
+  private final boolean ownTimes;
+  private final AtomicLong reportedGaps = new AtomicLong();
+
+  Emitter(Sender sender, Session session, Recorder recorder, boolean ownTimes) {
+    this.sender = sender;
+    this.session = session;
+    this.recorder = recorder;
+    this.ownTimes = ownTimes;
+  }
+
+  /**
+   * Starts to describe an emitter.
+   *
+   * @param source the name that evidence and {@code status} show. A restart may use it again
+   */
+  public static EmitterBuilder builder(String source) {
+    return new EmitterBuilder(source);
+  }
+
+  /** Starts an event of a declared type. */
+  public Event event(EventType type) {
+    return Event.begin(recorder, type == null ? Recorder.NO_TYPE : type);
+  }
+
+  /**
+   * Returns a causal tag. An event in any process that is emitted {@link Event#after} it is ordered
+   * after every event that this emitter has finished emitting. {@link CausalTag} gives it as text.
+   */
+  public long tag() {
+    return session.clock().tag();
+  }
+
+  /**
+   * Promises that every later event has a later time than this. With {@link
+   * EmitterBuilder#ownTimes}, rules that use this source's types wait for its promises, so make one
+   * at least a few times a second. An event that breaks a promise is refused as late.
+   *
+   * @throws IllegalStateException if the emitter stamps events itself
+   */
+  public void promise(long timeNs) {
+    if (!ownTimes) {
+      throw new IllegalStateException("only an emitter with ownTimes() takes promises");
+    }
+    session.clock().promise(timeNs);
+  }
+
+  /**
+   * Returns the cluster's time, in ns since 1970.
+   *
+   * @throws IllegalStateException if the cluster has never answered
+   */
+  public long clusterTimeNs() {
+    if (!sender.clusterTime().isKnown()) {
+      throw new IllegalStateException("the cluster's time is not known: " + session.problem());
+    }
+    return sender.clusterTime().nowNs();
+  }
+
+  /**
+   * Completes once the cluster watches this source, with the time that events must be later than.
+   */
+  public CompletableFuture<Long> connected() {
+    return session.welcomed().copy();
+  }
+
+  /** Returns whether an event emitted now would be kept, and not dropped. */
+  public boolean hasRoom() {
+    return session.ring().hasRoom();
+  }
+
+  /** For callers that would rather wait than drop: waits for {@link #hasRoom}, and returns it. */
+  public boolean awaitRoom(Duration limit) {
+    for (Duration left = limit; !hasRoom() && !left.isNegative(); left = left.minus(ROOM_POLL)) {
+      if (await(session.ended(), ROOM_POLL) || Thread.currentThread().isInterrupted()) {
+        break;
+      }
+    }
+    return hasRoom();
+  }
+
+  /** Sends what has been emitted at once, and waits for the cluster to answer for it. */
+  public Delivery flush(Duration limit) {
+    CompletableFuture<Totals> flushed = session.flush();
+    Delivery delivery = awaitDelivery(flushed, limit);
+    flushed.cancel(false);
+    return delivery;
+  }
+
+  /** Like {@link #flush}, with no limit. It completes on the thread that sends: do not block it. */
+  public CompletableFuture<Delivery> flushAsync() {
+    return session.flush().thenApply(this::judge);
+  }
+
+  /** Closes the source as {@link #close(Duration)} does, waiting up to 5 s. */
+  @Override
+  public void close() {
+    close(CLOSE_WAIT);
+  }
+
+  /**
+   * Takes no more events, and waits for the cluster to answer for the rest and close the source. If
+   * the wait ends first, that goes on in the background, or in whichever process adopts the spool.
+   */
+  public Delivery close(Duration limit) {
+    return awaitDelivery(session.close(), limit);
+  }
+
+  /** Like {@link #close(Duration)}, with no limit. It completes on the thread that sends. */
+  public CompletableFuture<Delivery> closeAsync() {
+    return session.close().thenApply(this::judge);
+  }
+
+  public EmitterStats stats() {
+    Totals totals = session.totals();
+    long errorNs = sender.clusterTime().errorNs();
+    return new EmitterStats(
+        totals.accepted(), totals.dropped(), totals.refused(), errorNs, session.problem());
+  }
+
+  Session session() {
+    return session;
+  }
+
+  Recorder recorder() {
+    return recorder;
+  }
+
+  private Delivery awaitDelivery(CompletableFuture<Totals> answered, Duration limit) {
+    if (!await(answered, limit)) {
+      return Delivery.PENDING;
+    }
+    return answered.isCompletedExceptionally() ? Delivery.WITH_GAPS : judge(answered.join());
+  }
+
+  private Delivery judge(Totals totals) {
+    long gaps = totals.dropped() + totals.refused();
+    boolean more = reportedGaps.getAndAccumulate(gaps, Math::max) < gaps;
+    return more ? Delivery.WITH_GAPS : Delivery.ACCEPTED;
+  }
+
+  /**
+   * Waits for a future and returns whether it is done. An interrupt ends the wait and stays set.
+   */
+  static boolean await(CompletableFuture<?> future, Duration limit) {
+    try {
+      future.get(TimeUnit.NANOSECONDS.convert(limit), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      return future.isDone();
+    }
+    return future.isDone();
+  }
+}

@@ -1,0 +1,191 @@
+package io.slicewatch.emitter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.HostSenders;
+import io.slicewatch.emitter.sender.Platform;
+import io.slicewatch.emitter.sender.Sender;
+import io.slicewatch.emitter.sender.Session;
+import io.slicewatch.emitter.spool.SpoolLayout;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.SourceInfo;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Describes an {@link Emitter}. A wrong setting throws {@link IllegalArgumentException}. */
+public final class EmitterBuilder {
+  private static final int MAX_DECLARATION_BYTES = Protocol.MAX_FRAME_BYTES - 128;
+
+  private final String source;
+  private final Map<String, EventType> types = new LinkedHashMap<>();
+  private @Nullable String cluster;
+  private @Nullable Path credentials;
+  private @Nullable Path spoolDirectory;
+  private int bufferBytes = 32 << 20;
+  private int maxEventBytes = 16_000;
+  private int knownDrops = 100_000;
+  private boolean ownTimes;
+  private boolean sharedConnection;
+  private boolean closeOnExit = true;
+  private Duration connectWait = Duration.ofSeconds(2);
+
+  EmitterBuilder(String source) {
+    require(
+        source.getBytes(UTF_8).length <= Protocol.MAX_NAME_BYTES,
+        "a source's name is at most " + Protocol.MAX_NAME_BYTES + " bytes");
+    this.source = source;
+  }
+
+  /**
+   * Gives {@code HOST:PORT[,HOST:PORT…]} of any nodes. The default is {@code $SLICEWATCH_CLUSTER}.
+   */
+  public EmitterBuilder cluster(String addresses) {
+    cluster = addresses;
+    return this;
+  }
+
+  /** Names a secured cluster's credentials file. The default is {@code $SLICEWATCH_CREDENTIALS}. */
+  public EmitterBuilder credentials(@Nullable Path file) {
+    credentials = file;
+    return this;
+  }
+
+  /** Declares event types. The source delays only rules that use these, so declare no others. */
+  public EmitterBuilder declare(EventType... eventTypes) {
+    return declare(List.of(eventTypes));
+  }
+
+  public EmitterBuilder declare(Collection<EventType> eventTypes) {
+    for (EventType type : eventTypes) {
+      EventType earlier = types.putIfAbsent(type.schema().name(), type);
+      if (earlier != null && !earlier.equals(type)) {
+        throw new IllegalArgumentException(
+            "one name is declared as " + earlier + " and as " + type);
+      }
+    }
+    return this;
+  }
+
+  /** For bridges: the caller gives times by {@link Event#at}, and calls {@link Emitter#promise}. */
+  public EmitterBuilder ownTimes() {
+    ownTimes = true;
+    return this;
+  }
+
+  /** Shares connections with other such emitters in the process, for one that has thousands. */
+  public EmitterBuilder sharedConnection() {
+    sharedConnection = true;
+    return this;
+  }
+
+  /** Limits unacknowledged events: 32 MiB by default. Memory is taken only as it is needed. */
+  public EmitterBuilder bufferBytes(int bytes) {
+    require(bytes > 0 && bytes <= SpoolLayout.MAX_BUFFER_BYTES, "bufferBytes is 1 to 2^30");
+    bufferBytes = bytes;
+    return this;
+  }
+
+  /** Limits one event's encoded values: 16,000 by default, and 131,072 at most. */
+  public EmitterBuilder maxEventBytes(int bytes) {
+    require(bytes > 0 && bytes <= Protocol.MAX_EVENT_BYTES, "maxEventBytes is 1 to 131072");
+    maxEventBytes = bytes;
+    return this;
+  }
+
+  /** Says how many drops in a row are sure to keep their keys: 100,000 by default. */
+  public EmitterBuilder knownDrops(int drops) {
+    require(drops >= 0, "knownDrops cannot be negative");
+    knownDrops = drops;
+    return this;
+  }
+
+  /** Says where spools go. The default is {@code $SLICEWATCH_SPOOL_DIR}, or else shared memory. */
+  public EmitterBuilder spoolDirectory(@Nullable Path directory) {
+    spoolDirectory = directory;
+    return this;
+  }
+
+  /** Turn this off if the application closes the emitter in its own shutdown hook. */
+  public EmitterBuilder closeOnExit(boolean close) {
+    closeOnExit = close;
+    return this;
+  }
+
+  /** Limits how long {@link #connect} waits for the cluster: 2 s by default. */
+  public EmitterBuilder connectWait(Duration limit) {
+    connectWait = limit;
+    return this;
+  }
+
+  /**
+   * Creates the emitter, and waits briefly until the cluster watches it. If the cluster is down the
+   * emitter still works, and its events wait in the spool.
+   *
+   * @throws java.io.UncheckedIOException if the credentials cannot be read or no spool can be made
+   */
+  public Emitter connect() {
+    Emitter emitter = start();
+    Emitter.await(emitter.session().welcomed(), connectWait);
+    if (emitter.session().welcomed().isCompletedExceptionally()) {
+      throw new IllegalStateException(
+          "the cluster refuses the source: " + emitter.stats().problem());
+    }
+    return emitter;
+  }
+
+  /** Creates the emitter without waiting. Events before {@link Emitter#connected} may be late. */
+  public Emitter start() {
+    Sender sender = HostSenders.of(Destination.of(cluster, credentials, spoolDirectory));
+    Supplier<Emitter> factory = factory(sender);
+    Emitter emitter = factory.get();
+    if (closeOnExit) {
+      ExitHook.watch(emitter, ownTimes ? null : factory);
+    }
+    return emitter;
+  }
+
+  /** Creates the emitter on a given sender, as a simulation does. */
+  public Emitter start(Sender sender) {
+    return factory(sender).get();
+  }
+
+  /** Returns what makes a new incarnation of the source as it is described now. */
+  private Supplier<Emitter> factory(Sender sender) {
+    require(types.size() <= Protocol.MAX_EVENT_TYPES, "a source declares at most 4096 event types");
+    List<EventType> declared = List.copyOf(types.values());
+    SourceInfo sample = describe(sender.platform(), declared, ownTimes);
+    require(sample.encode().length <= MAX_DECLARATION_BYTES, "the declarations are over 1 MiB");
+    SpoolLayout layout = SpoolLayout.of(sample, bufferBytes, maxEventBytes, knownDrops);
+    boolean shared = sharedConnection;
+    int eventBytes = maxEventBytes;
+    return () -> {
+      SourceInfo info = describe(sender.platform(), declared, sample.ownTimes());
+      Session session = sender.open(info, layout, shared);
+      Recorder recorder = new Recorder(session, declared, eventBytes, info.ownTimes());
+      return new Emitter(sender, session, recorder, info.ownTimes());
+    };
+  }
+
+  private SourceInfo describe(Platform platform, List<EventType> declared, boolean withOwnTimes) {
+    return new SourceInfo(
+        source,
+        platform.randomLong(),
+        platform.hostName(),
+        platform.pid(),
+        withOwnTimes,
+        declared.stream().map(EventType::schema).toList());
+  }
+
+  private static void require(boolean holds, String message) {
+    if (!holds) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}

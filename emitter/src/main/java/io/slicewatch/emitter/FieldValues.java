@@ -1,0 +1,192 @@
+package io.slicewatch.emitter;
+
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Values;
+import io.slicewatch.wire.Varints;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded values of one event, set in any order. It keeps its arrays from event to event, and
+ * notes the first thing that is wrong in place of throwing.
+ */
+final class FieldValues {
+  /** Values start here, which leaves room to put a trace ID before them. */
+  static final int START = Protocol.TRACE_ID_BYTES;
+
+  private static final int UNSET = -1;
+
+  private byte[] bytes = new byte[256];
+  private int[] starts = new int[8];
+  private int[] ends = new int[8];
+  private String[] names = {};
+  private FieldType[] types = {};
+  private int end;
+
+  /** How many fields have been set, while they come in the schema's order; otherwise -1. */
+  private int inOrder;
+
+  private @Nullable String problem;
+  private String problemField = "";
+
+  /** Where {@link #gather} left its result. */
+  private int from;
+
+  void reset(EventType type) {
+    names = type.fieldNames;
+    types = type.fieldTypes;
+    if (starts.length < names.length) {
+      starts = new int[names.length];
+      ends = new int[names.length];
+    }
+    Arrays.fill(starts, 0, names.length, UNSET);
+    end = START;
+    inOrder = 0;
+    problem = null;
+  }
+
+  /** Returns a field's position, or -1 after noting that there is none. */
+  int find(@Nullable String name) {
+    if (inOrder >= 0 && inOrder < names.length && names[inOrder].equals(name)) {
+      return inOrder;
+    }
+    for (int i = 0; i < names.length; i++) {
+      if (names[i].equals(name)) {
+        return i;
+      }
+    }
+    fail(String.valueOf(name), "is not one of its fields");
+    return -1;
+  }
+
+  boolean is(int field, FieldType type) {
+    return field >= 0 && types[field] == type;
+  }
+
+  void putText(int field, @Nullable CharSequence value) {
+    if (value == null) {
+      refuse(field, "is null");
+    } else if (is(field, FieldType.KEY)) {
+      reserve(3 * Math.min(value.length(), Keys.MAX_KEY_BYTES) + 2);
+      record(field, Keys.pack(value, bytes, end), "is not 1 to 512 bytes of valid Unicode");
+    } else if (is(field, FieldType.TEXT)) {
+      reserve(3 * Math.min(value.length(), Protocol.MAX_EVENT_BYTES / 3) + Varints.MAX_BYTES);
+      int after = Values.writeText(value, bytes, end, bytes.length);
+      record(field, after, "is too long, or not valid Unicode");
+    } else {
+      refuse(field, "cannot be set from text");
+    }
+  }
+
+  void putVarint(int field, long unsigned) {
+    reserve(Varints.MAX_BYTES);
+    record(field, Varints.write(unsigned, bytes, end), "");
+  }
+
+  /**
+   * Takes the values of all fields, or of the keys alone, already encoded in the schema's order.
+   */
+  void putEncoded(byte[] source, int offset, int limit, boolean keysOnly) {
+    for (int field = 0; field < types.length; field++) {
+      if (!keysOnly || types[field] == FieldType.KEY) {
+        int length = Values.validate(types[field], source, offset, limit);
+        if (length < 0) {
+          refuse(field, "is not validly encoded");
+          return;
+        }
+        reserve(length);
+        System.arraycopy(source, offset, bytes, end, length);
+        offset += length;
+        record(field, end + length, "");
+      }
+    }
+  }
+
+  private void record(int field, int after, String ifFailed) {
+    if (after < 0) {
+      refuse(field, ifFailed);
+      return;
+    }
+    starts[field] = end;
+    ends[field] = after;
+    end = after;
+    inOrder = field == inOrder ? inOrder + 1 : -1;
+  }
+
+  void refuse(int field, String why) {
+    if (field >= 0) {
+      starts[field] = UNSET;
+      fail(names[field], why);
+    }
+  }
+
+  void fail(String what, String why) {
+    if (problem == null) {
+      problem = why;
+      problemField = what;
+    }
+  }
+
+  /** Puts all values together in order, and returns false if one is missing or anything failed. */
+  boolean gatherAll(int maxBytes) {
+    from = START;
+    boolean whole = problem == null && (inOrder == types.length || gather(false));
+    return whole && fits(maxBytes);
+  }
+
+  /** Puts the keys together in order, and returns false if one is missing. */
+  boolean gatherKeys(int maxBytes) {
+    return gather(true) && fits(maxBytes);
+  }
+
+  private boolean fits(int maxBytes) {
+    if (end - from > maxBytes) {
+      fail("its size", "is over maxEventBytes");
+      return false;
+    }
+    return true;
+  }
+
+  private boolean gather(boolean keysOnly) {
+    reserve(end + START);
+    end += START;
+    from = end;
+    for (int field = 0; field < types.length; field++) {
+      if (!keysOnly || types[field] == FieldType.KEY) {
+        if (starts[field] == UNSET) {
+          refuse(field, "was not set");
+          return false;
+        }
+        int length = ends[field] - starts[field];
+        System.arraycopy(bytes, starts[field], bytes, end, length);
+        end += length;
+      }
+    }
+    return true;
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  /** Returns where the gathered values start. The {@link #START} bytes before them are free. */
+  int from() {
+    return from;
+  }
+
+  int to() {
+    return end;
+  }
+
+  String describeProblem() {
+    return problemField + " " + problem;
+  }
+
+  private void reserve(int more) {
+    if (bytes.length - end < more) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, end + more));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.slicewatch.emitter;
+
+import io.slicewatch.emitter.sender.Session;
+import io.slicewatch.emitter.sender.SourceClock;
+import io.slicewatch.emitter.spool.Records;
+import io.slicewatch.emitter.spool.Ring;
+import io.slicewatch.wire.BigEndian;
+import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.Protocol;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** The work of {@code emit}: decides whether an event is kept or is a drop, and writes it. */
+final class Recorder {
+  static final EventType NO_TYPE = EventType.named("null");
+
+  private final Session session;
+  private final SourceClock clock;
+  private final Ring ring;
+  private final Map<EventType, Integer> schemaIndexes = new HashMap<>();
+  private final int maxEventBytes;
+  private final boolean ownTimes;
+  private volatile BiFunction<Event, Boolean, EmitStatus> onceClosed =
+      (event, lost) -> EmitStatus.CLOSED;
+
+  Recorder(Session session, List<EventType> types, int maxEventBytes, boolean ownTimes) {
+    this.session = session;
+    this.clock = session.clock();
+    this.ring = session.ring();
+    this.maxEventBytes = maxEventBytes;
+    this.ownTimes = ownTimes;
+    types.forEach(type -> schemaIndexes.put(type, schemaIndexes.size()));
+  }
+
+  /** Names what takes the events that come after the ring is closed. */
+  void onceClosed(BiFunction<Event, Boolean, EmitStatus> handler) {
+    onceClosed = handler;
+  }
+
+  EmitStatus record(Event event, boolean lost) {
+    EmitStatus status = write(event, lost);
+    return status == EmitStatus.CLOSED ? onceClosed.apply(event, lost) : status;
+  }
+
+  private EmitStatus write(Event event, boolean lost) {
+    Integer index = schemaIndexes.get(event.type);
+    if (index == null) {
+      if (!session.hasComplaint()) {
+        session.complain("it emitted " + event.type + ", which it did not declare");
+      }
+      return EmitStatus.UNDECLARED;
+    }
+    FieldValues values = event.values;
+    if (ownTimes == (event.ownNs == SourceClock.NONE)) {
+      values.fail("at()", ownTimes ? "is needed with ownTimes()" : "needs ownTimes()");
+      return drop(event, index, clock.stampOfDrop(), DropReason.MALFORMED);
+    }
+    long stamp = clock.stamp(event.ownNs, event.tag);
+    if (stamp == SourceClock.FUTURE) {
+      return drop(event, index, clock.stampOfDrop(), DropReason.FUTURE);
+    } else if (lost || !ring.hasRoom()) {
+      return drop(event, index, stamp, DropReason.OVERFLOW);
+    } else if (!values.gatherAll(maxEventBytes)) {
+      return drop(event, index, stamp, DropReason.MALFORMED);
+    }
+    int kind = Records.EVENT;
+    int from = values.from();
+    if ((event.traceHigh | event.traceLow) != 0) {
+      kind = Records.TRACED;
+      from -= Protocol.TRACE_ID_BYTES;
+      BigEndian.putLong(values.bytes(), from, event.traceHigh);
+      BigEndian.putLong(values.bytes(), from + Long.BYTES, event.traceLow);
+    }
+    int shape = Records.shape(kind, index);
+    return switch (ring.append(shape, stamp, causeOf(event), values.bytes(), from, values.to())) {
+      case STORED -> EmitStatus.BUFFERED;
+      case BLIND -> EmitStatus.DROPPED;
+      case CLOSED -> EmitStatus.CLOSED;
+    };
+  }
+
+  private EmitStatus drop(Event event, int index, long stamp, DropReason reason) {
+    FieldValues values = event.values;
+    boolean keyed = values.gatherKeys(maxEventBytes);
+    int shape = Records.shape(keyed ? Records.LOST : Records.KEYLESS, index, reason);
+    int from = keyed ? values.from() : values.to();
+    Ring.Outcome outcome =
+        ring.hasRoom()
+            ? ring.append(shape, stamp, causeOf(event), values.bytes(), from, values.to())
+            : ring.appendOverflow(shape, stamp, causeOf(event), values.bytes(), from, values.to());
+    if (outcome == Ring.Outcome.CLOSED) {
+      return EmitStatus.CLOSED;
+    } else if (reason == DropReason.OVERFLOW) {
+      if (!ring.hasRoom() && !session.hasComplaint()) {
+        session.complain("its buffer is full, so events are being dropped");
+      }
+      return EmitStatus.DROPPED;
+    } else if (reason == DropReason.FUTURE) {
+      session.complain("it dropped an event whose time or tag is over 1 s ahead of the cluster");
+      return EmitStatus.FUTURE;
+    }
+    if (!session.hasComplaint()) {
+      session.complain("it dropped a malformed " + event.type + ": " + values.describeProblem());
+    }
+    return EmitStatus.MALFORMED;
+  }
+
+  private long causeOf(Event event) {
+    return SourceClock.deferredCause(ownTimes ? event.ownNs : SourceClock.NONE, event.tag);
+  }
+}

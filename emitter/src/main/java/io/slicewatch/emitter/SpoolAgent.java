@@ -1,0 +1,43 @@
+package io.slicewatch.emitter;
+
+import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.HostSenders;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adopts the spools of this user's dead processes on this host, in the background: sends their last
+ * events and closes their sources. Every process with an emitter does that too, but less often.
+ */
+public final class SpoolAgent implements AutoCloseable {
+  private static final Duration INTERVAL = Duration.ofMillis(100);
+
+  private final Runnable stop;
+
+  private SpoolAgent(Runnable stop) {
+    this.stop = stop;
+  }
+
+  /** Starts adopting for a cluster. A null takes the same default as in {@link EmitterBuilder}. */
+  public static SpoolAgent start(@Nullable String cluster, @Nullable Path credentials) {
+    return start(cluster, credentials, null, message -> {});
+  }
+
+  /** Starts adopting from one directory, and reports each source that it closes. */
+  public static SpoolAgent start(
+      @Nullable String cluster,
+      @Nullable Path credentials,
+      @Nullable Path spoolDirectory,
+      Consumer<String> report) {
+    Destination destination = Destination.of(cluster, credentials, spoolDirectory);
+    return new SpoolAgent(HostSenders.adoptEvery(INTERVAL, destination, report));
+  }
+
+  /** Stops looking for spools. Those already adopted are still sent. */
+  @Override
+  public void close() {
+    stop.run();
+  }
+}

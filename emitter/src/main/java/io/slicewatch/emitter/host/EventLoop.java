@@ -1,0 +1,126 @@
+package io.slicewatch.emitter.host;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The one background thread of a process's emitters: their timers, tasks and sockets. */
+final class EventLoop {
+  /** Sockets are looked at after this many tasks or timers, so that a burst cannot starve them. */
+  private static final int BATCH = 256;
+
+  private record Timer(long dueNs, Runnable task) {}
+
+  private record Signal(AtomicBoolean raised, Runnable task) {}
+
+  /** Every connection reads into this, and keeps only what is left of an unfinished frame. */
+  final ByteBuffer readBuffer = ByteBuffer.allocate(64 << 10);
+
+  final Selector selector;
+  private final long startNs = System.nanoTime();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final List<Signal> signals = new CopyOnWriteArrayList<>();
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs));
+  private final Queue<Runnable> afterTask = new ArrayDeque<>();
+
+  EventLoop() {
+    try {
+      selector = Selector.open();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Thread thread = new Thread(this::run, "slicewatch-sender");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Any thread. */
+  void execute(Runnable task) {
+    tasks.add(task);
+    selector.wakeup();
+  }
+
+  /** Any thread. */
+  Runnable signal(Runnable task) {
+    AtomicBoolean raised = new AtomicBoolean();
+    signals.add(new Signal(raised, task));
+    return () -> {
+      if (raised.compareAndSet(false, true)) {
+        selector.wakeup();
+      }
+    };
+  }
+
+  void schedule(long delayNs, Runnable task) {
+    timers.add(new Timer(elapsedNs() + delayNs, task));
+  }
+
+  /** Runs something once the current task is over, so that the task's frames go in one write. */
+  void afterTask(Runnable action) {
+    afterTask.add(action);
+  }
+
+  private long elapsedNs() {
+    return System.nanoTime() - startNs;
+  }
+
+  private void run() {
+    while (true) {
+      try {
+        turn();
+      } catch (IOException | RuntimeException | Error e) {
+        // The application's events depend on this thread, so it outlives even a lack of memory.
+        Warnings.warn("the sender failed, and carries on", e);
+      }
+    }
+  }
+
+  private void turn() throws IOException {
+    // Replies come first: after a pause of this process, timers would take them for missing.
+    Timer next = timers.peek();
+    long waitNs = next == null ? Long.MAX_VALUE / 2 : next.dueNs() - elapsedNs();
+    if (waitNs <= 0 || !tasks.isEmpty() || !afterTask.isEmpty()) {
+      selector.selectNow(this::ready);
+    } else {
+      Thread.interrupted();
+      selector.select(this::ready, waitNs / 1_000_000 + 1);
+    }
+    perform(() -> {});
+    for (Signal signal : signals) {
+      if (signal.raised().getAndSet(false)) {
+        perform(signal.task());
+      }
+    }
+    for (int i = 0; i < BATCH && !tasks.isEmpty(); i++) {
+      perform(tasks.remove());
+    }
+    long nowNs = elapsedNs();
+    for (int i = 0; i < BATCH && !timers.isEmpty() && timers.element().dueNs() <= nowNs; i++) {
+      perform(timers.remove().task());
+    }
+  }
+
+  private void ready(SelectionKey key) {
+    if (key.isValid()) {
+      perform((Runnable) key.attachment());
+    }
+  }
+
+  private void perform(Runnable task) {
+    task.run();
+    while (!afterTask.isEmpty()) {
+      afterTask.remove().run();
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.slicewatch.emitter.host;
+
+import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.sender.Platform;
+import io.slicewatch.emitter.spool.SpoolMemory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The platform of a real process. */
+final class HostPlatform implements Platform {
+  private static final String HOST_NAME = findHostName();
+
+  /** Incarnations must differ between processes that start alike, such as from one snapshot. */
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private static final long CREDENTIALS_CHECK_NS = 1_000_000_000;
+
+  private final EventLoop loop;
+  private final SpoolFiles spools;
+  private final @Nullable Path credentialsFile;
+  private @Nullable Credentials credentials;
+  private @Nullable FileTime credentialsModified;
+  private long credentialsCheckedNs = System.nanoTime();
+
+  HostPlatform(EventLoop loop, SpoolFiles spools, @Nullable Path credentialsFile) {
+    this.loop = loop;
+    this.spools = spools;
+    this.credentialsFile = credentialsFile;
+    try {
+      loadCredentials();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the credentials: " + e, e);
+    }
+  }
+
+  /** Reads the file if it has changed, so that a token can be replaced without a restart. */
+  private void loadCredentials() throws IOException {
+    if (credentialsFile != null) {
+      FileTime modified = Files.getLastModifiedTime(credentialsFile);
+      if (!modified.equals(credentialsModified)) {
+        credentials = Credentials.read(credentialsFile);
+        credentialsModified = modified;
+      }
+    }
+  }
+
+  private static String findHostName() {
+    try {
+      Path kernel = Path.of("/proc/sys/kernel/hostname");
+      return Files.exists(kernel)
+          ? Files.readString(kernel).strip()
+          : InetAddress.getLocalHost().getHostName();
+    } catch (IOException e) {
+      return "unknown";
+    }
+  }
+
+  @Override
+  public long monotonicNs() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long randomLong() {
+    return RANDOM.nextLong();
+  }
+
+  @Override
+  public String hostName() {
+    return HOST_NAME;
+  }
+
+  @Override
+  public long pid() {
+    return ProcessIdentity.SELF.pid();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public Runnable signal(Runnable task) {
+    return loop.signal(task);
+  }
+
+  @Override
+  public void schedule(long delayNs, Runnable task) {
+    loop.schedule(delayNs, task);
+  }
+
+  @Override
+  public Connection connect(String address, int lane, Listener listener) {
+    if (System.nanoTime() - credentialsCheckedNs > CREDENTIALS_CHECK_NS) {
+      credentialsCheckedNs = System.nanoTime();
+      try {
+        loadCredentials();
+      } catch (IOException e) {
+        warn("keeping the old credentials: " + e);
+      }
+    }
+    TcpConnection connection = new TcpConnection(loop, credentials, lane, listener);
+    connection.connect(address);
+    return connection;
+  }
+
+  @Override
+  public SpoolMemory allocate(int bytes, long likelyPeakBytes) {
+    return spools.create(bytes, likelyPeakBytes);
+  }
+
+  @Override
+  public void warn(String message) {
+    Warnings.warn(message, null);
+  }
+}

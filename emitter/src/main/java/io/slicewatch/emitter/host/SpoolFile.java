@@ -1,0 +1,34 @@
+package io.slicewatch.emitter.host;
+
+import io.slicewatch.emitter.spool.SpoolMemory;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A sparse file mapped into memory. It holds no file descriptor. */
+record SpoolFile(Path path, ByteBuffer buffer) implements SpoolMemory {
+  static final String SUFFIX = ".spool";
+
+  /** Maps a file, first growing it to a size if it is smaller. */
+  static SpoolFile map(Path path, int leastBytes) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      if (file.length() < leastBytes) {
+        file.setLength(leastBytes);
+      }
+      long bytes = Math.min(file.length(), Integer.MAX_VALUE);
+      return new SpoolFile(path, file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, bytes));
+    }
+  }
+
+  @Override
+  public void delete() {
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      Warnings.warn("could not delete " + path, e);
+    }
+  }
+}

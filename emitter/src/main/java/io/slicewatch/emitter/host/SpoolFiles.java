@@ -1,0 +1,177 @@
+package io.slicewatch.emitter.host;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where spools live: {@code ROOT/PROCESS/N.spool}, beside a file {@code lock} that the process
+ * holds for as long as it lives. One lock for a process, and not one for a spool, keeps both its
+ * open files and an adopter's scan small.
+ *
+ * <p>The default roots are private to the user. Shared memory comes first, because there no
+ * write-back can stall {@code emit}.
+ */
+final class SpoolFiles {
+  static final String LOCK = "lock";
+
+  private static final boolean POSIX =
+      FileSystems.getDefault().supportedFileAttributeViews().contains("posix");
+
+  /** The channel is kept, since closing it, or its being collected, would free the lock. */
+  private record OwnFolder(Path path, FileChannel lock) {}
+
+  private static final Map<Path, OwnFolder> OWN_FOLDERS = new HashMap<>();
+  private static long spoolsCreated;
+
+  private final List<Path> roots = new ArrayList<>();
+  private final boolean chosenByUser;
+
+  SpoolFiles(@Nullable Path directory) {
+    chosenByUser = directory != null;
+    if (directory != null) {
+      roots.add(directory.toAbsolutePath().normalize());
+    } else {
+      Stream.of(Path.of("/dev/shm"), Path.of(System.getProperty("java.io.tmpdir")))
+          .filter(Files::isDirectory)
+          .distinct()
+          .forEach(parent -> roots.add(parent.resolve("slicewatch-" + userId())));
+    }
+  }
+
+  private static String userId() {
+    try {
+      return Files.getAttribute(Path.of("/proc/self"), "unix:uid").toString();
+    } catch (IOException | UnsupportedOperationException e) {
+      return System.getProperty("user.name");
+    }
+  }
+
+  /** Returns the roots that exist, and that no other user could have planted spools in. */
+  List<Path> rootsToScan() {
+    return roots.stream().filter(Files::isDirectory).filter(this::isTrusted).toList();
+  }
+
+  private boolean isTrusted(Path root) {
+    try {
+      return chosenByUser
+          || !POSIX
+          || (Files.getPosixFilePermissions(root, NOFOLLOW_LINKS)
+                  .equals(PosixFilePermissions.fromString("rwx------"))
+              && (Files.getAttribute(root, "unix:uid").toString().equals(userId())
+                  || Files.getOwner(root).getName().equals(userId())));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Creates a spool in the first root that has room for it to fill. */
+  SpoolFile create(int bytes, long likelyPeakBytes) {
+    List<String> failures = new ArrayList<>();
+    for (Path root : roots) {
+      try {
+        return createIn(root, bytes, likelyPeakBytes);
+      } catch (IOException e) {
+        failures.add(root + ": " + e);
+      }
+    }
+    String message = "no place for a spool; set SLICEWATCH_SPOOL_DIR. Tried " + failures;
+    throw new UncheckedIOException(message, new IOException(message));
+  }
+
+  private SpoolFile createIn(Path root, int bytes, long likelyPeakBytes) throws IOException {
+    Path file;
+    synchronized (OWN_FOLDERS) {
+      OwnFolder folder = OWN_FOLDERS.get(root);
+      if (folder == null || !Files.isDirectory(folder.path())) {
+        folder = claimFolder(root);
+        OWN_FOLDERS.put(root, folder);
+      }
+      // A mapped page that finds no space kills its writer, so a nearly full place is refused.
+      if (root.toFile().getUsableSpace() < likelyPeakBytes) {
+        throw new IOException("under " + (likelyPeakBytes >> 20) + " MiB is free");
+      }
+      file = folder.path().resolve(spoolsCreated++ + SpoolFile.SUFFIX);
+      Files.createFile(file, privately("rw-------"));
+    }
+    return SpoolFile.map(file, bytes);
+  }
+
+  private OwnFolder claimFolder(Path root) throws IOException {
+    try {
+      Files.createDirectories(root, privately("rwx------"));
+    } catch (FileAlreadyExistsException e) {
+      throw new IOException("it is not a directory", e);
+    }
+    if (!isTrusted(root)) {
+      throw new IOException("it is not private to this user");
+    }
+    // The folder gets its name only once it is locked, or an adopter could take it for dead.
+    String name = ProcessIdentity.SELF.folderName(ThreadLocalRandom.current().nextInt());
+    Path folder =
+        Files.createDirectory(root.resolve(POSIX ? "." + name : name), privately("rwx------"));
+    FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE_NEW, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException("files cannot be locked there");
+    }
+    return new OwnFolder(Files.move(folder, root.resolve(name)), lock);
+  }
+
+  private static FileAttribute<?>[] privately(String permissions) {
+    if (!POSIX) {
+      return new FileAttribute<?>[0];
+    }
+    return new FileAttribute<?>[] {
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions))
+    };
+  }
+
+  static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries.toList();
+    }
+  }
+
+  /** Removes a process's folder if no spool is left, and returns whether it did. */
+  static boolean removeIfEmpty(Path folder) throws IOException {
+    List<Path> entries = list(folder);
+    if (entries.stream().anyMatch(entry -> entry.toString().endsWith(SpoolFile.SUFFIX))) {
+      return false;
+    }
+    for (Path entry : entries) {
+      Files.deleteIfExists(entry);
+    }
+    Files.deleteIfExists(folder);
+    return true;
+  }
+
+  static void removeOwnFoldersIfEmpty() {
+    synchronized (OWN_FOLDERS) {
+      for (OwnFolder folder : OWN_FOLDERS.values()) {
+        try {
+          removeIfEmpty(folder.path());
+        } catch (IOException leftForAnAdopter) {
+          // The next scan on this host removes it.
+        }
+      }
+    }
+  }
+}

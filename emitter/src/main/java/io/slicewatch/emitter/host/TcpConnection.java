@@ -1,0 +1,197 @@
+package io.slicewatch.emitter.host;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.sender.Platform;
+import io.slicewatch.wire.Protocol;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A non-blocking connection to a node, which frames payloads and encrypts them if asked. */
+final class TcpConnection implements Platform.Connection {
+  private static final int CONGESTED_BYTES = 1 << 20;
+  private static final Pattern NEEDS_NO_LOOKUP = Pattern.compile("[0-9.]+|.*:.*|localhost");
+
+  /** A slow name server must not hold up other connections. Its thread ends when idle. */
+  private static final Executor LOOKUPS =
+      Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "slicewatch-dns");
+        thread.setDaemon(true);
+        return thread;
+      });
+
+  private final EventLoop loop;
+  private final Platform.Listener listener;
+  private final @Nullable Credentials credentials;
+  private final ByteQueue unsent = new ByteQueue();
+  private final ByteQueue encrypted;
+  private final ByteQueue received = new ByteQueue();
+  private @Nullable Tls tls;
+  private @Nullable SelectionKey key;
+  private boolean flushDue;
+  private boolean closed;
+
+  private interface Io {
+    void run() throws IOException;
+  }
+
+  TcpConnection(
+      EventLoop loop, @Nullable Credentials credentials, int lane, Platform.Listener listener) {
+    this.loop = loop;
+    this.listener = listener;
+    this.credentials = credentials;
+    this.encrypted = credentials == null ? unsent : new ByteQueue();
+    unsent.add(Protocol.preamble(lane), 0, Protocol.PREAMBLE_BYTES);
+    if (credentials != null) {
+      send(credentials.token().getBytes(US_ASCII));
+    }
+  }
+
+  void connect(String address) {
+    loop.afterTask(() -> guarded(() -> lookUp(Destination.parse(address))));
+  }
+
+  private void lookUp(InetSocketAddress name) throws IOException {
+    if (NEEDS_NO_LOOKUP.matcher(name.getHostString()).matches()) {
+      open(resolve(name));
+    } else {
+      LOOKUPS.execute(() -> {
+        InetSocketAddress resolved = resolve(name);
+        loop.execute(() -> guarded(() -> open(resolved)));
+      });
+    }
+  }
+
+  private static InetSocketAddress resolve(InetSocketAddress name) {
+    return new InetSocketAddress(name.getHostString(), name.getPort());
+  }
+
+  private void open(InetSocketAddress address) throws IOException {
+    if (address.isUnresolved()) {
+      throw new IOException("unknown host");
+    }
+    if (credentials != null) {
+      tls = new Tls(credentials.sslContext(), address.getHostString(), address.getPort());
+    }
+    SocketChannel channel = SocketChannel.open();
+    Runnable onReady = () -> guarded(this::ready);
+    key =
+        channel.configureBlocking(false).register(loop.selector, SelectionKey.OP_CONNECT, onReady);
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    if (channel.connect(address)) {
+      write();
+    }
+  }
+
+  @Override
+  public void send(byte[] payload, int offset, int length) {
+    unsent.addInt(length);
+    unsent.add(payload, offset, length);
+    if (!flushDue && key != null) {
+      flushDue = true;
+      loop.afterTask(() -> guarded(this::write));
+    }
+  }
+
+  @Override
+  public boolean isCongested() {
+    return unsent.size() + (tls == null ? 0 : encrypted.size()) > CONGESTED_BYTES;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (key != null) {
+      try {
+        key.channel().close();
+      } catch (IOException e) {
+        Warnings.warn("could not close a connection", e);
+      }
+    }
+  }
+
+  private void ready() throws IOException {
+    if (key != null && key.channel() instanceof SocketChannel channel && channel.finishConnect()) {
+      if (key.isReadable()) {
+        read(channel);
+      }
+      if (!closed) {
+        write();
+      }
+    }
+  }
+
+  private void write() throws IOException {
+    flushDue = false;
+    if (key != null && key.channel() instanceof SocketChannel channel && channel.isConnected()) {
+      if (tls != null) {
+        tls.encrypt(unsent, encrypted);
+      }
+      if (encrypted.size() > 0) {
+        channel.write(encrypted.waiting());
+      }
+      encrypted.trim();
+      key.interestOps(SelectionKey.OP_READ | (encrypted.size() > 0 ? SelectionKey.OP_WRITE : 0));
+    }
+  }
+
+  private void read(SocketChannel channel) throws IOException {
+    ByteBuffer arrived = loop.readBuffer.clear();
+    boolean ended = channel.read(arrived) < 0;
+    arrived.flip();
+    if (tls == null) {
+      received.add(arrived);
+    } else {
+      while (tls.decrypt(arrived, received)) {
+        tls.encrypt(unsent, encrypted);
+      }
+      ended |= tls.isClosed();
+    }
+    deliverFrames();
+    if (ended) {
+      throw new IOException("the node closed the connection");
+    }
+  }
+
+  private void deliverFrames() throws IOException {
+    ByteBuffer bytes = received.waiting();
+    while (!closed && bytes.remaining() >= Integer.BYTES) {
+      int length = bytes.getInt(bytes.position());
+      int start = bytes.position() + Integer.BYTES;
+      if (length == Protocol.UNAUTHORIZED) {
+        String why = credentials == null ? "needs credentials" : "refuses these credentials";
+        Warnings.warn("the cluster " + why + " (" + Credentials.VARIABLE + ")", null);
+        throw new IOException("the cluster " + why);
+      } else if (length <= 0 || length > Protocol.MAX_FRAME_BYTES) {
+        throw new IOException("it does not speak this version of Slicewatch's protocol");
+      } else if (bytes.limit() - start < length) {
+        break;
+      }
+      bytes.position(start + length);
+      listener.frame(bytes.array(), bytes.arrayOffset() + start, length);
+    }
+    received.trim();
+  }
+
+  private void guarded(Io action) {
+    try {
+      if (!closed) {
+        action.run();
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      if (!closed) {
+        close();
+        listener.closed(e.getMessage() == null ? e.toString() : e.getMessage());
+      }
+    }
+  }
+}

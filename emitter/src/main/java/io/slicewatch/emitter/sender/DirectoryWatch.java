@@ -1,0 +1,192 @@
+package io.slicewatch.emitter.sender;
+
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.WireException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows where a cluster's lanes are, and asks its nodes for as long as somebody doubts that.
+ *
+ * <p>It keeps asking a node that answers, but only a few times, because that node may be the one
+ * that is cut off. It does not wait for a node that is silent: the next poll asks another as well.
+ */
+final class DirectoryWatch {
+  private static final long POLL_NS = 125_000_000;
+  private static final long SLOW_POLL_NS = 400_000_000;
+  private static final int EAGER_POLLS = 40;
+  private static final long DOUBT_LASTS_NS = 2 * LaneConnection.TICK_NS;
+  private static final long GIVE_UP_NS = 5_000_000_000L;
+  private static final int ASKS_OF_ONE_NODE = 3;
+  private static final int MOST_OPEN_QUERIES = 8;
+
+  private final Sender sender;
+  private final Platform platform;
+  private final List<String> seeds;
+  private final List<Query> queries = new ArrayList<>();
+  private List<String> addresses;
+  private int nextAddress;
+  private Reply.@Nullable Directory directory;
+  private String suspect = "";
+  private long doubtedNs;
+  private int polls;
+  private volatile String problem = "the cluster has not answered yet";
+
+  DirectoryWatch(Sender sender, Platform platform, List<String> seeds) {
+    this.sender = sender;
+    this.platform = platform;
+    this.seeds = seeds;
+    this.addresses = seeds;
+    this.nextAddress = (int) sender.randomBelow(1 << 16);
+  }
+
+  Reply.@Nullable Directory current() {
+    return directory;
+  }
+
+  /** Returns the seeds and every node heard of. */
+  List<String> addresses() {
+    return addresses;
+  }
+
+  String problem() {
+    return problem;
+  }
+
+  /** Returns a lane's primary, or an empty string if none is known. */
+  String primaryOf(int lane) {
+    if (directory != null) {
+      for (Reply.LaneAddress known : directory.lanes()) {
+        if (known.id() == lane) {
+          return known.primary();
+        }
+      }
+    }
+    return "";
+  }
+
+  /** Polls for a short while, avoiding a node that seems to have failed. */
+  void refresh(String failedAddress) {
+    doubtedNs = platform.monotonicNs();
+    suspect = failedAddress;
+    if (polls == 0) {
+      poll();
+    }
+  }
+
+  private void poll() {
+    long nowNs = platform.monotonicNs();
+    boolean wanted = nowNs - doubtedNs < DOUBT_LASTS_NS;
+    for (Query query : List.copyOf(queries)) {
+      boolean spent = query.answered && (!wanted || query.asks >= ASKS_OF_ONE_NODE);
+      if (spent || nowNs - query.askedNs > GIVE_UP_NS) {
+        query.close();
+      }
+    }
+    if (!wanted && queries.isEmpty()) {
+      polls = 0;
+      return;
+    }
+    platform.schedule(++polls < EAGER_POLLS ? POLL_NS : SLOW_POLL_NS, this::poll);
+    if (polls == EAGER_POLLS && directory == null) {
+      sender.warn("cannot reach the cluster (" + problem + "); events wait in the spool");
+    }
+    if (wanted) {
+      queries.stream()
+          .filter(q -> q.answered)
+          .findFirst()
+          .ifPresentOrElse(Query::ask, this::askNext);
+    }
+  }
+
+  private void askNext() {
+    for (int tried = 0; tried < addresses.size(); tried++) {
+      nextAddress = (nextAddress + 1) % addresses.size();
+      String address = addresses.get(nextAddress);
+      boolean avoided = address.equals(suspect) && addresses.size() > 1;
+      if (!avoided && queries.stream().noneMatch(query -> query.address.equals(address))) {
+        if (queries.size() == MOST_OPEN_QUERIES) {
+          queries.get(0).close();
+        }
+        Query query = new Query(address);
+        queries.add(query);
+        query.ask();
+        return;
+      }
+    }
+  }
+
+  /** Takes a directory from any connection. Only a seed can say that the cluster is a new one. */
+  void learn(String from, Reply.Directory heard) {
+    boolean same = directory != null && directory.clusterId().equals(heard.clusterId());
+    if (!same && !seeds.contains(from)) {
+      return;
+    }
+    sender.clusterTime().observe(heard.clock());
+    if (directory == null || !same || heard.version() >= directory.version()) {
+      directory = heard;
+      Set<String> known = new LinkedHashSet<>(seeds);
+      known.addAll(heard.nodes());
+      if (known.size() != addresses.size()) {
+        nextAddress = (int) sender.randomBelow(known.size());
+      }
+      addresses = List.copyOf(known);
+      problem = "the cluster is not ready for new sources";
+    }
+    sender.directoryChanged(!same);
+  }
+
+  /** One connection to one node's directory. */
+  private final class Query implements Platform.Listener {
+    private final String address;
+    private final Platform.Connection socket;
+    private long askedNs;
+    private int asks;
+    private boolean answered;
+
+    Query(String address) {
+      this.address = address;
+      this.socket = platform.connect(address, Protocol.DIRECTORY, this);
+    }
+
+    void ask() {
+      askedNs = platform.monotonicNs();
+      asks++;
+      answered = false;
+      socket.send(new Request.AskDirectory(askedNs).encode());
+    }
+
+    void close() {
+      socket.close();
+      queries.remove(this);
+    }
+
+    @Override
+    public void frame(byte[] bytes, int offset, int length) {
+      try {
+        if (Reply.decode(bytes, offset, length) instanceof Reply.Directory heard) {
+          answered = true;
+          learn(address, heard);
+          if (!sender.clusterTime().isKnown()
+              && heard.clock().sentNs() > 0
+              && seeds.contains(address)) {
+            ask();
+          }
+        }
+      } catch (WireException e) {
+        closed(String.valueOf(e.getMessage()));
+      }
+    }
+
+    @Override
+    public void closed(String reason) {
+      problem = address + ": " + reason;
+      close();
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package io.slicewatch.emitter.sender;
+
+import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.WireException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one or more sessions connected to their lane's primary, wherever it moves, and gives them
+ * their tick.
+ *
+ * <p>A node that is paused or cut off closes no socket. But each session asks for an
+ * acknowledgement about once a second, and when one is overdue the directory is asked who the
+ * primary is. The connection is kept meanwhile, since a slow lane is not helped by reconnecting.
+ */
+final class LaneConnection implements Platform.Listener {
+  static final long TICK_NS = 250_000_000;
+
+  /** Ticks fall on multiples of this, so that many connections share one wake-up. */
+  private static final long TICK_GRAIN_NS = 10_000_000;
+
+  private static final long SUSPECT_AFTER_NS = 400_000_000;
+  private static final long RECONNECT_AFTER_NS = 4_000_000_000L;
+  private static final int EAGER_ATTEMPTS = 20;
+
+  private final Sender sender;
+  private final Platform platform;
+  private final int lane;
+  private final long phaseNs;
+  private final long patienceNs;
+  private final Runnable tick = this::tick;
+  private final Map<Integer, Session> sessions = new LinkedHashMap<>(2);
+  private int nextHandle;
+  private boolean ticking;
+
+  private Platform.@Nullable Connection socket;
+  private String address = "";
+  private int failedAttempts;
+  private boolean awaitsReply;
+  private long awaitingSinceNs;
+
+  LaneConnection(Sender sender, Platform platform, int lane) {
+    this.sender = sender;
+    this.platform = platform;
+    this.lane = lane;
+    this.phaseNs = sender.randomBelow(TICK_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
+    this.patienceNs = RECONNECT_AFTER_NS + sender.randomBelow(RECONNECT_AFTER_NS);
+  }
+
+  void add(Session session) {
+    session.attach(this, nextHandle);
+    sessions.put(nextHandle++, session);
+    if (!ticking) {
+      ticking = true;
+      scheduleTick();
+      followPrimary();
+    }
+    session.send(false);
+  }
+
+  void remove(int handle) {
+    sessions.remove(handle);
+    if (sessions.isEmpty()) {
+      disconnect("");
+    }
+  }
+
+  boolean isOpen() {
+    return socket != null;
+  }
+
+  boolean isCongested() {
+    return socket == null || socket.isCongested();
+  }
+
+  void ask(Request request) {
+    byte[] payload = request.encode();
+    send(payload, payload.length, true);
+  }
+
+  void send(byte[] payload, int length, boolean wantsReply) {
+    if (socket != null) {
+      socket.send(payload, 0, length);
+      if (wantsReply) {
+        expectReply();
+      }
+    }
+  }
+
+  private void expectReply() {
+    if (!awaitsReply) {
+      awaitsReply = true;
+      awaitingSinceNs = platform.monotonicNs();
+    }
+  }
+
+  private void scheduleTick() {
+    long sinceTickNs = Math.floorMod(platform.monotonicNs() - phaseNs, TICK_NS);
+    platform.schedule(TICK_NS - sinceTickNs, tick);
+  }
+
+  private void tick() {
+    ticking = !sessions.isEmpty();
+    if (!ticking) {
+      return;
+    }
+    scheduleTick();
+    watchForSilence();
+    followPrimary();
+    for (Session session : sessions.values()) {
+      session.tend();
+      session.send(true);
+    }
+  }
+
+  private void watchForSilence() {
+    if (socket != null && socket.isCongested()) {
+      expectReply();
+    }
+    long silentNs = awaitsReply ? platform.monotonicNs() - awaitingSinceNs : 0;
+    if (silentNs > patienceNs) {
+      fail("no answer");
+    } else if (silentNs > SUSPECT_AFTER_NS) {
+      sender.directory().refresh(address);
+    }
+  }
+
+  private void followPrimary() {
+    String primary = sender.directory().primaryOf(lane);
+    if (!primary.equals(address) && !primary.isEmpty()) {
+      disconnect("the lane is moving to " + primary);
+      address = primary;
+      failedAttempts = 0;
+    }
+    if (socket == null && (failedAttempts < EAGER_ATTEMPTS || sender.randomBelow(2) == 0)) {
+      if (primary.isEmpty()) {
+        disconnect("lane " + lane + " has no primary");
+        sender.directory().refresh("");
+      } else {
+        socket = platform.connect(address, lane, this);
+      }
+    }
+  }
+
+  @Override
+  public void frame(byte[] bytes, int offset, int length) {
+    awaitsReply = false;
+    try {
+      dispatch(Reply.decode(bytes, offset, length));
+    } catch (WireException e) {
+      sender.warn(address + ": " + e.getMessage());
+      fail(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void dispatch(Reply reply) {
+    if (reply instanceof Reply.Ack ack) {
+      sender.clusterTime().observe(ack.clock());
+      deliver(ack.handle(), session -> session.onAck(ack));
+    } else if (reply instanceof Reply.Welcome welcome) {
+      failedAttempts = 0;
+      sender.clusterTime().observe(welcome.clock());
+      deliver(welcome.handle(), session -> session.onWelcome(welcome));
+    } else if (reply instanceof Reply.Backpressure backpressure) {
+      deliver(backpressure.handle(), session -> session.onBackpressure(backpressure));
+    } else if (reply instanceof Reply.Refused refused) {
+      deliver(refused.handle(), session -> session.onRefused(refused));
+    } else if (reply instanceof Reply.Rejected rejected) {
+      deliver(rejected.handle(), session -> session.onRejected(rejected));
+    } else if (reply instanceof Reply.Closed closed) {
+      deliver(closed.handle(), Session::onClosed);
+    } else if (reply instanceof Reply.Directory directory) {
+      fail("not the primary of lane " + lane);
+      sender.directory().learn(address, directory);
+    }
+  }
+
+  private void deliver(int handle, Consumer<Session> action) {
+    Session session = sessions.get(handle);
+    if (session != null) {
+      action.accept(session);
+    }
+  }
+
+  @Override
+  public void closed(String reason) {
+    fail(reason);
+  }
+
+  private void fail(String reason) {
+    failedAttempts++;
+    disconnect(address + ": " + reason);
+    if (failedAttempts == EAGER_ATTEMPTS) {
+      sender.warn("cannot reach " + address + " (" + reason + "); events wait in the spool");
+    }
+    sender.directory().refresh(address);
+  }
+
+  private void disconnect(String reason) {
+    if (socket != null) {
+      socket.close();
+      socket = null;
+    }
+    awaitsReply = false;
+    List.copyOf(sessions.values()).forEach(session -> session.disconnected(reason));
+  }
+}

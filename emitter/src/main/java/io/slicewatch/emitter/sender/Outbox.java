@@ -1,0 +1,211 @@
+package io.slicewatch.emitter.sender;
+
+import io.slicewatch.emitter.spool.Records;
+import io.slicewatch.emitter.spool.Ring;
+import io.slicewatch.emitter.spool.RingReader;
+import io.slicewatch.emitter.spool.Spool;
+import io.slicewatch.wire.BlockWriter;
+import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Values;
+import io.slicewatch.wire.WireException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One source's records between the ring and the lane: it seals them, turns them into blocks, says
+ * what can be promised, and frees them when they are acknowledged.
+ */
+final class Outbox {
+  /** A block stops growing here, so it ends within one more record. */
+  static final int BLOCK_BYTES = 128 << 10;
+
+  static final int MAX_BLOCK_BYTES = BLOCK_BYTES + Protocol.MAX_EVENT_BYTES + 64;
+
+  private final Spool spool;
+  private final SourceClock clock;
+  private final @Nullable Ring ring;
+  private final RingReader reader;
+  private final RingReader.Cursor next;
+  private final BlockWriter block = new BlockWriter();
+  private long acknowledgedEvents;
+  private long acknowledgedDrops;
+
+  /** The ring is null for a spool whose writers are dead. */
+  Outbox(Spool spool, SourceClock clock, @Nullable Ring ring) {
+    this.spool = spool;
+    this.clock = clock;
+    this.ring = ring;
+    this.reader = new RingReader(spool, ring == null);
+    this.next = reader.cursor();
+  }
+
+  /** Returns the sequence number of the next record to send. */
+  long nextSequence() {
+    return next.sequence();
+  }
+
+  long acknowledgedSequence() {
+    return reader.acknowledged().sequence();
+  }
+
+  long acknowledgedEvents() {
+    return acknowledgedEvents;
+  }
+
+  long acknowledgedDrops() {
+    return acknowledgedDrops;
+  }
+
+  long bytesInFlight() {
+    return next.position() - reader.acknowledged().position();
+  }
+
+  boolean hasUnsent() {
+    return next.hasRecord();
+  }
+
+  /** Returns a mark for {@link #isAcknowledged} that covers everything emitted so far. */
+  long mark() {
+    // A blind stretch will be the first record of the next chunk.
+    return reader.isBlind() ? reader.tailPosition() + Long.BYTES + 1 : reader.tailPosition();
+  }
+
+  boolean isAcknowledged(long mark) {
+    reader.acknowledged().hasRecord();
+    return reader.acknowledged().position() >= mark;
+  }
+
+  /** Returns whether all of a closed ring's records are acknowledged. */
+  boolean isDrained() {
+    return isAcknowledged(reader.tailPosition());
+  }
+
+  /** Returns whether drops at the ring's end have no record. */
+  boolean isBlind() {
+    return reader.isBlind();
+  }
+
+  /** Writes the next records as a block of about {@code budgetBytes}; returns where it ends. */
+  int writeBlock(byte[] target, int start, int budgetBytes) {
+    block.reset();
+    int end = start;
+    while (end - start < budgetBytes && next.hasRecord()) {
+      end = writeRecord(target, end, seal(next));
+      next.advance();
+    }
+    return end;
+  }
+
+  private int writeRecord(byte[] target, int at, long timeNs) {
+    int type = next.schemaIndex();
+    int kind = next.kind();
+    if (kind == Records.BLIND) {
+      return block.unknown(
+          target, at, type, next.causeNs(), timeNs, next.blindDrops(), DropReason.OVERFLOW);
+    } else if (kind == Records.KEYLESS) {
+      return block.unknown(target, at, type, timeNs, timeNs, 1, next.reason());
+    } else if (kind == Records.LOST) {
+      return next.copyBody(target, block.lost(target, at, type, timeNs, next.reason()));
+    } else if (next.isFuture()) {
+      return copyKeys(target, block.lost(target, at, type, timeNs, DropReason.FUTURE));
+    } else if (kind == Records.TRACED) {
+      return next.copyBody(target, block.tracedEvent(target, at, type, timeNs));
+    }
+    return next.copyBody(target, block.event(target, at, type, timeNs));
+  }
+
+  private int copyKeys(byte[] target, int to) {
+    next.copyBody(target, to);
+    int from = to + (next.kind() == Records.TRACED ? Protocol.TRACE_ID_BYTES : 0);
+    for (EventSchema.Field field : spool.source().schemas().get(next.schemaIndex()).fields()) {
+      int length = Values.length(field.type(), target, from);
+      if (field.type() == FieldType.KEY) {
+        System.arraycopy(target, from, target, to, length);
+        to += length;
+      }
+      from += length;
+    }
+    return to;
+  }
+
+  /** Makes a record's time final, if it is not yet, and returns it. */
+  private long seal(RingReader.Cursor record) {
+    if (!record.isSealed()) {
+      long floorNs = Math.max(1, spool.floorNs());
+      long finalNs = clock.finalTime(record, floorNs);
+      if (record.kind() == Records.BLIND) {
+        record.describeBlindStretch(floorNs, ring == null ? 0 : ring.takeBlindDrops());
+      }
+      record.seal(finalNs);
+    }
+    long timeNs = record.timeNs();
+    spool.raiseFloor(timeNs);
+    return timeNs;
+  }
+
+  /** Converts provisional stamps, now that the cluster's time is known. */
+  void settleClock() {
+    if (clock.isProvisional()) {
+      long end = reader.tailPosition();
+      for (RingReader.Cursor record = reader.cursor();
+          record.hasRecord() && record.position() < end;
+          record.advance()) {
+        seal(record);
+      }
+      clock.settle();
+    }
+  }
+
+  /** Returns a time that every record from {@link #nextSequence} on is, or will be, later than. */
+  long promiseNs() {
+    // The clock is read before the tail: whatever is claimed after that look is sealed above it.
+    long candidateNs = clock.promiseNs();
+    if (next.hasRecord()) {
+      long timeNs = seal(next);
+      return (next.kind() == Records.BLIND ? next.causeNs() : timeNs) - 1;
+    }
+    if (ring != null && next.isAtTail()) {
+      if (spool.source().ownTimes()) {
+        return Math.max(candidateNs, spool.floorNs() - 1);
+      }
+      spool.raiseFloor(candidateNs + 1);
+    }
+    return Math.max(0, spool.floorNs() - 1);
+  }
+
+  /** Sends again from a sequence number, or from the first unacknowledged one if that is later. */
+  void rewind(long sequence) {
+    long target = Math.min(sequence, next.sequence());
+    next.moveTo(reader.acknowledged());
+    next.skipTo(target);
+  }
+
+  /**
+   * Frees every record below a sequence number.
+   *
+   * @throws WireException if there never were that many
+   */
+  void acknowledge(long sequence) {
+    RingReader.Cursor record = reader.acknowledged();
+    while (record.sequence() < sequence) {
+      if (!record.hasRecord() || !record.isSealed()) {
+        throw new WireException("the lane acknowledged events that were never sent");
+      }
+      if (record.kind() <= Records.TRACED && !record.isFuture()) {
+        acknowledgedEvents++;
+      } else {
+        acknowledgedDrops += record.kind() == Records.BLIND ? Math.max(1, record.blindDrops()) : 1;
+      }
+      record.advance();
+    }
+    reader.free(ring == null ? chunk -> {} : ring::release);
+    if (next.sequence() <= record.sequence()) {
+      next.moveTo(record);
+    }
+    if (ring != null) {
+      ring.endBlindStretch();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.slicewatch.emitter.sender;
+
+import io.slicewatch.emitter.spool.Spool;
+
+/**
+ * All that a {@link Sender} can reach: a clock, a thread, connections and memory for spools. A
+ * process binds these to the real ones, and the simulator to its seeded world.
+ */
+public interface Platform extends Spool.Allocator {
+  /** One connection to a node. Only the sender's thread uses it. */
+  interface Connection {
+    /** Sends a frame's payload, which is copied. It may be called before the connection is up. */
+    void send(byte[] payload, int offset, int length);
+
+    default void send(byte[] payload) {
+      send(payload, 0, payload.length);
+    }
+
+    /** Returns whether much is waiting to be written, so that more would only pile up. */
+    default boolean isCongested() {
+      return false;
+    }
+
+    /** Closes the connection. Its listener hears nothing more. */
+    void close();
+  }
+
+  /** Takes what arrives on a connection, on the sender's thread and never inside another call. */
+  interface Listener {
+    /** One payload, whose bytes are valid only during the call. */
+    void frame(byte[] bytes, int offset, int length);
+
+    /** The connection could not be made, or has ended. */
+    void closed(String reason);
+  }
+
+  /** Reads a clock that never jumps, and that all processes on the host share. Any thread. */
+  long monotonicNs();
+
+  /** Any thread. */
+  long randomLong();
+
+  String hostName();
+
+  long pid();
+
+  /** Runs a task on the sender's thread, after those given before it. Any thread. */
+  void execute(Runnable task);
+
+  /** Returns a trigger that has the task run soon, without blocking or allocating. Any thread. */
+  default Runnable signal(Runnable task) {
+    return () -> execute(task);
+  }
+
+  /** Runs a task later. Only the sender's thread calls this. */
+  void schedule(long delayNs, Runnable task);
+
+  /** Connects to a lane, or to the directory, at {@code host:port}. */
+  Connection connect(String address, int lane, Listener listener);
+
+  /** Tells the application's operator of a problem. */
+  void warn(String message);
+}

@@ -1,0 +1,215 @@
+package io.slicewatch.emitter.sender;
+
+import io.slicewatch.emitter.spool.Ring;
+import io.slicewatch.emitter.spool.Spool;
+import io.slicewatch.emitter.spool.SpoolLayout;
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.WireException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Sends the events of all of a process's sources to one cluster. It is a single-threaded actor on a
+ * {@link Platform}. It holds what the sources share, the cluster's time and its directory, and
+ * gives each a lane.
+ */
+public final class Sender {
+  private static final long DIRECTORY_FRESH_NS = 5_000_000_000L;
+
+  private final Platform platform;
+  private final List<String> seeds;
+  private final ClusterTime time;
+  private final DirectoryWatch directory;
+  private final Runnable hurry;
+  private final Set<Session> sessions = new LinkedHashSet<>();
+  private final Set<Session> withoutLane = new LinkedHashSet<>();
+  private final Map<Integer, LaneConnection> sharedConnections = new HashMap<>();
+  private final DataFrame frame = new DataFrame();
+  private final byte[] scratch =
+      new byte[DataFrame.HEADER_BYTES + Outbox.MAX_BLOCK_BYTES + DataFrame.TRAILER_BYTES];
+  private long directoryHeardNs;
+  private boolean placing;
+
+  /** Creates a sender for the cluster that has a node at one of these {@code host:port}s. */
+  public Sender(Platform platform, List<String> seeds) {
+    this.platform = platform;
+    this.seeds = List.copyOf(seeds);
+    this.time = new ClusterTime(platform);
+    this.directory = new DirectoryWatch(this, platform, this.seeds);
+    this.hurry = platform.signal(() -> sessions.forEach(Session::hurry));
+  }
+
+  public Platform platform() {
+    return platform;
+  }
+
+  public ClusterTime clusterTime() {
+    return time;
+  }
+
+  /** Starts a new source. Any thread. */
+  public Session open(SourceInfo source, SpoolLayout layout, boolean sharesConnection) {
+    Spool spool = Spool.create(platform, layout, source, seeds);
+    SourceClock clock = new SourceClock(time, source.ownTimes());
+    if (!clock.isProvisional() && !source.ownTimes()) {
+      spool.raiseFloor(time.nowNs());
+    }
+    Ring ring = new Ring(spool, clock::latestStamp, hurry);
+    return start(new Session(this, spool, clock, ring, sharesConnection));
+  }
+
+  /** Sends what is left in the spool of a process that is dead, and closes its source. */
+  public Session adopt(Spool spool) {
+    try {
+      spool.verifyRecords();
+    } catch (WireException e) {
+      warn("source \"" + spool.source().name() + "\" closes with a gap: " + e.getMessage());
+      spool.discardRecords();
+    }
+    SourceClock clock = new SourceClock(time, spool.source().ownTimes());
+    return start(new Session(this, spool, clock, null, true));
+  }
+
+  /** Returns whether a spool was meant for the cluster as last heard of. */
+  public boolean recognizes(Spool spool) {
+    return spool.lane() == Spool.NO_LANE
+        ? !Collections.disjoint(spool.seeds(), directory.addresses())
+        : spool.isBoundTo(clusterId());
+  }
+
+  /** Returns the cluster's ID as last heard, or an empty string. */
+  public String clusterId() {
+    Reply.Directory known = directory.current();
+    return known == null ? "" : known.clusterId();
+  }
+
+  /** Returns whether the cluster has answered lately, and has it asked if not. */
+  public boolean confirmCluster() {
+    boolean fresh = directory.current() != null && nowNs() - directoryHeardNs < DIRECTORY_FRESH_NS;
+    if (!fresh) {
+      directory.refresh("");
+    }
+    return fresh;
+  }
+
+  private Session start(Session session) {
+    platform.execute(() -> {
+      sessions.add(session);
+      confirmCluster();
+      if (!place(session)) {
+        awaitLane(session);
+      }
+    });
+    return session;
+  }
+
+  private void awaitLane(Session session) {
+    withoutLane.add(session);
+    if (!placing) {
+      placing = true;
+      keepPlacing();
+    }
+  }
+
+  private void keepPlacing() {
+    placing = !withoutLane.isEmpty();
+    if (placing) {
+      withoutLane.forEach(Session::tend);
+      directory.refresh("");
+      platform.schedule(LaneConnection.TICK_NS, this::keepPlacing);
+    }
+  }
+
+  /** Puts a session on a connection to its lane, picking the lane first if it has none. */
+  private boolean place(Session session) {
+    Reply.Directory known = directory.current();
+    if (known == null || !time.isKnown()) {
+      return false;
+    }
+    session.settleClock();
+    Spool spool = session.spool();
+    if (!spool.isBoundTo(known.clusterId())) {
+      List<Reply.LaneAddress> open =
+          known.lanes().stream().filter(l -> l.takesNew() && !l.primary().isEmpty()).toList();
+      if (open.isEmpty()) {
+        return false;
+      }
+      spool.bind(known.clusterId(), open.get((int) randomBelow(open.size())).id());
+    }
+    LaneConnection connection =
+        session.sharesConnection()
+            ? sharedConnections.computeIfAbsent(spool.lane(), this::newConnection)
+            : newConnection(spool.lane());
+    connection.add(session);
+    return true;
+  }
+
+  private LaneConnection newConnection(int lane) {
+    return new LaneConnection(this, platform, lane);
+  }
+
+  void directoryChanged(boolean newCluster) {
+    directoryHeardNs = nowNs();
+    if (newCluster) {
+      for (Session session : sessions) {
+        session.detach();
+        awaitLane(session);
+      }
+    }
+    withoutLane.removeIf(this::place);
+  }
+
+  /** Has a session whose lane never took it wait for a fresh directory, and then pick again. */
+  void pickAnotherLane(Session session) {
+    session.detach();
+    session.spool().bind("", Spool.NO_LANE);
+    awaitLane(session);
+  }
+
+  void forget(Session session) {
+    sessions.remove(session);
+  }
+
+  DirectoryWatch directory() {
+    return directory;
+  }
+
+  String problem() {
+    return directory.problem();
+  }
+
+  /** Returns the one buffer in which all sessions build their frames. */
+  byte[] scratch() {
+    return scratch;
+  }
+
+  DataFrame frame() {
+    return frame;
+  }
+
+  long nowNs() {
+    return platform.monotonicNs();
+  }
+
+  long randomBelow(long bound) {
+    return Math.floorMod(platform.randomLong(), bound);
+  }
+
+  void execute(Runnable task) {
+    platform.execute(task);
+  }
+
+  void schedule(long delayNs, Runnable task) {
+    platform.schedule(delayNs, task);
+  }
+
+  void warn(String message) {
+    platform.warn(message);
+  }
+}

@@ -1,0 +1,217 @@
+package io.slicewatch.emitter.spool;
+
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * The writers' side of a spool. Any number of threads append, and none ever waits for another.
+ *
+ * <p>A writer claims its bytes with one atomic add on the {@link Tail}, and publishes the record by
+ * storing its length. So records are in order of their claims, and their stamps only nearly so: the
+ * sender raises each to the one before it. A lock would keep stamps in order, but its holder can be
+ * descheduled while every other thread of the application waits.
+ *
+ * <p>The ring is a chain of chunks and not one circle, which over time would touch every page of
+ * even an idle source's spool. A writer that finds the last chunk full takes a free one, writes in
+ * it which chunk it follows, and moves the tail there by compare-and-set. The chain is thus always
+ * whole when read back from the tail, wherever the process is killed.
+ *
+ * <p>When no chunk can be had, a writer only marks the tail as <em>blind</em>. Whoever moves the
+ * tail next starts the new chunk with a record for that stretch.
+ */
+public final class Ring {
+  /** What became of a record. */
+  public enum Outcome {
+    STORED,
+    /** There was no room. The event is covered by a blind stretch. */
+    BLIND,
+    CLOSED
+  }
+
+  private static final int BLIND_RECORD_BYTES = Records.HEADER_BYTES + Long.BYTES;
+  private static final int HURRY_BYTES = 1 << 20;
+
+  private final Spool spool;
+  private final ByteBuffer buffer;
+  private final SpoolLayout layout;
+  private final int limit;
+  private final int hurryChunks;
+  private final ChunkPool pool;
+  private final LongSupplier latestStamp;
+  private final Runnable hurry;
+  private final AtomicLong dropsInARow = new AtomicLong();
+  private final AtomicLong blindDrops = new AtomicLong();
+  private int touchedChunks;
+  private int chunksAtLastTouch;
+
+  /**
+   * Starts writing to a new spool.
+   *
+   * @param latestStamp gives a stamp that no event so far is later than
+   * @param hurry tells the sender not to wait for its next tick; it must not block
+   */
+  public Ring(Spool spool, LongSupplier latestStamp, Runnable hurry) {
+    this.spool = spool;
+    this.buffer = spool.buffer;
+    this.layout = spool.layout();
+    this.limit = spool.chunkLimit();
+    this.hurryChunks =
+        Math.max(2, Math.min(layout.eventChunks() / 4, HURRY_BYTES / layout.chunkBytes()));
+    this.pool = new ChunkPool(layout.totalChunks());
+    this.latestStamp = latestStamp;
+    this.hurry = hurry;
+    pool.take();
+    touchAhead();
+  }
+
+  /** Returns whether there is room for events, and not only for records of drops. */
+  public boolean hasRoom() {
+    return pool.inUse() <= layout.eventChunks();
+  }
+
+  /** Returns whether so much is unacknowledged that the sender should not be lazy. */
+  public boolean isFilling() {
+    return pool.inUse() >= hurryChunks;
+  }
+
+  /** Appends a record for an event that {@link #hasRoom} turned away. */
+  public Outcome appendOverflow(
+      int shape, long stamp, long causeNs, byte[] keys, int from, int to) {
+    dropsInARow.incrementAndGet();
+    return append(shape, stamp, causeNs, keys, from, to);
+  }
+
+  /** Appends a record whose body is {@code body[from..to)}. */
+  public Outcome append(int shape, long stamp, long causeNs, byte[] body, int from, int to) {
+    int length = Records.HEADER_BYTES + to - from;
+    int claim = Records.align(length);
+    while (true) {
+      long tail = spool.tail();
+      if (Tail.offset(tail) <= limit) {
+        int at = claim(claim);
+        if (at >= 0) {
+          begin(at, length, shape, stamp, causeNs);
+          buffer.put(at + Records.HEADER_BYTES, body, from, to - from);
+          Words.publishInt(buffer, at, length);
+          return Outcome.STORED;
+        }
+      } else if (Tail.has(tail, Tail.CLOSED)) {
+        return Outcome.CLOSED;
+      } else if (!tryNextChunk(tail)
+          && Words.compareAndSet(buffer, Spool.TAIL, tail, Tail.with(tail, Tail.BLIND))) {
+        blindDrops.incrementAndGet();
+        return Outcome.BLIND;
+      }
+    }
+  }
+
+  /** Returns the address of the claimed bytes, or -1 if they do not fit in the last chunk. */
+  private int claim(int bytes) {
+    long tail = Words.getAndAdd(buffer, Spool.TAIL, bytes);
+    if (Tail.offset(tail) + bytes <= limit) {
+      return addressOf(tail);
+    }
+    markEnd(tail);
+    return -1;
+  }
+
+  private int addressOf(long tail) {
+    return spool.chunkAddress(Tail.chunk(tail)) + Tail.offset(tail);
+  }
+
+  /** Marks the chunk's end, if the caller is the one who took the tail past it. */
+  private void markEnd(long tailBefore) {
+    if (Tail.offset(tailBefore) <= limit) {
+      Words.publishInt(buffer, addressOf(tailBefore), Records.END_OF_CHUNK);
+    }
+  }
+
+  private void begin(int at, int length, int shape, long stamp, long causeNs) {
+    buffer.putInt(at, -length);
+    VarHandle.storeStoreFence();
+    buffer.putInt(at + Records.SHAPE, shape);
+    buffer.putLong(at + Records.TIME, stamp).putLong(at + Records.CAUSE, causeNs);
+  }
+
+  /** Tries to move on from a full chunk. Returns false only if there is none to move to. */
+  private boolean tryNextChunk(long tail) {
+    boolean allowed = hasRoom() || dropsInARow.get() <= layout.knownDrops();
+    int chunk = allowed ? pool.take() : -1;
+    if (chunk < 0) {
+      return false;
+    }
+    int address = spool.chunkAddress(chunk);
+    int offset = Spool.FIRST_RECORD;
+    buffer.putInt(address, Tail.chunk(tail));
+    if (Tail.has(tail, Tail.BLIND)) {
+      // A drop after this stamp changes the tail, and so fails the compare-and-set below.
+      int shape = Records.shape(Records.BLIND, -1);
+      begin(address + offset, BLIND_RECORD_BYTES, shape, latestStamp.getAsLong(), 0);
+      buffer.putInt(address + offset, BLIND_RECORD_BYTES);
+      offset += BLIND_RECORD_BYTES;
+    }
+    if (!Words.compareAndSet(buffer, Spool.TAIL, tail, Tail.movedTo(tail, chunk, offset))) {
+      for (int i = 0; i < offset; i += Long.BYTES) {
+        buffer.putLong(address + i, 0);
+      }
+      pool.release(chunk);
+    } else if (pool.inUse() % hurryChunks == 0 && hasRoom()) {
+      hurry.run();
+    }
+    return true;
+  }
+
+  /** Refuses all records from now on. Those already claimed will still be finished. */
+  public void close() {
+    long tail;
+    long closed;
+    do {
+      tail = spool.tail();
+      int toEnd = Tail.offset(tail) <= limit ? layout.chunkBytes() : 0;
+      closed = Tail.with(tail + toEnd, Tail.CLOSED);
+    } while (!Words.compareAndSet(buffer, Spool.TAIL, tail, closed));
+    markEnd(tail);
+  }
+
+  /** Returns a number that changes whenever something is appended or dropped. */
+  public long activity() {
+    return spool.tail();
+  }
+
+  /** For the sender: returns the number of blind drops since it last asked. */
+  public long takeBlindDrops() {
+    return blindDrops.getAndSet(0);
+  }
+
+  /** For the sender: takes back a chunk, and ends a blind stretch if that makes room. */
+  public void release(int chunk) {
+    spool.zeroChunk(chunk);
+    pool.release(chunk);
+    if (hasRoom()) {
+      dropsInARow.set(0);
+    }
+  }
+
+  /** For the sender: ends a blind stretch that no later event has ended, if there is room. */
+  public void endBlindStretch() {
+    long tail = spool.tail();
+    if (Tail.has(tail, Tail.BLIND) && !Tail.has(tail, Tail.CLOSED)) {
+      tryNextChunk(tail);
+    }
+  }
+
+  /** For the sender: takes the page faults of the chunks that writers will want next. */
+  public void touchAhead() {
+    int used = pool.everUsed();
+    int growth = chunksAtLastTouch == 0 ? 0 : used - chunksAtLastTouch;
+    int wanted = Math.min(layout.totalChunks(), used + 1 + Math.min(2 * growth, 4 * hurryChunks));
+    chunksAtLastTouch = used;
+    for (; touchedChunks < wanted; touchedChunks++) {
+      for (int page = 0; page < layout.chunkBytes(); page += Spool.PAGE_BYTES) {
+        Words.getAndAdd(buffer, spool.chunkAddress(touchedChunks) + page, 0);
+      }
+    }
+  }
+}

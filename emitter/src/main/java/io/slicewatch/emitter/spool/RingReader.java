@@ -1,0 +1,266 @@
+package io.slicewatch.emitter.spool;
+
+import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.WireException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * The sender's side of a spool: it numbers the records, and frees their chunks once they are
+ * acknowledged.
+ *
+ * <p>While writers live, a cursor stops at a record that is still being written. In a dead
+ * process's spool it skips such a record, whose {@code emit} never returned.
+ */
+public final class RingReader {
+  private final Spool spool;
+  private final ByteBuffer buffer;
+  private final boolean writersAreDead;
+
+  /** The chunks in use that have been seen so far, oldest first. */
+  private final List<Integer> chain = new ArrayList<>();
+
+  /** How many chunks came before the chain's first. */
+  private long freedChunks;
+
+  private final Cursor acknowledged = new Cursor();
+
+  /**
+   * Starts at the first record that was never acknowledged.
+   *
+   * @throws WireException if the spool is damaged
+   */
+  public RingReader(Spool spool, boolean writersAreDead) {
+    this.spool = spool;
+    this.buffer = spool.buffer;
+    this.writersAreDead = writersAreDead;
+    chain.add(requireChunk(spool.headChunk()));
+    acknowledged.enter(0);
+    acknowledged.sequence = spool.headSequence();
+    acknowledged.firstInChunk = acknowledged.sequence;
+    if (!acknowledged.skipTo(spool.acknowledgedSequence())) {
+      throw new WireException("the spool lacks records that it counts as acknowledged");
+    }
+  }
+
+  /** Returns the cursor at the first unacknowledged record. Call {@link #free} after moving it. */
+  public Cursor acknowledged() {
+    return acknowledged;
+  }
+
+  /** Returns a new cursor at the first unacknowledged record. */
+  public Cursor cursor() {
+    Cursor cursor = new Cursor();
+    cursor.moveTo(acknowledged);
+    return cursor;
+  }
+
+  /** Records what is acknowledged, and hands over the chunks that lie wholly before it. */
+  public void free(IntConsumer release) {
+    spool.setAcknowledgedSequence(acknowledged.sequence);
+    acknowledged.hasRecord();
+    List<Integer> done = chain.subList(0, (int) (acknowledged.ordinal - freedChunks));
+    if (!done.isEmpty()) {
+      spool.setHead(chain.get(done.size()), acknowledged.firstInChunk);
+      done.forEach(release::accept);
+      freedChunks = acknowledged.ordinal;
+      done.clear();
+    }
+  }
+
+  /** Returns the position that a cursor has once it is past all that has been claimed so far. */
+  public long tailPosition() {
+    long tail = spool.tail();
+    extendChain(tail);
+    return position(freedChunks + chain.size() - 1, Tail.offset(tail));
+  }
+
+  /** Returns whether events have been dropped that no record covers yet. */
+  public boolean isBlind() {
+    return Tail.has(spool.tail(), Tail.BLIND);
+  }
+
+  private long position(long ordinal, int offset) {
+    int chunkBytes = spool.layout().chunkBytes();
+    return ordinal * chunkBytes + (offset > spool.chunkLimit() ? chunkBytes : offset);
+  }
+
+  private void extendChain(long tail) {
+    int known = chain.size();
+    int last = chain.get(known - 1);
+    for (int chunk = Tail.chunk(tail); chunk != last; ) {
+      chain.add(requireChunk(chunk));
+      chunk = buffer.getInt(spool.chunkAddress(chunk));
+    }
+    if (chain.size() > known) {
+      Collections.reverse(chain.subList(known, chain.size()));
+    }
+  }
+
+  private int requireChunk(int chunk) {
+    int chunks = spool.layout().totalChunks();
+    if (chunk < 0 || chunk >= chunks || chain.size() >= chunks) {
+      throw new WireException("the spool's chain of chunks is broken");
+    }
+    return chunk;
+  }
+
+  /** A place in the ring, and a view of the record there once {@link #hasRecord} is true. */
+  public final class Cursor {
+    private long ordinal;
+    private int chunkAddress;
+    private int offset;
+    private long sequence;
+    private long firstInChunk;
+    private int length;
+
+    private Cursor() {}
+
+    /** Moves up to the next whole record, if there is one, and returns whether there is. */
+    public boolean hasRecord() {
+      while (offset <= spool.chunkLimit() || enterNextChunk()) {
+        length = Words.getInt(buffer, at());
+        if (length == Records.END_OF_CHUNK) {
+          offset = spool.layout().chunkBytes();
+        } else if (Math.abs(length) > spool.chunkLimit() - offset
+            || (length > 0 && length < Records.HEADER_BYTES)) {
+          throw new WireException("the spool holds a damaged record");
+        } else if (length > 0) {
+          return true;
+        } else if (writersAreDead) {
+          offset += Math.max(Long.BYTES, Records.align(-length));
+        } else {
+          return false;
+        }
+      }
+      return false;
+    }
+
+    private boolean enterNextChunk() {
+      if (ordinal + 1 == freedChunks + chain.size()) {
+        extendChain(spool.tail());
+      }
+      if (ordinal + 1 == freedChunks + chain.size()) {
+        return false;
+      }
+      enter(ordinal + 1);
+      firstInChunk = sequence;
+      return true;
+    }
+
+    private void enter(long chunkOrdinal) {
+      ordinal = chunkOrdinal;
+      chunkAddress = spool.chunkAddress(chain.get((int) (ordinal - freedChunks)));
+      offset = Spool.FIRST_RECORD;
+    }
+
+    /** Moves past the current record. */
+    public void advance() {
+      offset += Records.align(length);
+      sequence++;
+    }
+
+    /** Moves forward to a sequence number, and returns false if the records end before it. */
+    public boolean skipTo(long target) {
+      while (sequence < target && hasRecord()) {
+        advance();
+      }
+      return sequence >= target;
+    }
+
+    public void moveTo(Cursor other) {
+      ordinal = other.ordinal;
+      chunkAddress = other.chunkAddress;
+      offset = other.offset;
+      sequence = other.sequence;
+      firstInChunk = other.firstInChunk;
+    }
+
+    /** Returns whether nothing has been claimed or dropped beyond this cursor. */
+    public boolean isAtTail() {
+      long tail = spool.tail();
+      extendChain(tail);
+      long end = RingReader.this.position(freedChunks + chain.size() - 1, Tail.offset(tail));
+      return position() >= end && !Tail.has(tail, Tail.BLIND);
+    }
+
+    /** Returns a count of bytes that only grows along the ring. */
+    public long position() {
+      return RingReader.this.position(ordinal, offset);
+    }
+
+    public long sequence() {
+      return sequence;
+    }
+
+    /** Returns one of the kinds in {@link Records}. */
+    public int kind() {
+      return Records.kind(shape());
+    }
+
+    public int schemaIndex() {
+      return Records.schemaIndex(shape());
+    }
+
+    public DropReason reason() {
+      return Records.reason(shape());
+    }
+
+    /** Returns the final time of a sealed record, and the writer's stamp until then. */
+    public long timeNs() {
+      return buffer.getLong(at() + Records.TIME);
+    }
+
+    /** Returns a tag that the writer could not apply, or the start of a sealed blind stretch. */
+    public long causeNs() {
+      return buffer.getLong(at() + Records.CAUSE);
+    }
+
+    public boolean isSealed() {
+      return (shape() & Records.SEALED) != 0;
+    }
+
+    public boolean isFuture() {
+      return (shape() & Records.FUTURE) != 0;
+    }
+
+    public int bodyLength() {
+      return length - Records.HEADER_BYTES;
+    }
+
+    /** Copies the body, and returns the offset after it. */
+    public int copyBody(byte[] target, int to) {
+      buffer.get(at() + Records.HEADER_BYTES, target, to, bodyLength());
+      return to + bodyLength();
+    }
+
+    public long blindDrops() {
+      return buffer.getLong(at() + Records.HEADER_BYTES);
+    }
+
+    public void describeBlindStretch(long fromNs, long drops) {
+      buffer.putLong(at() + Records.CAUSE, fromNs).putLong(at() + Records.HEADER_BYTES, drops);
+    }
+
+    public void markFuture() {
+      Words.publishInt(buffer, at() + Records.SHAPE, shape() | Records.FUTURE);
+    }
+
+    /** Fixes the record's time. If the process dies midway, an adopter comes to the same time. */
+    public void seal(long finalNs) {
+      Words.publishLong(buffer, at() + Records.TIME, finalNs);
+      Words.publishInt(buffer, at() + Records.SHAPE, shape() | Records.SEALED);
+    }
+
+    private int shape() {
+      return buffer.getInt(at() + Records.SHAPE);
+    }
+
+    private int at() {
+      return chunkAddress + offset;
+    }
+  }
+}

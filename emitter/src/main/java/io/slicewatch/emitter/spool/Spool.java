@@ -1,0 +1,260 @@
+package io.slicewatch.emitter.spool;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.Values;
+import io.slicewatch.wire.WireException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A spool's header, and the addresses of the chunks after it.
+ *
+ * <p>The header holds all that another process needs to finish the source's work. Whatever changes
+ * is a single word, so a process killed at any instruction leaves it consistent. What never changes
+ * is checksummed. Records are not: they are read only in the boot that wrote them, and an adopter
+ * checks every value.
+ */
+public final class Spool {
+  /** The lane of a source that has not picked one. */
+  public static final int NO_LANE = -1;
+
+  /** Where a chunk's records start. Before that is the number of the chunk that it follows. */
+  static final int FIRST_RECORD = 8;
+
+  /** The tail has a cache line to itself. */
+  static final int TAIL = 128;
+
+  static final int PAGE_BYTES = 4096;
+
+  private static final int MAGIC = 0x53575301;
+  private static final int CHECKSUM = 4;
+  private static final int HEAD = 8;
+  private static final int ACKNOWLEDGED = 16;
+  private static final int FLOOR = 24;
+  private static final int CLUSTER = 32;
+  private static final int LANE = 40;
+  private static final int CONSTANTS = 256;
+  private static final int SIZES_BYTES = 24;
+  private static final byte[] ZEROS = new byte[SpoolLayout.MIN_CHUNK_BYTES];
+
+  final ByteBuffer buffer;
+  private final SpoolMemory memory;
+  private final SpoolLayout layout;
+  private final SourceInfo source;
+  private final List<String> seeds;
+  private final int chunksStart;
+
+  /** Makes the memory for a new spool. */
+  public interface Allocator {
+    SpoolMemory allocate(int bytes, long likelyPeakBytes);
+  }
+
+  private Spool(SpoolMemory memory, SpoolLayout layout, SourceInfo source, List<String> seeds) {
+    this.memory = memory;
+    this.buffer = memory.buffer().duplicate().order(ByteOrder.nativeOrder());
+    this.layout = layout;
+    this.source = source;
+    this.seeds = seeds;
+    this.chunksStart = buffer.capacity() - layout.totalChunks() * layout.chunkBytes();
+  }
+
+  /** Creates the spool of a source that will contact its cluster at the given addresses. */
+  public static Spool create(
+      Allocator allocator, SpoolLayout layout, SourceInfo source, List<String> seeds) {
+    byte[] description = source.encode();
+    byte[] addresses = String.join(",", seeds).getBytes(UTF_8);
+    int constantsBytes = SIZES_BYTES + description.length + addresses.length;
+    int headerBytes = (CONSTANTS + constantsBytes + PAGE_BYTES - 1) & -PAGE_BYTES;
+    int bytes = headerBytes + layout.totalChunks() * layout.chunkBytes();
+    Spool spool =
+        new Spool(allocator.allocate(bytes, layout.likelyPeakBytes()), layout, source, seeds);
+    ByteBuffer out = spool.buffer.duplicate().position(CONSTANTS);
+    out.putInt(description.length).putInt(addresses.length);
+    out.putInt(layout.chunkBytes()).putInt(layout.eventChunks()).putInt(layout.totalChunks());
+    out.putInt(layout.knownDrops()).put(description).put(addresses);
+    out.putInt(CHECKSUM, checksum(out, constantsBytes));
+    spool.buffer.putInt(LANE, NO_LANE).putLong(TAIL, Tail.movedTo(0, 0, FIRST_RECORD));
+    Words.publishInt(spool.buffer, 0, MAGIC);
+    return spool;
+  }
+
+  /**
+   * Opens a spool that another process left.
+   *
+   * @throws WireException if its header is damaged or was never finished
+   * @throws UnsupportedOperationException if another version wrote it
+   */
+  public static Spool open(SpoolMemory memory) {
+    ByteBuffer in = memory.buffer().duplicate().order(ByteOrder.BIG_ENDIAN);
+    int magic = in.capacity() < PAGE_BYTES ? 0 : Words.getInt(in, 0);
+    if (magic != MAGIC && magic >>> 8 == MAGIC >>> 8) {
+      throw new UnsupportedOperationException("a spool of version " + (magic & 0xFF));
+    }
+    int descriptionBytes = magic == MAGIC ? in.position(CONSTANTS).getInt() : -1;
+    int addressBytes = magic == MAGIC ? in.getInt() : -1;
+    long constantsBytes = (long) SIZES_BYTES + descriptionBytes + addressBytes;
+    if ((descriptionBytes | addressBytes) < 0
+        || constantsBytes > in.capacity() - CONSTANTS
+        || in.getInt(CHECKSUM) != checksum(in, (int) constantsBytes)) {
+      throw new WireException("the spool's header is damaged");
+    }
+    SpoolLayout layout = new SpoolLayout(in.getInt(), in.getInt(), in.getInt(), in.getInt());
+    if ((long) layout.totalChunks() * layout.chunkBytes() + PAGE_BYTES > in.capacity()) {
+      throw new WireException("the spool is cut short");
+    }
+    byte[] description = new byte[descriptionBytes];
+    byte[] addresses = new byte[addressBytes];
+    in.get(description).get(addresses);
+    SourceInfo source = SourceInfo.decode(description, 0, descriptionBytes);
+    return new Spool(memory, layout, source, List.of(new String(addresses, UTF_8).split(",", -1)));
+  }
+
+  private static int checksum(ByteBuffer buffer, int constantsBytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(buffer.slice(CONSTANTS, constantsBytes));
+    return (int) crc.getValue();
+  }
+
+  public SourceInfo source() {
+    return source;
+  }
+
+  public SpoolLayout layout() {
+    return layout;
+  }
+
+  /** Returns the addresses that the source was given for its cluster. */
+  public List<String> seeds() {
+    return seeds;
+  }
+
+  public int lane() {
+    return Words.getInt(buffer, LANE);
+  }
+
+  /** Returns whether the source has picked a lane in this cluster. */
+  public boolean isBoundTo(String clusterId) {
+    return lane() != NO_LANE && Words.getLong(buffer, CLUSTER) == fingerprint(clusterId);
+  }
+
+  /** Records the lane, which must happen before anything is sent to it. */
+  public void bind(String clusterId, int lane) {
+    Words.publishInt(buffer, LANE, NO_LANE);
+    Words.publishLong(buffer, CLUSTER, fingerprint(clusterId));
+    Words.publishInt(buffer, LANE, lane);
+  }
+
+  private static long fingerprint(String clusterId) {
+    return clusterId.chars().asLongStream().reduce(0, (hash, c) -> (hash ^ c) * 0x100000001B3L);
+  }
+
+  /** Returns the least time that a record which is not yet sealed can get. */
+  public long floorNs() {
+    return Words.getLong(buffer, FLOOR);
+  }
+
+  public void raiseFloor(long timeNs) {
+    if (timeNs > floorNs()) {
+      Words.publishLong(buffer, FLOOR, timeNs);
+    }
+  }
+
+  /**
+   * Checks that a dead process's records can be walked and sent.
+   *
+   * @throws WireException if they cannot
+   */
+  public void verifyRecords() {
+    RingReader.Cursor record = new RingReader(this, true).cursor();
+    byte[] body = new byte[layout.chunkBytes()];
+    for (long previousNs = 0; record.hasRecord(); record.advance()) {
+      if ((record.isSealed() && record.timeNs() < previousNs) || !isWellFormed(record, body)) {
+        throw new WireException("the spool holds a damaged record");
+      }
+      previousNs = record.isSealed() ? record.timeNs() : Long.MAX_VALUE;
+    }
+  }
+
+  private boolean isWellFormed(RingReader.Cursor record, byte[] body) {
+    int kind = record.kind();
+    int type = record.schemaIndex();
+    if (kind >= Records.BLIND) {
+      return kind == Records.BLIND && type == -1 && record.bodyLength() == Long.BYTES;
+    }
+    if (type < 0 || type >= source.schemas().size()) {
+      return false;
+    }
+    int end = record.copyBody(body, 0);
+    int at = kind == Records.TRACED ? Protocol.TRACE_ID_BYTES : 0;
+    for (EventSchema.Field field : source.schemas().get(type).fields()) {
+      if (kind <= Records.TRACED || (kind == Records.LOST && field.type() == FieldType.KEY)) {
+        int length = Values.validate(field.type(), body, at, end);
+        if (length < 0) {
+          return false;
+        }
+        at += length;
+      }
+    }
+    return at == end;
+  }
+
+  /** Gives up every record, so that the source can only close with an unknown tail. */
+  public void discardRecords() {
+    zeroChunk(0);
+    Words.publishLong(
+        buffer, TAIL, Tail.with(Tail.movedTo(0, 0, layout.chunkBytes()), Tail.BLIND | Tail.CLOSED));
+    setHead(0, acknowledgedSequence());
+  }
+
+  public void delete() {
+    memory.delete();
+  }
+
+  long tail() {
+    return Words.getLong(buffer, TAIL);
+  }
+
+  long acknowledgedSequence() {
+    return Words.getLong(buffer, ACKNOWLEDGED);
+  }
+
+  void setAcknowledgedSequence(long sequence) {
+    Words.publishLong(buffer, ACKNOWLEDGED, sequence);
+  }
+
+  /** Returns the oldest chunk in use. */
+  int headChunk() {
+    return (int) Words.getLong(buffer, HEAD) & ((1 << Tail.CHUNK_BITS) - 1);
+  }
+
+  /** Returns the sequence number of the oldest chunk's first record. */
+  long headSequence() {
+    return Words.getLong(buffer, HEAD) >>> Tail.CHUNK_BITS;
+  }
+
+  void setHead(int chunk, long firstSequence) {
+    Words.publishLong(buffer, HEAD, firstSequence << Tail.CHUNK_BITS | chunk);
+  }
+
+  int chunkAddress(int chunk) {
+    return chunksStart + chunk * layout.chunkBytes();
+  }
+
+  /** Returns the offset by which a chunk's records end, which leaves room for the end's mark. */
+  int chunkLimit() {
+    return layout.chunkBytes() - 8;
+  }
+
+  void zeroChunk(int chunk) {
+    for (int done = 0; done < layout.chunkBytes(); done += ZEROS.length) {
+      buffer.put(chunkAddress(chunk) + done, ZEROS);
+    }
+  }
+}
