@@ -1,30 +1,303 @@
 package io.slicewatch.cluster.feed;
 
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.lane.LaneEntries;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.PositionRange;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Serves a lane's log to the shards that subscribe to it. */
+/**
+ * Serves a lane's log to the shards that subscribe to it.
+ *
+ * <p>Subscribers at one offset are served together: an entry is read and routed once for all of
+ * them, twins share one batch, and each node gets one message. Nothing is queued for a subscriber.
+ * One whose window is full simply falls behind, and its input waits in the log.
+ *
+ * <p>Those at the end of the log always come first. Then the group that is furthest behind moves up
+ * to the next group and joins it, so the fifty shards of a restarted node cost one pass over the
+ * log, not fifty. Entries in memory go before those on disk, and catching up pauses for half as
+ * long as it has worked, so that the lane's own work is never starved.
+ */
 public final class Feed {
+  private static final int DELIVERY_BYTES = 1 << 20;
+  private static final int READ_BYTES = 2 << 20;
+  private static final long MAX_RECENT_BYTES = 48 << 20;
+  private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long TAKEN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The tick stretches by this much for each node, which caps the frames that a feed sends. */
+  private static final long TICK_NS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(200);
+
+  private final Context context;
+  private final NodeServices services;
+  private final int lane;
+  private final Log log;
+  private final LaneEntries entries;
+  private final RecentEntries recent;
+  private final Subscribers subscribers = new Subscribers();
+  private final EntryRouter.Shared shared = new EntryRouter.Shared();
+  private final Map<Integer, EntryRouter> routersByChange = new TreeMap<>();
+  private final Context.Timer upkeep;
+  private ClusterMap map;
+  private Context.@Nullable Timer tick;
+  private Context.@Nullable Timer catchUp;
+  private boolean reading;
+  private long tickedNs;
+
+  /** The end of the log at the last tick. */
+  private long liveOffset;
+
+  private long countedOffset;
+  private long takenNs;
+  private long takenAtNs;
+
   public Feed(
       Context context,
       NodeServices services,
       ClusterMap map,
       int lane,
       Log log,
-      LaneEntries entries) {}
+      LaneEntries entries) {
+    this.context = context;
+    this.services = services;
+    this.map = map;
+    this.lane = lane;
+    this.log = log;
+    this.entries = entries;
+    this.liveOffset = log.committedEnd();
+    this.countedOffset = liveOffset;
+    this.recent =
+        new RecentEntries(liveOffset, Math.min(MAX_RECENT_BYTES, services.memoryBytes() / 256));
+    this.tickedNs = context.monotonicNs();
+    this.takenAtNs = tickedNs;
+    this.upkeep = context.every(IDLE_NS, this::keepUp);
+  }
 
-  public void committed(long offset, byte[] entry) {}
+  /** Takes the next entry of the log. */
+  public void committed(long offset, byte[] entry) {
+    recent.add(offset, entry);
+    if (tick == null) {
+      // Through a timer even when it is due, so that the lane acknowledges first.
+      long dueNs = tickedNs + TICK_NS_PER_NODE * map.members().size();
+      tick = context.schedule(Math.max(0, dueNs - context.monotonicNs()), this::tick);
+    }
+  }
 
-  public void receive(Address from, Message message) {}
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case FeedMessage.Subscribe subscribe -> {
+        subscribers.update(from, subscribe.subscriptions(), context.monotonicNs());
+        if (subscribe.subscriptions().stream().anyMatch(this::isBehind)) {
+          catchUpAfter(0);
+        }
+      }
+      case MapUpdate update -> {
+        map = update.map();
+        catchUpAfter(0);
+      }
+      case FeedMessage.Query _ -> context.send(from, status());
+      default -> {}
+    }
+  }
 
-  public void close() {}
+  private boolean isBehind(FeedMessage.Subscription subscription) {
+    return subscribers.nextOffset(subscription.copy()) < liveOffset;
+  }
 
+  /** Stops the timers. */
+  public void close() {
+    upkeep.cancel();
+    if (tick != null) {
+      tick.cancel();
+    }
+    if (catchUp != null) {
+      catchUp.cancel();
+    }
+  }
+
+  /**
+   * The lane's frontier as far as, for every position, some copy has kept up with it. It never goes
+   * back, and is 0 until every position has a subscriber.
+   */
   public long takenFrontierNs() {
-    return Long.MAX_VALUE;
+    long nowNs = context.monotonicNs();
+    if (nowNs - takenAtNs >= TAKEN_PERIOD_NS) {
+      takenAtNs = nowNs;
+      takenNs = Math.max(takenNs, Math.min(subscribers.takenNs(), services.clock().nowNs()));
+    }
+    return takenNs;
+  }
+
+  private void tick() {
+    tick = null;
+    tickedNs = context.monotonicNs();
+    long fromOffset = Math.max(liveOffset, recent.firstOffset());
+    for (NavigableMap<Long, List<Subscriber>> live = waiting().tailMap(fromOffset, true);
+        !live.isEmpty();
+        live = waiting().tailMap(fromOffset, true)) {
+      serve(live, recent.from(live.firstKey()));
+      if (!subscribers.anyBetween(fromOffset, recent.endOffset())) {
+        break;
+      }
+    }
+    liveOffset = recent.endOffset();
+    if (subscribers.anyBetween(0, liveOffset)) {
+      catchUpAfter(0);
+    }
+  }
+
+  private NavigableMap<Long, List<Subscriber>> waiting() {
+    return subscribers.waiting(
+        map.inForce().number(), liveOffset, recent.endOffset(), context.monotonicNs());
+  }
+
+  private void catchUpAfter(long delayNs) {
+    if (catchUp == null) {
+      catchUp = context.schedule(delayNs, this::catchUp);
+    }
+  }
+
+  private void catchUp() {
+    catchUp = null;
+    NavigableMap<Long, List<Subscriber>> waiting = waiting();
+    Long nearOffset = waiting.ceilingKey(recent.firstOffset());
+    if (nearOffset != null && nearOffset < liveOffset) {
+      long startNs = context.monotonicNs();
+      serve(waiting.tailMap(nearOffset, true), recent.from(nearOffset));
+      catchUpAfter((context.monotonicNs() - startNs) / 2);
+    } else if (!reading && !waiting.isEmpty() && waiting.firstKey() < recent.firstOffset()) {
+      long offset = waiting.firstKey();
+      reading = true;
+      log.read(offset, READ_BYTES, read -> serveRead(offset, read));
+    }
+  }
+
+  private void serveRead(long offset, List<byte[]> read) {
+    reading = false;
+    long startNs = context.monotonicNs();
+    if (read.isEmpty()) {
+      for (Subscriber subscriber : waiting().getOrDefault(offset, List.of())) {
+        subscriber.retryNs = startNs + IDLE_NS;
+      }
+    }
+    long endOffset = Math.min(offset + read.size(), recent.endOffset());
+    for (NavigableMap<Long, List<Subscriber>> inside =
+            waiting().subMap(offset, true, endOffset, false);
+        !inside.isEmpty();
+        inside = waiting().subMap(offset, true, endOffset, false)) {
+      serve(inside, read.subList((int) (inside.firstKey() - offset), (int) (endOffset - offset)));
+    }
+    catchUpAfter((context.monotonicNs() - startNs) / 2);
+  }
+
+  /** Sends the first group one delivery of its next entries, stopping where the second group is. */
+  private void serve(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
+    long fromOffset = groups.firstKey();
+    Long nextGroup = groups.higherKey(fromOffset);
+    long limit =
+        Math.min(available.size(), nextGroup == null ? Long.MAX_VALUE : nextGroup - fromOffset);
+    int count = 0;
+    long bytes = 0;
+    while (count < limit && bytes < DELIVERY_BYTES) {
+      bytes += available.get(count++).length;
+    }
+    Map<Integer, Map<PositionRange, List<Subscriber>>> byChange = new TreeMap<>();
+    for (Subscriber subscriber : groups.firstEntry().getValue()) {
+      byChange
+          .computeIfAbsent(subscriber.change, _ -> new LinkedHashMap<>())
+          .computeIfAbsent(subscriber.range, _ -> new ArrayList<>(2))
+          .add(subscriber);
+    }
+    for (Map.Entry<Integer, Map<PositionRange, List<Subscriber>>> each : byChange.entrySet()) {
+      EntryRouter router = router(each.getKey(), each.getValue());
+      for (int i = 0; i < count; i++) {
+        router.setCounting(fromOffset + i >= countedOffset);
+        entries.read(available.get(i), router);
+      }
+      countedOffset = Math.max(countedOffset, fromOffset + count);
+      deliver(router, each.getValue(), fromOffset, fromOffset + count, bytes);
+    }
+  }
+
+  private EntryRouter router(int change, Map<PositionRange, List<Subscriber>> wanted) {
+    EntryRouter router =
+        routersByChange.computeIfAbsent(
+            change, _ -> new EntryRouter(services.programs().of(map, change), shared));
+    if (!wanted.keySet().stream().allMatch(router::serves)) {
+      router.setRanges(subscribers.ranges(change));
+    }
+    return router;
+  }
+
+  private void deliver(
+      EntryRouter router,
+      Map<PositionRange, List<Subscriber>> byRange,
+      long fromOffset,
+      long toOffset,
+      long entryBytes) {
+    long nowNs = context.monotonicNs();
+    Map<Address, List<Share>> sharesByNode = new LinkedHashMap<>();
+    byRange.forEach((range, twins) -> {
+      byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
+      for (Subscriber twin : twins) {
+        twin.sent(toOffset, batch == null ? 0 : batch.length, nowNs);
+        sharesByNode
+            .computeIfAbsent(twin.address, _ -> new ArrayList<>())
+            .add(new Share(twin.copy, twin.session, batch));
+      }
+    });
+    router.clear();
+    long endOffset = recent.endOffset();
+    sharesByNode.forEach((node, shares) ->
+        context.send(
+            node,
+            new Delivery(
+                lane, fromOffset, toOffset, endOffset, entryBytes, router.lastFrontier(), shares)));
+  }
+
+  /** Forgets subscribers that have gone, and shows idle ones where the feed thinks they are. */
+  private void keepUp() {
+    long nowNs = context.monotonicNs();
+    subscribers.dropSilentSince(nowNs - EXPIRY_NS);
+    routersByChange
+        .entrySet()
+        .removeIf(each -> subscribers.ranges(each.getKey()).size() < each.getValue().rangeCount());
+    for (Subscriber each : subscribers.all()) {
+      if (nowNs - each.sentNs >= IDLE_NS) {
+        each.sentNs = nowNs;
+        List<Share> share = List.of(new Share(each.copy, each.session, null));
+        long offset = each.nextOffset;
+        context.send(
+            each.address, new Delivery(lane, offset, offset, recent.endOffset(), 0, null, share));
+      }
+    }
+    if (subscribers.anyBetween(0, liveOffset)) {
+      catchUpAfter(0);
+    }
+  }
+
+  private FeedMessage.Status status() {
+    return new FeedMessage.Status(
+        lane,
+        subscribers.all().size(),
+        (int) subscribers.all().stream().filter(each -> each.nextOffset < liveOffset).count(),
+        shared.undeclaredEvents().counts(),
+        shared.undeclaredFields().counts(),
+        shared.malformedEvents().counts());
   }
 }

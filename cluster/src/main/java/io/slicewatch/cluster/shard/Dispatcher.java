@@ -1,16 +1,55 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.feed.FeedMessage;
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Share;
+import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.ShardMessage.Following;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Stands between a node's shards and the lanes. The agent starts one on every node. */
+/**
+ * Stands between a node's shards and the lanes, so that a lane and a node exchange one message a
+ * tick however many shards the node has. The agent starts one on every node.
+ *
+ * <p>It also repeats the shards' subscriptions, to whichever node is each lane's primary. So a
+ * shard that is busy stays subscribed, and need not notice a failover.
+ */
 public final class Dispatcher implements Actor {
-  private static final long SERVICE_ID = 100;
+  private static final long SERVICE_ID = 50;
+  private static final long URGENT_NS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long ROUTINE_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long ROUTINE_NS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(300);
+  private static final long RENEWAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  public Dispatcher(Context context, ClusterMap map) {}
+  /** A new primary may take a moment to listen, so it is asked often until it answers. */
+  private static final long SEEKING_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final Context context;
+  private final Map<Long, Following> byCopy = new TreeMap<>();
+
+  /** Where each lane's last delivery came from. */
+  private final Map<Integer, Address> feeds = new TreeMap<>();
+
+  private ClusterMap map;
+  private Context.@Nullable Timer timer;
+  private long dueNs;
+
+  public Dispatcher(Context context, ClusterMap map) {
+    this.context = context;
+    this.map = map;
+  }
 
   public static Address address(int node) {
     return new Address(node, Address.Kind.SERVICE, SERVICE_ID);
@@ -20,5 +59,58 @@ public final class Dispatcher implements Actor {
   public void start() {}
 
   @Override
-  public void receive(Address from, Message message) {}
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Delivery delivery -> {
+        feeds.put(delivery.lane(), from);
+        for (Share share : delivery.shares()) {
+          context.send(Address.shard(context.self().node(), share.copy()), delivery.only(share));
+        }
+      }
+      case Following following -> {
+        byCopy.put(following.copy(), following);
+        long routineNs = ROUTINE_NS + ROUTINE_NS_PER_NODE * map.members().size();
+        subscribeWithin(following.urgent() ? URGENT_NS : routineNs);
+      }
+      case MapUpdate update -> follow(update.map());
+      default -> {}
+    }
+  }
+
+  private void follow(ClusterMap next) {
+    for (LogChain lane : map.lanes()) {
+      if (lane.open().epoch() != next.log(lane.id()).open().epoch()) {
+        feeds.remove(lane.id());
+        subscribeWithin(0);
+      }
+    }
+    map = next;
+  }
+
+  private void subscribeWithin(long delayNs) {
+    long nowNs = context.monotonicNs();
+    if (timer == null || dueNs - nowNs > delayNs) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      dueNs = nowNs + delayNs;
+      timer = context.schedule(delayNs, this::subscribe);
+    }
+  }
+
+  private void subscribe() {
+    timer = null;
+    byCopy.keySet().removeIf(copy -> map.shard(copy) == null);
+    for (LogChain lane : map.lanes()) {
+      List<Subscription> subscriptions =
+          byCopy.values().stream()
+              .map(following -> following.byLane().get(lane.id()))
+              .filter(Objects::nonNull)
+              .toList();
+      if (!subscriptions.isEmpty()) {
+        context.send(lane.primary(), new FeedMessage.Subscribe(subscriptions));
+        subscribeWithin(lane.primary().equals(feeds.get(lane.id())) ? RENEWAL_NS : SEEKING_NS);
+      }
+    }
+  }
 }

@@ -1,20 +1,144 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.ShardMessage.Digest;
+import io.slicewatch.cluster.shard.ShardMessage.FetchState;
+import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
+import io.slicewatch.cluster.shard.StateReader.Part;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One running copy of a range of positions. */
+/**
+ * One running copy of a range of positions.
+ *
+ * <p>Its verdicts are a function of the lanes' logs alone, so it asks nobody's leave to publish
+ * them, and any number of copies may cover a position at once. It first gets a state from {@link
+ * Recovery}. Then {@link Intake} pulls from the lanes, {@link Checker} runs the engine, {@link
+ * Checkpoints} saves it and {@link Donations} hands it to new copies.
+ */
 public final class Shard implements Actor {
-  public Shard(Context context, NodeServices services, ClusterMap map, ShardCopy copy) {}
+  static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+
+  private static final long REPORT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The parts of a copy that has its state. */
+  private record Running(
+      Checker checker, Checkpoints checkpoints, Donations donations, Reports reports) {}
+
+  private final Home home;
+  private final TwinDigests digests;
+  private Recovery recovery;
+  private @Nullable Running running;
+
+  public Shard(Context context, NodeServices services, ClusterMap map, ShardCopy copy) {
+    this.home = new Home(context, services, map, copy);
+    this.digests = new TwinDigests(home);
+    this.recovery = new Recovery(home, this::run);
+  }
 
   @Override
-  public void start() {}
+  public void start() {
+    recovery.start();
+    home.context.every(REPORT_NS, this::report);
+  }
+
+  private void run(List<Part> state) {
+    LoadSample sample = new LoadSample(home);
+    Checker checker = new Checker(home, state, digests, sample);
+    running =
+        new Running(
+            checker,
+            new Checkpoints(home, checker),
+            new Donations(home, checker),
+            new Reports(home, checker, sample));
+    recoverIfTrimmed(running);
+  }
 
   @Override
-  public void receive(Address from, Message message) {}
+  public void receive(Address from, Message message) {
+    home.publisher.receive(message);
+    if (message instanceof MapUpdate update) {
+      home.setMap(update.map());
+    } else if (message instanceof Digest digest) {
+      digests.receive(from, digest);
+    }
+    if (running == null) {
+      receiveWithoutState(from, message);
+    } else {
+      receive(running, from, message);
+    }
+  }
+
+  private void receiveWithoutState(Address from, Message message) {
+    switch (message) {
+      case FetchState request -> home.context.send(from, new StateRefused(request.transfer()));
+      case ShardStatus.Query _ -> home.context.send(from, Reports.waiting(home, recovery.phase()));
+      case Inspection.Query _ -> home.context.send(from, Inspection.NOT_RUNNING);
+      default -> recovery.receive(message);
+    }
+  }
+
+  private void receive(Running now, Address from, Message message) {
+    Parts parts = now.checker.parts();
+    switch (message) {
+      case Delivery delivery -> {
+        now.checkpoints.poll();
+        now.checker.take(delivery);
+      }
+      case MapUpdate _ -> {
+        now.checker.mapChanged();
+        recoverIfTrimmed(now);
+      }
+      case FetchState request -> home.context.send(from, now.donations.answer(request));
+      case ShardStatus.Query _ ->
+          home.context.send(from, now.reports.status(now.checkpoints, digests));
+      case Inspection.Query query ->
+          home.context.send(
+              from, parts.isWhole() ? Inspection.of(parts.whole(), query) : Inspection.NOT_RUNNING);
+      default -> {}
+    }
+  }
+
+  /**
+   * A copy that started from an old disk, under an old map, learns only now that it was too old.
+   */
+  private void recoverIfTrimmed(Running now) {
+    if (now.checker.intake().isTrimmed()) {
+      LOG.warn("{} is older than the lanes' logs, and takes its state from another copy", home);
+      stop();
+      running = null;
+      recovery = new Recovery(home, this::run);
+      recovery.start();
+    }
+  }
+
+  private void report() {
+    if (running != null) {
+      running.donations.expire();
+      running.checkpoints.report();
+      home.context.send(Address.agent(home.copy.node()), running.reports.load());
+    }
+  }
+
+  @Override
+  public void stop() {
+    if (running == null) {
+      recovery.close();
+    } else {
+      running.checkpoints.close();
+      running.donations.close();
+      running.checker.close();
+    }
+  }
 }

@@ -1,0 +1,134 @@
+package io.slicewatch.cluster.feed;
+
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.EventSchema.Field;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Values;
+import io.slicewatch.wire.Varints;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * Rewrites events from the fields that their source declared to those that the rules declare.
+ *
+ * <p>Fields match by name. A key and a text can stand for each other, and an int for a decimal or
+ * for the key made of its digits. Any other difference makes the event malformed.
+ */
+final class Conversion {
+  private static final long MILLION = 1_000_000;
+
+  final EventType type;
+
+  /** Whether events need no rewriting: the rules' fields are the first of the source's. */
+  final boolean verbatim;
+
+  private final EventSchema from;
+  private final FieldType[] fromTypes;
+  private final int[] fromFields;
+  private final int[] offsets;
+  private final byte[] key = new byte[Keys.MAX_PACKED_BYTES];
+  private int failedField;
+
+  Conversion(EventSchema from, EventType type) {
+    List<Field> fields = type.schema().fields();
+    this.type = type;
+    this.from = from;
+    this.fromTypes = from.types();
+    this.fromFields = fields.stream().mapToInt(field -> from.indexOf(field.name())).toArray();
+    this.offsets = new int[fromTypes.length];
+    this.verbatim =
+        fields.size() <= fromTypes.length && from.fields().subList(0, fields.size()).equals(fields);
+  }
+
+  /**
+   * Writes an event's fields, or only its keys, in the rules' layout.
+   *
+   * @param lost whether the source's bytes hold only its key fields
+   * @return false if one of the fields is missing or has no value of the declared type
+   */
+  boolean convert(byte[] bytes, int offset, boolean lost, boolean keysOnly, ByteWriter target) {
+    for (int field = 0, at = offset; field < fromTypes.length; field++) {
+      boolean present = !lost || fromTypes[field] == FieldType.KEY;
+      offsets[field] = present ? at : -1;
+      at += present ? Values.length(fromTypes[field], bytes, at) : 0;
+    }
+    target.clear();
+    FieldType[] types = type.fieldTypes();
+    for (int field = 0; field < types.length; field++) {
+      if (keysOnly && types[field] != FieldType.KEY) {
+        continue;
+      }
+      int given = fromFields[field];
+      if (given < 0
+          || offsets[given] < 0
+          || !write(fromTypes[given], types[field], bytes, offsets[given], target)) {
+        failedField = field;
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean write(
+      FieldType given, FieldType wanted, byte[] bytes, int at, ByteWriter target) {
+    if (given == wanted) {
+      target.writeRaw(bytes, at, Values.length(given, bytes, at));
+      return true;
+    }
+    if (given == FieldType.KEY && wanted == FieldType.TEXT) {
+      target.writeBytes(Keys.unpack(bytes, at).getBytes(StandardCharsets.UTF_8));
+      return true;
+    }
+    if (given == FieldType.TEXT && wanted == FieldType.KEY) {
+      int start = at + Varints.length(bytes, at);
+      return writeKey(Keys.pack(bytes, start, (int) Varints.read(bytes, at), key, 0), target);
+    }
+    if (given != FieldType.INT) {
+      return false;
+    }
+    long number = Varints.readSigned(bytes, at);
+    if (wanted == FieldType.KEY) {
+      return writeKey(Keys.pack(Long.toString(number), key, 0), target);
+    }
+    long limit = Values.MAX_MILLIONTHS / MILLION;
+    if (wanted != FieldType.DECIMAL || number < -limit || number > limit) {
+      return false;
+    }
+    target.writeSigned(number * MILLION);
+    return true;
+  }
+
+  private boolean writeKey(int length, ByteWriter target) {
+    if (length > 0) {
+      target.writeRaw(key, 0, length);
+    }
+    return length > 0;
+  }
+
+  /** The field, in the rules' declaration, at which {@link #convert} last failed. */
+  int failedField() {
+    return failedField;
+  }
+
+  /** Says why a field fails. */
+  String describe(int field) {
+    Field wanted = type.schema().fields().get(field);
+    String name = from.name() + "." + wanted.name();
+    if (fromFields[field] < 0) {
+      return name + " is missing";
+    }
+    return "%s is sent as %s and does not fit the declared %s"
+        .formatted(name, fromTypes[fromFields[field]].keyword(), wanted.type().keyword());
+  }
+
+  /** The source's fields that the rules do not declare, as {@code type.field}. */
+  List<String> undeclaredFields() {
+    return from.fields().stream()
+        .filter(field -> type.schema().indexOf(field.name()) < 0)
+        .map(field -> from.name() + "." + field.name())
+        .toList();
+  }
+}

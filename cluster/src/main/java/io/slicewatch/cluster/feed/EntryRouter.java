@@ -1,0 +1,258 @@
+package io.slicewatch.cluster.feed;
+
+import io.slicewatch.cluster.feed.Mismatches.Counter;
+import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.lane.LaneRecords;
+import io.slicewatch.cluster.lane.LaneSource;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Positions;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.Router;
+import io.slicewatch.engine.order.SourceNames;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.EventCursor;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a lane's entries into batches for ranges of positions, under one program.
+ *
+ * <p>An event that does not fit its declaration was accepted, but cannot be applied. If its keys
+ * are whole it becomes a drop with known keys, and otherwise a gap with unknown ones. Both are a
+ * function of the entry alone, so every copy gets the same.
+ */
+final class EntryRouter implements LaneRecords {
+  private static final int MAX_DECLARATIONS = 1 << 16;
+
+  /** What the routers of one feed share. */
+  record Shared(
+      SourceNames names,
+      Mismatches undeclaredEvents,
+      Mismatches undeclaredFields,
+      Mismatches malformedEvents) {
+    Shared() {
+      this(new SourceNames(), new Mismatches(), new Mismatches(), new Mismatches());
+    }
+  }
+
+  /** What becomes of the events of one schema, and the counters that each of them raises. */
+  private record Plan(Conversion[] conversions, Counter[] counters) {}
+
+  private record Declarations(FieldType[][] layouts, Plan[] plans) {}
+
+  /** The first event of a type, in this block and change, that lacks a key. */
+  private record Keyless(EventType type, long changes, long sequence, long atNs, long fromNs) {}
+
+  private final Program program;
+  private final Shared shared;
+  private final IdentityHashMap<List<EventSchema>, Declarations> known = new IdentityHashMap<>();
+  private final Map<PositionRange, Integer> indexByRange = new HashMap<>();
+  private final EventCursor cursor = new EventCursor();
+  private final ByteWriter converted = new ByteWriter(256);
+  private final List<Keyless> keyless = new ArrayList<>();
+  private Router router;
+  private @Nullable LaneFrontier frontier;
+  private boolean counting;
+
+  EntryRouter(Program program, Shared shared) {
+    this.program = program;
+    this.shared = shared;
+    this.router = new Router(program, List.of(), shared.names);
+  }
+
+  boolean serves(PositionRange range) {
+    return indexByRange.containsKey(range);
+  }
+
+  int rangeCount() {
+    return indexByRange.size();
+  }
+
+  /** Routes to these distinct ranges from now on. */
+  void setRanges(List<PositionRange> ranges) {
+    indexByRange.clear();
+    ranges.forEach(range -> indexByRange.put(range, indexByRange.size()));
+    router = new Router(program, ranges, shared.names);
+  }
+
+  /** Says whether the next entry is read for the first time, so that its mismatches count. */
+  void setCounting(boolean counting) {
+    this.counting = counting;
+  }
+
+  @Override
+  public void events(
+      LaneSource source, long firstSequence, int count, byte[] bytes, int offset, int length) {
+    Declarations declarations = declarations(source);
+    cursor.reset(declarations.layouts, bytes, offset, length);
+    for (long sequence = firstSequence; cursor.next(); sequence++) {
+      route(
+          declarations.plans[cursor.schemaIndex()],
+          cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,
+          cursor.timeNs(),
+          cursor.timeNs(),
+          source.ref(),
+          sequence,
+          bytes,
+          cursor.valuesOffset(),
+          cursor.valuesLength(),
+          cursor.traceOffset());
+    }
+    routeKeyless(source, cursor.timeNs());
+  }
+
+  @Override
+  public void refused(
+      LaneSource source,
+      long sequence,
+      long placeNs,
+      long originalNs,
+      int schemaIndex,
+      byte[] keys,
+      int offset,
+      int length) {
+    Plan plan = declarations(source).plans[schemaIndex];
+    int ref = source.ref();
+    route(plan, EventBlock.LATE, placeNs, originalNs, ref, sequence, keys, offset, length, -1);
+    routeKeyless(source, originalNs);
+  }
+
+  /** Routes an event as each declaration of its name has it. See {@link Router#route}. */
+  private void route(
+      Plan plan,
+      int flags,
+      long timeNs,
+      long originalNs,
+      int source,
+      long sequence,
+      byte[] bytes,
+      int offset,
+      int length,
+      int traceOffset) {
+    if (counting) {
+      for (Counter counter : plan.counters) {
+        counter.events++;
+      }
+    }
+    for (Conversion conversion : plan.conversions) {
+      int type = conversion.type.index();
+      if (conversion.verbatim) {
+        router.route(
+            type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset);
+        continue;
+      }
+      boolean lost = flags != 0;
+      int newFlags = flags;
+      if (!conversion.convert(bytes, offset, lost, lost, converted)) {
+        if (counting && !lost && conversion.type.mayApplyAt(timeNs)) {
+          shared.malformedEvents.of(conversion.describe(conversion.failedField())).events++;
+        }
+        if (lost || !conversion.convert(bytes, offset, false, true, converted)) {
+          addKeyless(conversion.type, sequence, timeNs, originalNs);
+          continue;
+        }
+        newFlags = EventBlock.LOST;
+      }
+      int size = converted.size();
+      if (traceOffset >= 0) {
+        converted.writeRaw(bytes, traceOffset, EventBlock.TRACE_ID_BYTES);
+      }
+      int trace = traceOffset >= 0 ? size : -1;
+      byte[] fields = converted.array();
+      router.route(type, newFlags, timeNs, originalNs, source, sequence, fields, 0, size, trace);
+    }
+  }
+
+  /**
+   * One gap covers a block from its first keyless event of a type, so a source that sends nothing
+   * else costs a notice a frame. A rule that starts inside it would miss that notice, so a change
+   * starts another.
+   */
+  private void addKeyless(EventType type, long sequence, long atNs, long fromNs) {
+    if (!type.mayApplyAt(atNs)) {
+      return;
+    }
+    long changes = program.history().stream().filter(rules -> rules.fromNs() <= atNs).count();
+    if (keyless.stream().noneMatch(first -> first.type.equals(type) && first.changes == changes)) {
+      keyless.add(new Keyless(type, changes, sequence, atNs, fromNs));
+    }
+  }
+
+  private void routeKeyless(LaneSource source, long untilNs) {
+    if (keyless.isEmpty()) {
+      return;
+    }
+    for (Keyless first : keyless) {
+      long id = Positions.eventHash(source.incarnation() + first.type.index(), ~first.sequence) | 1;
+      List<String> types = List.of(first.type.name());
+      Gap gap = new Gap(id, source.name(), types, first.fromNs, Gap.Reason.MALFORMED);
+      router.route(new GapNotice.Stretch(first.atNs, gap, untilNs));
+    }
+    keyless.clear();
+  }
+
+  @Override
+  public void gap(GapNotice notice) {
+    router.route(notice);
+  }
+
+  @Override
+  public void frontier(LaneFrontier frontier) {
+    this.frontier = frontier;
+  }
+
+  private Declarations declarations(LaneSource source) {
+    shared.names.put(source.ref(), source.name(), source.incarnation());
+    Declarations declarations = known.get(source.schemas());
+    if (declarations == null) {
+      if (known.size() >= MAX_DECLARATIONS) {
+        known.clear();
+      }
+      Plan[] plans = source.schemas().stream().map(this::plan).toArray(Plan[]::new);
+      declarations = new Declarations(EventCursor.layouts(source.schemas()), plans);
+      known.put(source.schemas(), declarations);
+    }
+    return declarations;
+  }
+
+  private Plan plan(EventSchema schema) {
+    List<Conversion> conversions =
+        program.typesNamed(schema.name()).stream()
+            .map(type -> new Conversion(schema, type))
+            .toList();
+    List<Counter> counters =
+        conversions.isEmpty()
+            ? List.of(shared.undeclaredEvents.of(schema.name()))
+            : conversions.getLast().undeclaredFields().stream()
+                .map(shared.undeclaredFields::of)
+                .toList();
+    return new Plan(
+        conversions.stream().filter(to -> to.type.routes().length > 0).toArray(Conversion[]::new),
+        counters.toArray(Counter[]::new));
+  }
+
+  /** The frontier of the last entry that was read. */
+  @Nullable LaneFrontier lastFrontier() {
+    return frontier;
+  }
+
+  /** See {@link Router#take(int, List)}. */
+  byte @Nullable [] take(PositionRange range, List<BitSet> told) {
+    return router.take(indexByRange.getOrDefault(range, -1), told);
+  }
+
+  void clear() {
+    router.clear();
+  }
+}

@@ -1,0 +1,86 @@
+package io.slicewatch.cluster.feed;
+
+import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a lane's feed and the nodes say to each other.
+ *
+ * <p>Subscriptions are state, not requests: a node repeats them for as long as they hold. So the
+ * same message opens one, acknowledges on it, and renews it after a loss or at a new primary.
+ */
+public interface FeedMessage extends Message {
+  /**
+   * One copy's interest in one lane.
+   *
+   * @param session random, and new each time that the copy wants the feed to go back to {@code
+   *     nextOffset}
+   * @param change the number of the change whose program routes for it
+   * @param nextOffset the first entry that it lacks
+   * @param ackedOffset what it has received below this no longer counts against the window
+   * @param takenNs the lane's frontier as far as the copy has kept up with it
+   */
+  record Subscription(
+      long copy,
+      long session,
+      long firstPosition,
+      long lastPosition,
+      int change,
+      long nextOffset,
+      long ackedOffset,
+      long windowBytes,
+      long takenNs) {}
+
+  /** All the subscriptions of one node. */
+  record Subscribe(List<Subscription> subscriptions) implements FeedMessage {}
+
+  /**
+   * The entries from {@code fromOffset} up to {@code toOffset}, for those of a node's copies that
+   * lack them. With no entries it is a sign of life, which also shows a copy that it missed some.
+   *
+   * @param endOffset the end of the lane's log
+   * @param entryBytes the size of the entries in the log
+   * @param frontier that of the last entry, or null if there is none
+   */
+  record Delivery(
+      int lane,
+      long fromOffset,
+      long toOffset,
+      long endOffset,
+      long entryBytes,
+      @Nullable LaneFrontier frontier,
+      List<Share> shares)
+      implements FeedMessage {
+    /** The same delivery for one copy. */
+    public Delivery only(Share share) {
+      return new Delivery(
+          lane, fromOffset, toOffset, endOffset, entryBytes, frontier, List.of(share));
+    }
+  }
+
+  /** What a delivery holds for one copy: a batch for its inbox, or null. */
+  record Share(long copy, long session, byte @Nullable [] batch) {}
+
+  /** Asks a lane's primary for its {@link Status}. */
+  record Query() implements FeedMessage {}
+
+  /**
+   * What a feed has seen since its node became the lane's primary.
+   *
+   * @param catchingUp the subscribers that are behind the end of the log
+   * @param undeclaredEvents ignored events, by the name of a type that no rule file declares
+   * @param undeclaredFields events with an ignored field, by {@code type.field}
+   * @param malformedEvents events that became gaps, by what is wrong with them
+   */
+  record Status(
+      int lane,
+      int subscribers,
+      int catchingUp,
+      Map<String, Long> undeclaredEvents,
+      Map<String, Long> undeclaredFields,
+      Map<String, Long> malformedEvents)
+      implements FeedMessage {}
+}

@@ -1,0 +1,209 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.shard.StateReader.Part;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.TraceSink;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of a copy that has its state: it runs the engine on the inbox, in short turns, so that
+ * deliveries, checkpoints and the other copies on its thread are served in between.
+ */
+final class Checker {
+  /** Deliveries from several lanes share a turn, because a turn starts with cold caches. */
+  private static final long TURN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A turn covers no more event time than this, which cuts a storm of timers into pieces. */
+  private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** After a long stop, a turn covers this part of what is left instead. */
+  private static final int STEPS_WHEN_FAR = 256;
+
+  /** With fewer rows than this, all their timers are one short turn. */
+  private static final long FEW_ROWS = 10_000;
+
+  private static final long FAR_NS = TimeUnit.MINUTES.toNanos(10);
+
+  private final Home home;
+  private final Parts parts;
+  private final Intake intake;
+  private final TwinDigests digests;
+  private final LoadSample sample;
+  private Context.@Nullable Timer turn;
+  private long turnedNs;
+  private long lagNs;
+  private boolean turnedAtEnd;
+  private boolean closed;
+
+  Checker(Home home, List<Part> state, TwinDigests digests, LoadSample sample) {
+    this.home = home;
+    this.digests = digests;
+    this.sample = sample;
+    this.parts = new Parts(home, state.stream().map(Part::engine).toList());
+    Map<Integer, Long> offsets = new TreeMap<>(state.getFirst().offsets());
+    for (Part part : state) {
+      offsets.replaceAll((lane, offset) -> Math.min(offset, part.offsets().getOrDefault(lane, 0L)));
+    }
+    this.turnedNs = home.context.monotonicNs();
+    this.intake = new Intake(home, offsets, () -> turnAfter(0));
+  }
+
+  void take(Delivery delivery) {
+    intake.take(delivery);
+    boolean live = delivery.toOffset() >= delivery.endOffset();
+    turnAfter(live ? turnedNs + TURN_GAP_NS - home.context.monotonicNs() : 0);
+  }
+
+  void mapChanged() {
+    parts.setProgram(home.program());
+    intake.mapChanged();
+  }
+
+  private void turnAfter(long delayNs) {
+    if (turn == null && !closed) {
+      turn = home.context.schedule(Math.max(0, delayNs), () -> home.measured(this::turn));
+    }
+  }
+
+  private void turn() {
+    turn = null;
+    turnedNs = home.context.monotonicNs();
+    Frontiers frontiers = intake.frontiers();
+    long[] beforeNs = new long[home.program().rules().size()];
+    Arrays.setAll(beforeNs, parts::cutNs);
+    boolean merging = false;
+    if (home.publisher.isFull()) {
+      turnAfter(TURN_GAP_NS);
+    } else {
+      boolean few = parts.rows() < FEW_ROWS;
+      for (Engine engine : parts.engines()) {
+        intake.inbox().advance(new Watched(engine), rule -> stopNs(engine, rule, frontiers, few));
+      }
+      merging = parts.merge();
+      home.publisher.flush();
+    }
+    boolean more = merging;
+    long progressNs = Long.MAX_VALUE;
+    lagNs = 0;
+    turnedAtEnd = intake.isAtEnd();
+    for (int rule = 0; rule < beforeNs.length; rule++) {
+      long cutNs = Math.max(0, parts.cutNs(rule));
+      lagNs = Math.max(lagNs, frontiers.ofRule(rule) - cutNs);
+      if (merging || cutNs < Math.min(frontiers.ofRule(rule), parts.limitNs(rule))) {
+        progressNs = Math.min(progressNs, cutNs - Math.max(0, beforeNs[rule]));
+        // A rule that did not move waits for the disk, whose reply brings another turn.
+        more |= parts.cutNs(rule) > beforeNs[rule];
+      }
+    }
+    intake.worked(parts::cutNs, frontiers.commonNs(), progressNs);
+    if (more) {
+      turnAfter(0);
+    }
+  }
+
+  /** How far a rule goes in this turn. */
+  private long stopNs(Engine engine, int rule, Frontiers frontiers, boolean fewRows) {
+    long limitNs = Math.min(frontiers.ofRule(rule), parts.limitNs(rule));
+    long cutNs = Math.max(0, engine.cutNs(rule));
+    if (limitNs <= cutNs) {
+      return limitNs;
+    }
+    long leftNs = limitNs - cutNs;
+    long stepNs = fewRows ? leftNs : Math.min(leftNs, Math.max(STEP_NS, leftNs / STEPS_WHEN_FAR));
+    return leftNs > FAR_NS
+        ? cutNs + stepNs
+        : Math.min(cutNs + stepNs, TwinDigests.nextStopNs(cutNs));
+  }
+
+  /** An engine, with the load sample and the digests looking on. */
+  private final class Watched implements TraceSink {
+    private final Engine engine;
+
+    Watched(Engine engine) {
+      this.engine = engine;
+    }
+
+    @Override
+    public long cutNs(int rule) {
+      return engine.cutNs(rule);
+    }
+
+    @Override
+    public void apply(EventBlock block, BitSet rules) {
+      sample.offer(engine.program(), block, rules);
+      engine.apply(block, rules);
+    }
+
+    @Override
+    public void apply(GapNotice notice, BitSet rules) {
+      engine.apply(notice, rules);
+    }
+
+    @Override
+    public void advance(BitSet rules, long timeNs) {
+      engine.advance(rules, timeNs);
+      if (parts.isWhole()) {
+        digests.advanced(engine, rules, timeNs);
+      }
+    }
+  }
+
+  /**
+   * Starts to save part of the copy's state as it is now, with every verdict not yet in the log.
+   */
+  StateWriter save(PositionRange range) {
+    long leastCutNs = intake.frontiers().commonNs();
+    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+      leastCutNs = Math.min(leastCutNs, parts.cutNs(rule));
+    }
+    List<byte[]> verdicts = home.publisher.unpublished();
+    StateHeader header =
+        new StateHeader(
+            StateHeader.VERSION,
+            range.first(),
+            range.last(),
+            home.change(),
+            intake.offsets(),
+            leastCutNs,
+            verdicts.size());
+    return new StateWriter(header, verdicts, parts.whole().snapshot(range));
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  Parts parts() {
+    return parts;
+  }
+
+  /** How far the slowest rule is behind its own frontier. */
+  long lagNs() {
+    return lagNs;
+  }
+
+  /** Whether the copy is as far as any other could be. */
+  boolean isCaughtUp() {
+    return parts.isWhole() && lagNs <= STEP_NS && turnedAtEnd;
+  }
+
+  void close() {
+    closed = true;
+    if (turn != null) {
+      turn.cancel();
+    }
+    intake.close();
+    parts.close();
+  }
+}

@@ -1,0 +1,105 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.runtime.Disk;
+import io.slicewatch.cluster.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One checkpoint on disk: the chunks of a {@link StateWriter}, then an empty one.
+ *
+ * <p>A chunk is its length (4 bytes), a CRC32C (4) and its bytes. The CRC also covers the copy, the
+ * checkpoint's number and the chunk's place, so a chunk that the disk misplaced does not pass. A
+ * file is written once and in order, and one without its last chunk never counted.
+ */
+final class CheckpointFile {
+  private static final String SUFFIX = ".checkpoint";
+  private static final int HEAD_BYTES = 8;
+
+  private final long copy;
+  private final long number;
+  private final DiskFile file;
+  private long position;
+
+  CheckpointFile(Home home, long number) {
+    this.copy = home.copy.id();
+    this.number = number;
+    this.file = home.context.disk().open(path(home, number));
+  }
+
+  private static String path(Home home, long number) {
+    return "%s/%016x%s".formatted(home.folder(), number, SUFFIX);
+  }
+
+  /** The numbers of a copy's checkpoint files, oldest first. */
+  static List<Long> list(Home home) {
+    return home.context.disk().list(home.folder()).stream()
+        .filter(name -> name.matches("[0-7][0-9a-f]{15}\\" + SUFFIX))
+        .map(name -> Long.parseLong(name, 0, 16, 16))
+        .toList();
+  }
+
+  /** Removes the copy's other checkpoints. */
+  void removeOthers(Home home) {
+    Disk disk = home.context.disk();
+    list(home).stream().filter(other -> other != number).forEach(n -> disk.delete(path(home, n)));
+  }
+
+  void append(byte[] chunk) {
+    ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES);
+    head.putInt(chunk.length).putInt(checksum(chunk));
+    file.write(position, head.array(), 0, HEAD_BYTES);
+    file.write(position + HEAD_BYTES, chunk, 0, chunk.length);
+    position += HEAD_BYTES + chunk.length;
+  }
+
+  void appendEnd() {
+    append(new byte[0]);
+  }
+
+  void sync(Runnable done) {
+    file.sync(done);
+  }
+
+  /** Reads the next chunk: an empty one at the end, or null if the file is damaged or cut short. */
+  void read(Consumer<byte @Nullable []> done) {
+    file.read(
+        position,
+        HEAD_BYTES,
+        head -> {
+          int length = head.length < HEAD_BYTES ? -1 : ByteBuffer.wrap(head).getInt();
+          if (length < 0 || length > file.size() - position - HEAD_BYTES) {
+            done.accept(null);
+            return;
+          }
+          file.read(position + HEAD_BYTES, length, chunk -> done.accept(verify(head, chunk)));
+        });
+  }
+
+  private byte @Nullable [] verify(byte[] head, byte[] chunk) {
+    ByteBuffer expected = ByteBuffer.allocate(HEAD_BYTES);
+    expected.putInt(chunk.length).putInt(checksum(chunk));
+    position += HEAD_BYTES + chunk.length;
+    return Arrays.equals(head, expected.array()) ? chunk : null;
+  }
+
+  private int checksum(byte[] chunk) {
+    CRC32C crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(24).putLong(copy).putLong(number).putLong(position).array());
+    crc.update(chunk);
+    return (int) crc.getValue();
+  }
+
+  /** How much has been written or read. */
+  long sizeBytes() {
+    return position;
+  }
+
+  void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,136 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.runtime.Address;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a copy checkpoints, writes each checkpoint in the background, and reports it.
+ *
+ * <p>A copy waits until the lanes have grown by its own size times the number of ranges. Whatever
+ * the shards' sizes, all checkpoints together then write about as much as the log does, and the log
+ * stays about as large as the state. Twins start in alternate seconds, and a checkpoint takes a few
+ * milliseconds of the copy's time between syncs, so it delays no alert.
+ */
+final class Checkpoints {
+  private static final int BYTES_PER_SYNC = 4 << 20;
+  private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_PERIOD_NS = 5 * SECOND_NS;
+
+  /** Bounds the time that a restart takes, and how long one large copy can pin the log. */
+  private static final long BUSY_PERIOD_NS = 120 * SECOND_NS;
+
+  private static final long IDLE_PERIOD_NS = 900 * SECOND_NS;
+  private static final int IDLE_RATIO = 16;
+
+  private record Writing(StateWriter state, CheckpointFile file, boolean caughtUp) {}
+
+  private final Home home;
+  private final Checker checker;
+  private long nextNumber;
+  private @Nullable Writing writing;
+  private @Nullable CopyCheckpointed synced;
+  private long startedNs;
+  private long entryBytesAtStart;
+  private long sizeBytes;
+
+  /** Spreads copies that started together. */
+  private double stretch = 1;
+
+  private boolean closed;
+
+  Checkpoints(Home home, Checker checker) {
+    this.home = home;
+    this.checker = checker;
+    List<Long> numbers = CheckpointFile.list(home);
+    this.nextNumber = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
+    this.startedNs = home.context.monotonicNs();
+  }
+
+  /** Starts a checkpoint if one is due. */
+  void poll() {
+    if (writing == null && checker.parts().isWhole() && isDue()) {
+      startedNs = home.context.monotonicNs();
+      entryBytesAtStart = checker.intake().entryBytes();
+      stretch = home.context.random().nextDouble(0.8, 1.2);
+      CheckpointFile file = new CheckpointFile(home, nextNumber++);
+      writing = new Writing(checker.save(home.range), file, checker.isCaughtUp());
+      writeSome(writing);
+    }
+  }
+
+  private boolean isDue() {
+    if ((synced == null || !synced.caughtUp()) && checker.isCaughtUp()) {
+      return true;
+    }
+    double ageNs = (home.context.monotonicNs() - startedNs) / stretch;
+    double grownBytes = (checker.intake().entryBytes() - entryBytesAtStart) / stretch;
+    long stateBytes =
+        (synced == null ? checker.parts().bytes() : sizeBytes) * home.map().shards().size() / 2;
+    boolean due =
+        (ageNs >= MIN_PERIOD_NS && grownBytes >= stateBytes)
+            || (ageNs >= BUSY_PERIOD_NS && grownBytes * IDLE_RATIO >= stateBytes)
+            || ageNs >= IDLE_PERIOD_NS;
+    if (!due) {
+      return false;
+    }
+    long rank = home.twins().stream().filter(twin -> twin.id() < home.copy.id()).count();
+    return (home.services.clock().nowNs() / SECOND_NS + rank) % 2 == 0;
+  }
+
+  private void writeSome(Writing current) {
+    if (closed) {
+      return;
+    }
+    long untilBytes = current.file.sizeBytes() + BYTES_PER_SYNC;
+    while (current.file.sizeBytes() < untilBytes) {
+      byte[] chunk = current.state.next();
+      if (chunk == null) {
+        current.file.appendEnd();
+        current.file.sync(() -> finished(current));
+        return;
+      }
+      current.file.append(chunk);
+    }
+    current.file.sync(() -> writeSome(current));
+  }
+
+  private void finished(Writing done) {
+    if (closed) {
+      return;
+    }
+    writing = null;
+    done.file.close();
+    done.file.removeOthers(home);
+    sizeBytes = done.file.sizeBytes();
+    StateHeader header = done.state.header;
+    boolean caughtUp = done.caughtUp || (synced != null && synced.caughtUp());
+    synced = new CopyCheckpointed(home.copy.id(), header.offsets(), header.leastCutNs(), caughtUp);
+    report();
+  }
+
+  /** Tells the controller of the newest synced checkpoint, again. */
+  void report() {
+    if (synced != null) {
+      home.context.send(Address.agent(home.copy.node()), synced);
+    }
+  }
+
+  /** The time since the newest checkpoint was started, or -1 if none of this life is synced. */
+  long ageNs() {
+    return synced == null ? -1 : home.context.monotonicNs() - startedNs;
+  }
+
+  long sizeBytes() {
+    return sizeBytes;
+  }
+
+  void close() {
+    closed = true;
+    if (writing != null) {
+      writing.state.close();
+      writing.file.close();
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.DiskFile;
+import io.slicewatch.engine.order.Spill;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Keeps an inbox's overflow in scratch files, each removed with its last page. Nothing is synced:
+ * after a crash the same input comes from the log again, and a short stall never reaches the disk.
+ */
+final class DiskSpill implements Spill {
+  private static final String PREFIX = "spill-";
+  private static final int FILE_BYTES = 32 << 20;
+
+  private static final class Scratch {
+    final DiskFile file;
+    int pages;
+
+    Scratch(DiskFile file) {
+      this.file = file;
+    }
+  }
+
+  private final Context context;
+  private final String path;
+  private final Runnable done;
+  private final Map<Integer, Scratch> files = new HashMap<>();
+  private int current;
+  private long unwrittenBytes;
+
+  /** Removes what an earlier life left in the folder. {@code done} runs after each disk reply. */
+  DiskSpill(Context context, String folder, Runnable done) {
+    this.context = context;
+    this.done = done;
+    this.path = "%s/%s%x-".formatted(folder, PREFIX, context.random().nextLong());
+    for (String name : context.disk().list(folder)) {
+      if (name.startsWith(PREFIX)) {
+        context.disk().delete(folder + "/" + name);
+      }
+    }
+  }
+
+  @Override
+  public long write(byte[] page) {
+    Scratch scratch =
+        files.computeIfAbsent(current, number -> new Scratch(context.disk().open(path + number)));
+    long position = scratch.file.size();
+    long handle = (long) current << 32 | position;
+    scratch.file.write(position, page, 0, page.length);
+    scratch.pages++;
+    unwrittenBytes += page.length;
+    // Operations finish in order, so a read of nothing tells when the write is done.
+    scratch.file.read(position, 0, _ -> written(page.length));
+    if (position + page.length >= FILE_BYTES) {
+      current++;
+    }
+    return handle;
+  }
+
+  private void written(int bytes) {
+    unwrittenBytes -= bytes;
+    if (unwrittenBytes == 0) {
+      done.run();
+    }
+  }
+
+  @Override
+  public void read(long handle, int length, Consumer<byte[]> taker) {
+    Consumer<byte[]> thenDone = taker.andThen(_ -> done.run());
+    scratch(handle).file.read(handle & 0xFFFF_FFFFL, length, thenDone);
+  }
+
+  @Override
+  public void free(long handle) {
+    Scratch scratch = scratch(handle);
+    if (--scratch.pages == 0) {
+      int number = (int) (handle >>> 32);
+      files.remove(number);
+      scratch.file.close();
+      context.disk().delete(path + number);
+      current += number == current ? 1 : 0;
+    }
+  }
+
+  private Scratch scratch(long handle) {
+    return Objects.requireNonNull(files.get((int) (handle >>> 32)));
+  }
+
+  /** What is still in memory, waiting for the disk. */
+  long unwrittenBytes() {
+    return unwrittenBytes;
+  }
+}

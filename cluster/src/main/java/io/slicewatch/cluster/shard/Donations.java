@@ -1,0 +1,97 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.ShardMessage.FetchState;
+import io.slicewatch.cluster.shard.ShardMessage.StatePage;
+import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
+import io.slicewatch.engine.PositionRange;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a running copy's state to new copies, a page at a time and at their pace. The copy keeps
+ * applying events and firing timers throughout.
+ */
+final class Donations {
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int MAX_OPEN = 4;
+  private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
+
+  private static final class Donation {
+    final StateWriter state;
+    @Nullable StatePage lastSent;
+    long askedNs;
+
+    Donation(StateWriter state) {
+      this.state = state;
+    }
+
+    boolean isOpen() {
+      return lastSent == null || !lastSent.last();
+    }
+  }
+
+  private final Home home;
+  private final Checker checker;
+  private final Map<Long, Donation> byTransfer = new LinkedHashMap<>();
+
+  Donations(Home home, Checker checker) {
+    this.home = home;
+    this.checker = checker;
+  }
+
+  Message answer(FetchState request) {
+    PositionRange range = new PositionRange(request.firstPosition(), request.lastPosition());
+    Donation donation = byTransfer.get(request.transfer());
+    if (donation == null) {
+      if (request.page() > 0
+          || byTransfer.values().stream().filter(Donation::isOpen).count() >= MAX_OPEN
+          || !checker.parts().isWhole()
+          || !home.range.contains(range)) {
+        return new StateRefused(request.transfer());
+      }
+      donation = new Donation(checker.save(range));
+      byTransfer.put(request.transfer(), donation);
+    }
+    donation.askedNs = home.context.monotonicNs();
+    StatePage page = donation.lastSent;
+    if (page == null || (request.page() == page.page() + 1 && !page.last())) {
+      page = nextPage(request, donation.state);
+      donation.lastSent = page;
+    }
+    return page;
+  }
+
+  private static StatePage nextPage(FetchState request, StateWriter state) {
+    List<byte[]> chunks = new ArrayList<>();
+    for (long bytes = 0; bytes < PAGE_BYTES; bytes += chunks.getLast().length) {
+      byte[] chunk = state.next();
+      if (chunk == null) {
+        return new StatePage(request.transfer(), request.page(), chunks, true);
+      }
+      chunks.add(chunk);
+    }
+    return new StatePage(request.transfer(), request.page(), chunks, false);
+  }
+
+  /** Ends the transfers that nobody has asked for lately. */
+  void expire() {
+    long nowNs = home.context.monotonicNs();
+    for (Iterator<Donation> each = byTransfer.values().iterator(); each.hasNext(); ) {
+      Donation donation = each.next();
+      if (nowNs - donation.askedNs > EXPIRY_NS) {
+        donation.state.close();
+        each.remove();
+      }
+    }
+  }
+
+  void close() {
+    byTransfer.values().forEach(donation -> donation.state.close());
+  }
+}

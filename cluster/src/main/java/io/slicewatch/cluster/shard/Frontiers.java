@@ -1,0 +1,52 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Each rule's frontier: the least over the lanes, and over the event types that it uses. */
+final class Frontiers {
+  /** An overdue source of a type in a lane keeps a rule at a time. */
+  record Wait(int lane, String type, long frontierNs) {}
+
+  private final Map<Integer, Wait> waitByRule = new HashMap<>();
+  private long commonNs = Long.MAX_VALUE;
+
+  Frontiers(Program program, Collection<LaneInput> lanes) {
+    for (LaneInput lane : lanes) {
+      commonNs = Math.min(commonNs, lane.commonNs());
+    }
+    for (LaneInput lane : lanes) {
+      lane.lagging().forEach((type, timeNs) -> hold(program, new Wait(lane.lane, type, timeNs)));
+    }
+  }
+
+  private void hold(Program program, Wait wait) {
+    for (EventType type : program.typesNamed(wait.type)) {
+      for (Route route : type.routes()) {
+        int rule = route.rule().index();
+        if (wait.frontierNs < route.untilNs() && wait.frontierNs < ofRule(rule)) {
+          waitByRule.put(rule, wait);
+        }
+      }
+    }
+  }
+
+  /** The frontier of the rules that wait for no overdue source. */
+  long commonNs() {
+    return commonNs;
+  }
+
+  long ofRule(int rule) {
+    Wait wait = waitOf(rule);
+    return wait == null ? commonNs : wait.frontierNs;
+  }
+
+  @Nullable Wait waitOf(int rule) {
+    return waitByRule.isEmpty() ? null : waitByRule.get(rule);
+  }
+}

@@ -1,0 +1,110 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.verdicts.VerdictPublisher;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.program.Program;
+import java.util.List;
+import java.util.Map;
+
+/** What all the parts of one copy share: who it is, where it runs, and the newest map. */
+final class Home {
+  final Context context;
+  final NodeServices services;
+  final ShardCopy copy;
+  final PositionRange range;
+  final Sources sources;
+  final VerdictPublisher publisher;
+  private ClusterMap map;
+  private Program program;
+  private long cpuNs;
+
+  Home(Context context, NodeServices services, ClusterMap map, ShardCopy copy) {
+    this.context = context;
+    this.services = services;
+    this.map = map;
+    this.program = services.programs().of(map, map.inForce().number());
+    this.copy = copy;
+    this.range = rangeOf(copy);
+    this.sources = new Sources();
+    this.publisher = new VerdictPublisher(context, map);
+  }
+
+  static PositionRange rangeOf(ShardCopy copy) {
+    return new PositionRange(copy.firstPosition(), copy.lastPosition());
+  }
+
+  ClusterMap map() {
+    return map;
+  }
+
+  void setMap(ClusterMap map) {
+    boolean changed = map.inForce().number() != change();
+    this.map = map;
+    if (changed) {
+      program = services.programs().of(map, change());
+    }
+  }
+
+  /** The number of the newest change that is in force. */
+  int change() {
+    return map.inForce().number();
+  }
+
+  Program program() {
+    return program;
+  }
+
+  /** The other copies of exactly this range. */
+  List<ShardCopy> twins() {
+    return map.shards().stream()
+        .filter(other -> other.id() != copy.id() && rangeOf(other).equals(range))
+        .toList();
+  }
+
+  /** Whether the lanes still have their entries from these offsets on. A missing offset is 0. */
+  boolean canReadFrom(Map<Integer, Long> offsets) {
+    return map.lanes().stream()
+        .allMatch(lane -> offsets.getOrDefault(lane.id(), 0L) >= lane.trimOffset());
+  }
+
+  /** Makes an empty engine whose verdicts are published. */
+  Engine newEngine(PositionRange part) {
+    return Engine.create(program(), part, sources, this::publish);
+  }
+
+  void publish(Verdict verdict) {
+    publisher.publish(
+        verdict.rule().name(),
+        verdict.id().high(),
+        verdict.id().low(),
+        verdict.timeNs(),
+        verdict.toBytes());
+  }
+
+  /** Runs a task, and counts its CPU time as this copy's. Its thread may serve other copies too. */
+  void measured(Runnable task) {
+    long startNs = context.cpuNs();
+    task.run();
+    cpuNs += context.cpuNs() - startNs;
+  }
+
+  long cpuNs() {
+    return cpuNs;
+  }
+
+  String folder() {
+    return "shard/" + copy.id();
+  }
+
+  @Override
+  public String toString() {
+    return "copy %d of shard %s".formatted(copy.id(), range);
+  }
+}

@@ -1,0 +1,117 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A copy's answer to {@link Query}. One copy of each range together give every instance once.
+ *
+ * @param running false if the copy has no state yet, so that its twin must be asked
+ * @param problem what is wrong with the query, or ""
+ * @param more whether the limit cut the list short
+ */
+public record Inspection(boolean running, String problem, List<Found> instances, boolean more)
+    implements Message {
+  /** Asks for up to {@code limit} instances of a rule that have these keys, by parameter. */
+  public record Query(String rule, Map<String, String> binding, int limit) implements Message {}
+
+  /**
+   * A live instance.
+   *
+   * @param asOfNs the rule's cut
+   * @param deadlineNs {@code Long.MAX_VALUE} if it has none
+   */
+  public record Found(
+      String version,
+      Map<String, String> binding,
+      String state,
+      Map<String, String> variables,
+      long deadlineNs,
+      boolean overflowed,
+      long asOfNs,
+      List<Step> evidence) {}
+
+  /** One of an instance's last transitions. A deadline has "" for its event and source. */
+  public record Step(long timeNs, String event, String source, String from, String to) {}
+
+  /** Ends a walk over a key that may have millions of instances. */
+  private static final class Enough extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final int MAX_INSTANCES = 1000;
+
+  static final Inspection NOT_RUNNING = new Inspection(false, "", List.of(), false);
+
+  static Inspection of(Engine engine, Query query) {
+    List<RuleVersion> versions = engine.program().rulesNamed(query.rule);
+    List<Found> found = new ArrayList<>();
+    String problem = versions.isEmpty() ? "there is no rule named " + query.rule : "";
+    for (RuleVersion rule : versions.reversed()) {
+      try {
+        Binding binding = Binding.of(rule, query.binding);
+        if (engine.range().overlaps(binding.range(engine.program(), rule))) {
+          collect(engine, rule, binding, Math.min(query.limit, MAX_INSTANCES), found);
+        }
+      } catch (IllegalArgumentException e) {
+        problem = rule.equals(versions.getLast()) ? String.valueOf(e.getMessage()) : problem;
+      } catch (Enough _) {
+        return new Inspection(true, problem, found, true);
+      }
+    }
+    return new Inspection(true, problem, found, false);
+  }
+
+  private static void collect(
+      Engine engine, RuleVersion rule, Binding binding, int limit, List<Found> found) {
+    Consumer<Instance> add =
+        instance -> {
+          if (engine.range().contains(instance.binding().range(engine.program(), rule).first())) {
+            if (found.size() >= limit) {
+              throw new Enough();
+            }
+            found.add(describe(instance, engine.cutNs(rule.index())));
+          }
+        };
+    Instance exact = engine.find(rule.index(), binding);
+    if (exact != null) {
+      add.accept(exact);
+    }
+    if (binding.mask() != rule.fullMask()) {
+      engine.forEachContaining(
+          rule.index(),
+          binding,
+          instance -> {
+            if (!instance.binding().equals(binding)) {
+              add.accept(instance);
+            }
+          });
+    }
+  }
+
+  private static Found describe(Instance instance, long cutNs) {
+    return new Found(
+        instance.rule().version(),
+        instance.binding().toMap(instance.rule()),
+        instance.stateName(),
+        instance.variables(),
+        instance.deadlineNs(),
+        instance.overflowed(),
+        cutNs,
+        instance.evidence().stream().map(Inspection::describe).toList());
+  }
+
+  private static Step describe(Evidence step) {
+    return step instanceof Evidence.Event event
+        ? new Step(step.timeNs(), event.event(), event.source(), step.from(), step.to())
+        : new Step(step.timeNs(), "", "", step.from(), step.to());
+  }
+}

@@ -1,0 +1,183 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Subscription;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.rules.program.Program;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
+
+/** A copy's input: its subscriptions to all the lanes, and the inbox that they fill. */
+final class Intake {
+  /** Inboxes may take this part of a node's memory, and windows as much again. */
+  private static final int MEMORY_PARTS = 64;
+
+  private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MIN_WINDOW_BYTES = 4 << 10;
+  private static final long MAX_WINDOW_BYTES = 16 << 20;
+
+  private final Home home;
+  private final DiskSpill spill;
+  private final Map<Integer, LaneInput> lanes = new TreeMap<>();
+  private Inbox inbox;
+  private Program program;
+  private int change;
+  private long shareBytes;
+  private long events;
+  private long entryBytes;
+  private long followedNs;
+  private long secondStartNs;
+  private long bytesThisSecond;
+  private long bytesLastSecond;
+
+  /** Starts to read each lane from an offset. {@code loaded} runs when spilled input is back. */
+  Intake(Home home, Map<Integer, Long> offsets, Runnable loaded) {
+    this.home = home;
+    this.spill = new DiskSpill(home.context, home.folder(), loaded);
+    this.change = home.change();
+    this.program = home.program();
+    this.inbox = new Inbox(program, home.sources, spill);
+    this.secondStartNs = home.context.monotonicNs();
+    openLanes(offsets);
+  }
+
+  private void openLanes(Map<Integer, Long> offsets) {
+    ClusterMap map = home.map();
+    for (LogChain lane : map.lanes()) {
+      long offset = offsets.getOrDefault(lane.id(), 0L);
+      lanes.computeIfAbsent(lane.id(), _ -> new LaneInput(lane, offset, home.context.random()));
+    }
+    long copies = map.shards().stream().filter(each -> each.node() == home.copy.node()).count();
+    shareBytes = home.services.memoryBytes() / MEMORY_PARTS / Math.max(1, copies);
+    follow();
+  }
+
+  /** Takes in the newest map's lanes and program. */
+  void mapChanged() {
+    if (change != home.change()) {
+      change = home.change();
+      program = home.program();
+      inbox.setProgram(program);
+      lanes.values().forEach(LaneInput::resubscribe);
+    }
+    openLanes(Map.of());
+  }
+
+  void take(Delivery delivery) {
+    LaneInput lane = lanes.get(delivery.lane());
+    long before = inbox.memoryBytes();
+    int taken = lane == null ? -1 : lane.take(delivery, change, inbox);
+    if (taken >= 0) {
+      events += taken;
+      entryBytes += delivery.entryBytes();
+      bytesThisSecond += inbox.memoryBytes() - before;
+    }
+  }
+
+  Inbox inbox() {
+    return inbox;
+  }
+
+  Frontiers frontiers() {
+    return new Frontiers(program, lanes.values());
+  }
+
+  /**
+   * Lets go of what has been applied and makes room for more, after a turn of work.
+   *
+   * @param progressNs see {@link LaneInput#worked}
+   */
+  void worked(IntToLongFunction cutNs, long commonNs, long progressNs) {
+    long nowNs = home.context.monotonicNs();
+    if (nowNs - secondStartNs >= SECOND_NS) {
+      secondStartNs = nowNs;
+      bytesLastSecond = bytesThisSecond;
+      bytesThisSecond = 0;
+    }
+    if (inbox.isDamaged()) {
+      Shard.LOG.warn("{} found its spilled input damaged, and reads it again", home);
+      lanes.values().forEach(lane -> lane.rewind(offset(lane)));
+      inbox.clear();
+      inbox = new Inbox(program, home.sources, spill);
+    }
+    long maxBytes = shareBytes + busyBytes();
+    inbox.release(cutNs, maxBytes);
+    boolean crowded = inbox.memoryBytes() + inbox.spilledBytes() > maxBytes / 2;
+    long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;
+    boolean urgent = false;
+    for (LaneInput lane : lanes.values()) {
+      lane.worked(progressNs, waitNs, spill.unwrittenBytes() <= maxBytes, windowBytes());
+      urgent |= lane.isUrgent();
+    }
+    if (urgent || nowNs - followedNs >= FOLLOW_NS) {
+      follow();
+    }
+  }
+
+  /** A busy copy gets more than its share: a second of its input, which is what it must hold. */
+  private long busyBytes() {
+    return Math.min(
+        Math.max(bytesLastSecond, bytesThisSecond), home.services.memoryBytes() / MEMORY_PARTS * 2);
+  }
+
+  private long windowBytes() {
+    long bytes = (shareBytes + busyBytes() / 2) / Math.max(1, lanes.size());
+    return Math.clamp(bytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  }
+
+  private void follow() {
+    followedNs = home.context.monotonicNs();
+    boolean urgent = false;
+    Map<Integer, Subscription> byLane = new TreeMap<>();
+    for (LaneInput lane : lanes.values()) {
+      urgent |= lane.isUrgent();
+      byLane.put(lane.lane, lane.subscription(home.copy, change, windowBytes()));
+    }
+    tell(new ShardMessage.Following(home.copy.id(), byLane, urgent));
+  }
+
+  private void tell(ShardMessage.Following following) {
+    home.context.send(Dispatcher.address(home.copy.node()), following);
+  }
+
+  /** For each lane, the first entry with something that some rule has not applied. */
+  Map<Integer, Long> offsets() {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    lanes.forEach((id, lane) -> offsets.put(id, offset(lane)));
+    return offsets;
+  }
+
+  private long offset(LaneInput lane) {
+    return Math.min(lane.nextOffset(), inbox.lowestOffset(lane.lane));
+  }
+
+  /** Whether a lane has dropped entries that this copy has not had. */
+  boolean isTrimmed() {
+    return lanes.values().stream()
+        .anyMatch(lane -> lane.nextOffset() < home.map().log(lane.lane).trimOffset());
+  }
+
+  boolean isAtEnd() {
+    return lanes.values().stream().allMatch(LaneInput::isAtEnd);
+  }
+
+  /** The events that have arrived, in all. */
+  long events() {
+    return events;
+  }
+
+  /** The size of the entries that the lanes have covered for this copy, in all. */
+  long entryBytes() {
+    return entryBytes;
+  }
+
+  void close() {
+    inbox.clear();
+    tell(new ShardMessage.Following(home.copy.id(), Map.of(), false));
+  }
+}

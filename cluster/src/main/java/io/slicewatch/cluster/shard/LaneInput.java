@@ -1,0 +1,164 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Share;
+import io.slicewatch.cluster.feed.FeedMessage.Subscription;
+import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.engine.order.Inbox;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * A copy's place in one lane's log.
+ *
+ * <p>It takes entries strictly in order, from whichever node sends them: only committed entries are
+ * ever shipped, so even a deposed primary's are right. It stops in front of the marker of a change
+ * that it does not know to be in force. Everything before the marker is earlier than the change,
+ * and everything from there on must be routed by the new program.
+ */
+final class LaneInput {
+  /** How far a lane may run ahead of the copy's work before the copy stops making room. */
+  private static final long AHEAD_NS = TimeUnit.SECONDS.toNanos(1);
+
+  final int lane;
+  private final RandomGenerator random;
+  private final long beforeFirstNs;
+  private long session;
+  private long nextOffset;
+  private long ackedOffset;
+  private long unackedBytes;
+  private long commonNs;
+  private Map<String, Long> lagging = Map.of();
+  private long takenNs;
+  private boolean atEnd;
+  private boolean atMarker;
+  private boolean waitsForOthers;
+
+  /** Whether the feed must hear of this subscription soon. */
+  private boolean urgent;
+
+  LaneInput(LogChain chain, long offset, RandomGenerator random) {
+    this.lane = chain.id();
+    this.random = random;
+    this.beforeFirstNs = Math.max(chain.fromNs(), 0) - 1;
+    rewind(offset);
+  }
+
+  /** Reads again from an earlier offset, for a new inbox. */
+  void rewind(long offset) {
+    nextOffset = offset;
+    commonNs = beforeFirstNs;
+    takenNs = beforeFirstNs;
+    lagging = Map.of();
+    resubscribe();
+  }
+
+  /** Makes the feed start again from the first entry that is missing here. */
+  void resubscribe() {
+    session = random.nextLong();
+    ackedOffset = nextOffset;
+    unackedBytes = 0;
+    atEnd = false;
+    atMarker = false;
+    urgent = true;
+  }
+
+  /** Adds a delivery to the inbox if it is the next, and returns its events or else -1. */
+  int take(Delivery delivery, int change, Inbox inbox) {
+    Share share = delivery.shares().getFirst();
+    if (share.session() != session || atMarker) {
+      return -1;
+    }
+    if (delivery.fromOffset() != nextOffset) {
+      resubscribe();
+      return -1;
+    }
+    LaneFrontier frontier = delivery.frontier();
+    if (frontier != null && frontier.change() > change) {
+      atMarker = true;
+      return -1;
+    }
+    int events = 0;
+    byte[] batch = share.batch();
+    if (batch != null) {
+      events = inbox.add(lane, nextOffset, batch);
+      unackedBytes += batch.length;
+    }
+    if (frontier != null) {
+      commonNs = Math.max(beforeFirstNs, frontier.commonNs());
+      lagging = frontier.lagging();
+    }
+    nextOffset = delivery.toOffset();
+    atEnd = nextOffset >= delivery.endOffset() && commonNs > beforeFirstNs;
+    return events;
+  }
+
+  /**
+   * Decides how much more the lane may send and admit, after a turn of work.
+   *
+   * <p>A copy that works off a stall is far behind but gaining, and must not hold up intake. So
+   * what it has <em>taken</em> moves as fast as its cuts do, from where it last had nothing to do.
+   *
+   * @param progressNs how far the slowest rule with work moved, or {@code Long.MAX_VALUE} if none
+   *     has work left
+   * @param waitNs if every frontier of this lane is past this time, more input waits in the log
+   * @param canStore whether there is room for more input
+   */
+  void worked(long progressNs, long waitNs, boolean canStore, long windowBytes) {
+    takenNs = progressNs >= commonNs - takenNs ? commonNs : takenNs + progressNs;
+    long leastNs = commonNs;
+    for (long frontierNs : lagging.values()) {
+      leastNs = Math.min(leastNs, frontierNs);
+    }
+    waitsForOthers = leastNs > waitNs;
+    if (canStore && !waitsForOthers && commonNs - takenNs <= AHEAD_NS) {
+      urgent |= ackedOffset < nextOffset && (!atEnd || unackedBytes > windowBytes / 4);
+      ackedOffset = nextOffset;
+    }
+  }
+
+  boolean isUrgent() {
+    return urgent;
+  }
+
+  /** The subscription as it stands, which the caller passes on. */
+  Subscription subscription(ShardCopy copy, int change, long windowBytes) {
+    if (ackedOffset == nextOffset) {
+      unackedBytes = 0;
+    }
+    urgent = false;
+    // Waiting for another lane or for the controller is no reason for this lane to refuse events.
+    long reportedNs = atMarker || waitsForOthers ? Long.MAX_VALUE : takenNs;
+    return new Subscription(
+        copy.id(),
+        session,
+        copy.firstPosition(),
+        copy.lastPosition(),
+        change,
+        nextOffset,
+        ackedOffset,
+        windowBytes,
+        reportedNs);
+  }
+
+  long nextOffset() {
+    return nextOffset;
+  }
+
+  long commonNs() {
+    return commonNs;
+  }
+
+  /** The types that an overdue source holds back, with their frontiers. */
+  Map<String, Long> lagging() {
+    return lagging;
+  }
+
+  /** Whether the last delivery reached the end of the log. */
+  boolean isAtEnd() {
+    return atEnd;
+  }
+}

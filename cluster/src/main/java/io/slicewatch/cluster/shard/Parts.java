@@ -1,0 +1,133 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy's engine, or the several that it has while it merges.
+ *
+ * <p>The parts come from different copies, with different cuts. Each is run, on the one inbox, up
+ * to the latest of those cuts. They then agree on the rows that they share, and are poured into one
+ * engine a few chunks a turn.
+ */
+final class Parts {
+  private static final int CHUNKS_PER_TURN = 8;
+
+  private final Home home;
+  private List<Engine> engines;
+  private @Nullable Pouring pouring;
+
+  private static final class Pouring {
+    final Engine whole;
+    final Restore restore;
+    final List<Snapshot> snapshots = new ArrayList<>();
+
+    Pouring(Engine whole, List<Engine> parts) {
+      this.whole = whole;
+      this.restore = whole.restore();
+      parts.forEach(part -> snapshots.add(part.snapshot(part.range())));
+    }
+  }
+
+  Parts(Home home, List<Engine> engines) {
+    this.home = home;
+    this.engines = engines;
+    setProgram(home.program());
+  }
+
+  List<Engine> engines() {
+    return engines;
+  }
+
+  boolean isWhole() {
+    return engines.size() == 1;
+  }
+
+  Engine whole() {
+    if (!isWhole()) {
+      throw new IllegalStateException(home + " is still merging");
+    }
+    return engines.getFirst();
+  }
+
+  void setProgram(Program program) {
+    for (Engine engine : engines) {
+      if (!engine.program().equals(program)) {
+        stopPouring();
+        engine.setProgram(program);
+      }
+    }
+  }
+
+  /** A rule's least cut. */
+  long cutNs(int rule) {
+    long cutNs = Long.MAX_VALUE;
+    for (int i = 0; i < engines.size(); i++) {
+      cutNs = Math.min(cutNs, engines.get(i).cutNs(rule));
+    }
+    return cutNs;
+  }
+
+  /** How far a rule may go before the parts are one. */
+  long limitNs(int rule) {
+    return isWhole()
+        ? Long.MAX_VALUE
+        : engines.stream().mapToLong(engine -> engine.cutNs(rule)).max().orElseThrow();
+  }
+
+  /** Merges a little if the parts' cuts are equal, and tells whether it did. */
+  boolean merge() {
+    if (isWhole()) {
+      return false;
+    }
+    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+      if (cutNs(rule) != limitNs(rule)) {
+        return false;
+      }
+    }
+    if (pouring == null) {
+      pouring = new Pouring(home.newEngine(home.range), engines);
+    }
+    for (int i = 0; i < CHUNKS_PER_TURN && !pouring.snapshots.isEmpty(); i++) {
+      byte[] chunk = pouring.snapshots.getFirst().nextChunk();
+      if (chunk == null) {
+        pouring.snapshots.removeFirst().close();
+      } else {
+        pouring.restore.add(chunk);
+      }
+    }
+    if (pouring.snapshots.isEmpty()) {
+      pouring.restore.finish();
+      engines.forEach(Engine::close);
+      engines = List.of(pouring.whole);
+      pouring = null;
+    }
+    return true;
+  }
+
+  private void stopPouring() {
+    if (pouring != null) {
+      pouring.snapshots.forEach(Snapshot::close);
+      pouring.whole.close();
+      pouring = null;
+    }
+  }
+
+  long rows() {
+    return engines.stream().mapToLong(Engine::rows).sum();
+  }
+
+  long bytes() {
+    return engines.stream().mapToLong(Engine::bytes).sum();
+  }
+
+  void close() {
+    stopPouring();
+    engines.forEach(Engine::close);
+  }
+}

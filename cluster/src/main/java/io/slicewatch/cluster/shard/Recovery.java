@@ -1,0 +1,245 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.ShardMessage.FetchState;
+import io.slicewatch.cluster.shard.ShardMessage.StatePage;
+import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
+import io.slicewatch.cluster.shard.StateReader.Part;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.PositionRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a copy its first state. Restart, move, split, merge and repair differ only in which of these
+ * comes through:
+ *
+ * <ol>
+ *   <li>its own newest checkpoint that is whole and that the lanes still reach back to;
+ *   <li>snapshots of running copies that cover its range, a part from each;
+ *   <li>nothing at all, while no lane has been trimmed.
+ * </ol>
+ *
+ * If none does, it keeps asking. It never starts from a state that could be missing events.
+ */
+final class Recovery {
+  private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int TRIES_PER_PAGE = 8;
+
+  /** Reading the whole log is slow, so a copy that is not a founder first fails this often. */
+  private static final int FAILURES_BEFORE_REPLAY = 8;
+
+  private static final class Transfer {
+    final long id;
+    final ShardCopy donor;
+    final PositionRange range;
+    final StateReader reader;
+    int page;
+    int tries;
+
+    Transfer(long id, ShardCopy donor, PositionRange range, StateReader reader) {
+      this.id = id;
+      this.donor = donor;
+      this.range = range;
+      this.reader = reader;
+    }
+  }
+
+  private final Home home;
+  private final Consumer<List<Part>> done;
+  private final List<Part> parts = new ArrayList<>();
+  private final Map<Long, Integer> failuresByDonor = new HashMap<>();
+  private int failures;
+  private @Nullable Transfer transfer;
+  private Context.@Nullable Timer timer;
+  private String phase = "starting";
+
+  /** {@code done} gets engines for consecutive ranges that make up the copy's. */
+  Recovery(Home home, Consumer<List<Part>> done) {
+    this.home = home;
+    this.done = done;
+  }
+
+  void start() {
+    load(CheckpointFile.list(home));
+  }
+
+  /** What it is doing, for an operator. */
+  String phase() {
+    return phase;
+  }
+
+  private void load(List<Long> numbers) {
+    if (numbers.isEmpty()) {
+      fetch();
+      return;
+    }
+    phase = "loading its checkpoint";
+    CheckpointFile file = new CheckpointFile(home, numbers.getLast());
+    loadRest(file, new StateReader(home, home.range), numbers);
+  }
+
+  private void loadRest(CheckpointFile file, StateReader reader, List<Long> numbers) {
+    file.read(chunk -> {
+      try {
+        if (chunk == null) {
+          throw new IllegalArgumentException("it is damaged or unfinished");
+        } else if (chunk.length > 0) {
+          reader.add(chunk);
+          loadRest(file, reader, numbers);
+          return;
+        }
+        parts.add(reader.finish());
+      } catch (StateReader.TooNewException e) {
+        phase = "waiting for the cluster's newest rules";
+        reader.close();
+        after(PAUSE_NS, () -> load(numbers));
+      } catch (IllegalArgumentException e) {
+        Shard.LOG.warn("{} cannot use checkpoint {}: {}", home, numbers.getLast(), e.getMessage());
+        reader.close();
+        after(0, () -> load(numbers.subList(0, numbers.size() - 1)));
+      }
+      file.close();
+      if (!parts.isEmpty()) {
+        finish();
+      }
+    });
+  }
+
+  private void fetch() {
+    long position =
+        parts.isEmpty() ? home.range.first() : parts.getLast().engine().range().last() + 1;
+    ShardCopy donor = donorOf(position);
+    boolean replay = home.copy.founding() || donor == null || failures >= FAILURES_BEFORE_REPLAY;
+    if (replay && home.canReadFrom(Map.of())) {
+      Engine empty = home.newEngine(new PositionRange(position, home.range.last()));
+      parts.add(new Part(empty, Map.of()));
+      finish();
+    } else if (donor == null) {
+      phase = "waiting for a running copy of its positions";
+      after(RETRY_NS, this::fetch);
+    } else {
+      long last =
+          home.range.contains(donor.lastPosition()) ? donor.lastPosition() : home.range.last();
+      PositionRange range = new PositionRange(position, last);
+      phase = "fetching its state from copy %d on node %d".formatted(donor.id(), donor.node());
+      long id = home.context.random().nextLong();
+      transfer = new Transfer(id, donor, range, new StateReader(home, range));
+      ask(transfer);
+    }
+  }
+
+  /**
+   * The copy most likely to give the most, soonest. One that is not live yet may have state too.
+   */
+  private @Nullable ShardCopy donorOf(long position) {
+    return home.map().shards().stream()
+        .filter(other -> other.id() != home.copy.id() && Home.rangeOf(other).contains(position))
+        .min(
+            Comparator.comparing((ShardCopy other) -> !isUp(other))
+                .thenComparingInt(other -> failuresByDonor.getOrDefault(other.id(), 0))
+                .thenComparing(other -> !other.live())
+                .thenComparing(other -> !Home.rangeOf(other).contains(home.range.last()))
+                .thenComparing(other -> other.node() != home.copy.node())
+                .thenComparingLong(other -> (other.id() + home.copy.id()) % 2))
+        .orElse(null);
+  }
+
+  private boolean isUp(ShardCopy other) {
+    Member member = home.map().member(other.node());
+    return member != null && member.up();
+  }
+
+  private void ask(Transfer current) {
+    if (current.tries++ == TRIES_PER_PAGE || home.map().shard(current.donor.id()) == null) {
+      fail(current, "it does not answer");
+      return;
+    }
+    home.context.send(
+        Address.shard(current.donor.node(), current.donor.id()),
+        new FetchState(current.id, current.range.first(), current.range.last(), current.page));
+    after(RETRY_NS, () -> ask(current));
+  }
+
+  void receive(Message message) {
+    Transfer current = transfer;
+    if (current == null) {
+      return;
+    }
+    if (message instanceof StateRefused refused && refused.transfer() == current.id) {
+      fail(current, "it has none to give");
+    } else if (message instanceof StatePage page
+        && page.transfer() == current.id
+        && page.page() == current.page) {
+      take(current, page);
+    }
+  }
+
+  private void take(Transfer current, StatePage page) {
+    current.page++;
+    current.tries = 0;
+    if (!page.last()) {
+      ask(current);
+    }
+    try {
+      page.chunks().forEach(current.reader::add);
+      if (!page.last()) {
+        return;
+      }
+      parts.add(current.reader.finish());
+    } catch (IllegalArgumentException e) {
+      fail(current, String.valueOf(e.getMessage()));
+      return;
+    }
+    transfer = null;
+    if (current.range.last() == home.range.last()) {
+      finish();
+    } else {
+      after(0, this::fetch);
+    }
+  }
+
+  private void fail(Transfer current, String why) {
+    Shard.LOG.debug("{} got no state from copy {}: {}", home, current.donor.id(), why);
+    current.reader.close();
+    transfer = null;
+    failures++;
+    failuresByDonor.merge(current.donor.id(), 1, Integer::sum);
+    after(PAUSE_NS, this::fetch);
+  }
+
+  private void after(long delayNs, Runnable task) {
+    cancel();
+    timer = home.context.schedule(delayNs, task);
+  }
+
+  private void cancel() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void finish() {
+    cancel();
+    done.accept(parts);
+  }
+
+  /** Frees what has been gathered, when the copy stops. */
+  void close() {
+    parts.forEach(part -> part.engine().close());
+    if (transfer != null) {
+      transfer.reader.close();
+    }
+  }
+}

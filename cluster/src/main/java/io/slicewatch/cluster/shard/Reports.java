@@ -1,0 +1,147 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.shard.ShardLoad.HotKey;
+import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.RuleStats;
+import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.rules.program.RuleVersion;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a running copy: its load for the balancer, and its status for operators. */
+final class Reports {
+  private static final int ROW_SAMPLE = 64;
+
+  private final Home home;
+  private final Checker checker;
+  private final LoadSample sample;
+  private long lastNs;
+  private long lastCpuNs;
+  private long lastEvents;
+  private List<HotKey> hotKeys = List.of();
+
+  Reports(Home home, Checker checker, LoadSample sample) {
+    this.home = home;
+    this.checker = checker;
+    this.sample = sample;
+    this.lastNs = home.context.monotonicNs();
+    this.lastCpuNs = home.cpuNs();
+  }
+
+  /** The load since the last call. */
+  ShardLoad load() {
+    long nowNs = home.context.monotonicNs();
+    double elapsedNs = Math.max(1, nowNs - lastNs);
+    double cores = (home.cpuNs() - lastCpuNs) / elapsedNs;
+    double eventsPerSecond = (checker.intake().events() - lastEvents) * 1e9 / elapsedNs;
+    lastNs = nowNs;
+    lastCpuNs = home.cpuNs();
+    lastEvents = checker.intake().events();
+    LoadSample.Summary steps = sample.summarize(eventsPerSecond);
+    hotKeys = steps.hotKeys();
+    Parts parts = checker.parts();
+    long[] rows = parts.isWhole() ? parts.whole().sampleRows(ROW_SAMPLE) : new long[0];
+    return new ShardLoad(
+        home.copy.id(),
+        cores,
+        eventsPerSecond,
+        parts.rows(),
+        parts.bytes(),
+        checker.lagNs(),
+        steps.split(),
+        LoadSample.split(rows, home.range),
+        steps.hotPosition(),
+        steps.hotPositionShare(),
+        hotKeys);
+  }
+
+  /** The status of a copy that has no state yet. */
+  static ShardStatus waiting(Home home, String phase) {
+    return new ShardStatus(
+        home.copy.id(), phase, 0, 0, 0, 0, 0, 0, 0, -1, 0, 0, 0, List.of(), List.of());
+  }
+
+  ShardStatus status(Checkpoints checkpoints, TwinDigests digests) {
+    Parts parts = checker.parts();
+    Frontiers frontiers = checker.intake().frontiers();
+    List<RuleStatus> rules = parts.isWhole() ? rules(parts.whole(), frontiers) : List.of();
+    long leadNs = rules.stream().mapToLong(RuleStatus::cutNs).max().orElse(frontiers.commonNs());
+    Inbox inbox = checker.intake().inbox();
+    return new ShardStatus(
+        home.copy.id(),
+        parts.isWhole() ? "running" : "merging",
+        Math.max(0, home.services.clock().nowNs() - Math.max(0, leadNs)),
+        checker.intake().events(),
+        parts.rows(),
+        parts.bytes(),
+        inbox.memoryBytes(),
+        inbox.spilledBytes(),
+        home.publisher.unpublished().stream().mapToLong(Reports::countVerdicts).sum(),
+        checkpoints.ageNs(),
+        checkpoints.sizeBytes(),
+        digests.compared(),
+        digests.mismatches(),
+        rules,
+        hotKeys);
+  }
+
+  private static long countVerdicts(byte[] batch) {
+    long count = 0;
+    for (VerdictBatch verdicts = new VerdictBatch(batch); verdicts.next(); ) {
+      count++;
+    }
+    return count;
+  }
+
+  private static List<RuleStatus> rules(Engine engine, Frontiers frontiers) {
+    Map<Integer, RuleStats> statsByRule = new HashMap<>();
+    engine.stats().forEach(stats -> statsByRule.put(stats.rule(), stats));
+    List<RuleStatus> rules = new ArrayList<>();
+    for (RuleVersion rule : engine.program().rules()) {
+      long cutNs = engine.cutNs(rule.index());
+      if (cutNs < rule.untilNs()) {
+        rules.add(rule(rule, cutNs, statsByRule.get(rule.index()), frontiers.waitOf(rule.index())));
+      }
+    }
+    return rules;
+  }
+
+  private static RuleStatus rule(
+      RuleVersion rule, long cutNs, @Nullable RuleStats stats, Frontiers.@Nullable Wait wait) {
+    Map<String, Long> byState = new LinkedHashMap<>();
+    Map<String, Long> byAge = new LinkedHashMap<>();
+    if (stats != null) {
+      for (int state = 0; state < stats.byState().length; state++) {
+        byState.put(rule.stateName(state), stats.byState()[state]);
+      }
+      for (int age = 0; age < stats.byAge().length; age++) {
+        byAge.put(
+            age < RuleStats.AGES.size() ? label(RuleStats.AGES.get(age)) : "older",
+            stats.byAge()[age]);
+      }
+    }
+    return new RuleStatus(
+        rule.name(),
+        rule.version(),
+        Math.max(0, cutNs),
+        stats == null ? 0 : stats.matches(),
+        wait == null ? -1 : wait.lane(),
+        wait == null ? "" : wait.type(),
+        byState,
+        byAge);
+  }
+
+  private static String label(Duration age) {
+    if (age.toDays() > 0) {
+      return age.toDays() + "d";
+    }
+    return age.toHours() > 0 ? age.toHours() + "h" : age.toMinutes() + "m";
+  }
+}

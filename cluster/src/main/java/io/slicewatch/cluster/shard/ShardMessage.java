@@ -1,0 +1,34 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.feed.FeedMessage.Subscription;
+import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
+import java.util.Map;
+
+/** What copies say to each other and to their node's dispatcher. */
+public interface ShardMessage extends Message {
+  /**
+   * A copy's subscriptions, by lane.
+   *
+   * @param urgent whether a feed is waiting for them
+   */
+  record Following(long copy, Map<Integer, Subscription> byLane, boolean urgent)
+      implements ShardMessage {}
+
+  /**
+   * Asks a running copy for a page of its state in a range of positions. Page 0 starts a snapshot,
+   * and only the next page or the last one again may be asked for.
+   */
+  record FetchState(long transfer, long firstPosition, long lastPosition, int page)
+      implements ShardMessage {}
+
+  /** Some chunks of a {@link StateWriter}. */
+  record StatePage(long transfer, int page, List<byte[]> chunks, boolean last)
+      implements ShardMessage {}
+
+  /** The copy has no state to give now, or has forgotten this transfer. */
+  record StateRefused(long transfer) implements ShardMessage {}
+
+  /** The digest of a range's state with every rule's cut at one time. */
+  record Digest(long cutNs, long digest) implements ShardMessage {}
+}

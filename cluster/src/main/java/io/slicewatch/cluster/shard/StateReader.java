@@ -1,0 +1,80 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Restore;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds an engine from the chunks of a {@link StateWriter}. It throws {@link
+ * IllegalArgumentException} if they are of no use, and the caller then closes it.
+ */
+final class StateReader {
+  /** An engine, and the offsets from which the lanes must be read to go on with it. */
+  record Part(Engine engine, Map<Integer, Long> offsets) {}
+
+  /** The state is from a change that this node has not heard of, so it may be of use later. */
+  static final class TooNewException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    TooNewException(int change) {
+      super("it follows change " + change + ", which this node does not know to be in force");
+    }
+  }
+
+  private final Home home;
+  private final Engine engine;
+  private final Restore restore;
+  private final int change;
+  private @Nullable StateHeader header;
+  private int verdictBatches;
+
+  StateReader(Home home, PositionRange range) {
+    this.home = home;
+    this.change = home.change();
+    this.engine = home.newEngine(range);
+    this.restore = engine.restore();
+  }
+
+  void add(byte[] chunk) {
+    if (header == null) {
+      header = check(Codec.decode(chunk, StateHeader.class));
+    } else if (verdictBatches < header.verdictBatches()) {
+      verdictBatches++;
+      home.publisher.restore(chunk);
+    } else {
+      restore.add(chunk);
+    }
+  }
+
+  private StateHeader check(StateHeader read) {
+    if (read.version() != StateHeader.VERSION) {
+      throw new IllegalArgumentException("it has format version " + read.version());
+    }
+    if (!new PositionRange(read.firstPosition(), read.lastPosition()).contains(engine.range())) {
+      throw new IllegalArgumentException("it is of another range");
+    }
+    if (read.change() > change) {
+      throw new TooNewException(read.change());
+    }
+    if (!home.canReadFrom(read.offsets())) {
+      throw new IllegalArgumentException("the lanes no longer reach back to it");
+    }
+    return read;
+  }
+
+  Part finish() {
+    if (header == null) {
+      throw new IllegalArgumentException("it is empty");
+    }
+    restore.finish();
+    return new Part(engine, header.offsets());
+  }
+
+  /** Gives up before {@link #finish} has returned. */
+  void close() {
+    engine.close();
+  }
+}
