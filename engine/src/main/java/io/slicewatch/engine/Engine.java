@@ -1,6 +1,7 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
@@ -22,9 +23,8 @@ public interface Engine extends Instances, AutoCloseable {
   long BEGINNING = Long.MIN_VALUE;
 
   /** Makes an empty engine, which holds no memory off the heap until it has a row. */
-  @SuppressWarnings("DoNotCallSuggester")
   static Engine create(Program program, PositionRange range, Sources sources, VerdictSink sink) {
-    throw new UnsupportedOperationException("the rows are not written yet");
+    return new RowEngine(program, range, sources, sink, RowEngine.FAMILY_SIZE);
   }
 
   /** Applies events to some of the rules, firing each rule's earlier timers before each event. */
@@ -61,6 +61,19 @@ public interface Engine extends Instances, AutoCloseable {
 
   /** Returns the memory that rows, indexes and timers take, slack included. */
   long bytes();
+
+  /** Returns the size of the pages that are in the cold store. */
+  long coldBytes();
+
+  /** Gives the engine a place for idle rows, which it closes when it is closed. Call it once. */
+  void useColdStore(ColdStore store);
+
+  /**
+   * Sets how much memory the engine may use before it sends idle rows to its cold store, which it
+   * must have. Indexes stay in memory, at about 13 bytes a row. If they need more than the limit,
+   * {@link #bytes} stays above it, and the owner should refuse more events.
+   */
+  void setMemoryLimit(long bytes);
 
   /** Counts instances and matches, for each rule that has had either. It reads no row. */
   List<RuleStats> stats();

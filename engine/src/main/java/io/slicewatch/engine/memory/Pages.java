@@ -1,0 +1,253 @@
+package io.slicewatch.engine.memory;
+
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.engine.ColdStore;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbered pages whose contents can move: to another block, or out to a {@link ColdStore} and back.
+ *
+ * <p>This is virtual memory in small. Indexes, lists and timers name rows by page, so all of them
+ * reach a cold row without knowing that it is cold: asking for its address brings the page back.
+ * Pages leave or move only when the owner says so, and addresses stay good until then.
+ *
+ * <p>A page is one block, unless a single row needs more. Each has a count for its owner, kept
+ * beside the block's number so that one cache line serves both.
+ */
+public final class Pages implements AutoCloseable {
+  /** Page numbers fit 22 bits, which is 16 GiB of rows. Page 0 is never used. */
+  public static final int MAX_PAGES = 1 << 22;
+
+  private static final int LARGE = -1;
+  private static final int COLD = -2;
+  private static final int TOUCHED = 1 << 30;
+
+  private final Slabs slabs;
+  private final BitSet used = new BitSet();
+  private final BitSet resident = new BitSet();
+  private final Map<Integer, MemorySegment> large = new HashMap<>();
+  private final Map<Integer, Integer> coldLargeBytes = new HashMap<>();
+
+  /** For each page: its block, LARGE or COLD; then its count and the TOUCHED bit. */
+  private int[] table = new int[16];
+
+  private int lowestFree = 1;
+  private int residentPages;
+  private long largeBytes;
+  private long coldBytes;
+  private @Nullable ColdStore store;
+  private byte[] transfer = {};
+  private MemorySegment window = MemorySegment.NULL;
+
+  public Pages(Slabs slabs) {
+    this.slabs = slabs;
+  }
+
+  /** Returns a new page of at least this size, with a count of 0. */
+  public int allocate(int bytes) {
+    int page = used.nextClearBit(lowestFree);
+    if (page >= MAX_PAGES) {
+      throw new IllegalStateException("one engine cannot hold more than 16 GiB of rows");
+    }
+    if (2 * page >= table.length) {
+      table = Arrays.copyOf(table, 2 * (page + page / 2));
+    }
+    used.set(page);
+    lowestFree = page + 1;
+    place(page, bytes);
+    table[2 * page + 1] = TOUCHED;
+    return page;
+  }
+
+  public void free(int page) {
+    if (isCold(page)) {
+      leaveStore(page);
+    } else {
+      displace(page);
+    }
+    used.clear(page);
+    lowestFree = Math.min(lowestFree, page);
+  }
+
+  /** Returns where a page is, bringing it back first if it is cold. */
+  public long address(int page) {
+    int block = table[2 * page];
+    table[2 * page + 1] |= TOUCHED;
+    return block >= 0 ? slabs.address(block) : unusualAddress(page);
+  }
+
+  /** Returns where an ordinary page is if it is in memory, and otherwise 0. */
+  public long addressIfNear(int page) {
+    int block = table[2 * page];
+    return block >= 0 ? slabs.address(block) : 0;
+  }
+
+  /** Returns where a page can be read until the next call of this. A cold page stays cold. */
+  public long peek(int page) {
+    if (!isCold(page)) {
+      int block = table[2 * page];
+      return block >= 0 ? slabs.address(block) : unusualAddress(page);
+    }
+    int bytes = bytes(page);
+    if (window.byteSize() < bytes) {
+      window = Arena.ofAuto().allocate(bytes);
+    }
+    fetch(page, window.address(), bytes);
+    return window.address();
+  }
+
+  /** Returns a new page with the same contents. */
+  public int copy(int page) {
+    int bytes = bytes(page);
+    int copy = allocate(bytes);
+    Memory.copy(peek(page), address(copy), bytes);
+    return copy;
+  }
+
+  public int count(int page) {
+    return table[2 * page + 1] & ~TOUCHED;
+  }
+
+  /** Changes a page's count, and returns the new one. */
+  public int addToCount(int page, int change) {
+    table[2 * page + 1] += change;
+    return count(page);
+  }
+
+  /** Tells whether {@link #address} was asked for the page since the last call of this. */
+  public boolean takeTouched(int page) {
+    boolean touched = (table[2 * page + 1] & TOUCHED) != 0;
+    table[2 * page + 1] &= ~TOUCHED;
+    return touched;
+  }
+
+  /** Returns the first page in use from this number on, or a negative number. */
+  public int nextInUse(int page) {
+    return used.nextSetBit(page);
+  }
+
+  /** Does the same for pages that are in memory. */
+  public int nextResident(int page) {
+    return resident.nextSetBit(page);
+  }
+
+  public int residentPages() {
+    return residentPages;
+  }
+
+  /** See {@link Slabs#settle}. */
+  public void settle(int page) {
+    if (table[2 * page] >= 0) {
+      table[2 * page] = slabs.settle(table[2 * page]);
+    }
+  }
+
+  /** Sets the store for {@link #spill}, which this now owns. */
+  public void useStore(ColdStore coldStore) {
+    if (store != null) {
+      throw new IllegalStateException("the engine already has a cold store");
+    }
+    store = coldStore;
+  }
+
+  public boolean isCold(int page) {
+    return table[2 * page] == COLD;
+  }
+
+  /** Moves a page that is in memory to the store. */
+  public void spill(int page) {
+    int bytes = bytes(page);
+    Memory.read(peek(page), transfer(bytes), 0, bytes);
+    requireNonNull(store).put(page, transfer);
+    displace(page);
+    table[2 * page] = COLD;
+    coldBytes += bytes;
+    if (bytes > Slabs.BLOCK_BYTES) {
+      coldLargeBytes.put(page, bytes);
+    }
+  }
+
+  /** Returns the size of the pages that are in memory but not in slabs, and of the page table. */
+  public long otherBytes() {
+    return largeBytes + (long) table.length * Integer.BYTES;
+  }
+
+  public long coldBytes() {
+    return coldBytes;
+  }
+
+  @Override
+  public void close() {
+    large.clear();
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  private int bytes(int page) {
+    return switch (table[2 * page]) {
+      case LARGE -> (int) requireNonNull(large.get(page)).byteSize();
+      case COLD -> coldLargeBytes.getOrDefault(page, Slabs.BLOCK_BYTES);
+      default -> Slabs.BLOCK_BYTES;
+    };
+  }
+
+  private long unusualAddress(int page) {
+    if (table[2 * page] == LARGE) {
+      return requireNonNull(large.get(page)).address();
+    }
+    int bytes = bytes(page);
+    place(page, bytes);
+    long address = peek(page);
+    fetch(page, address, bytes);
+    leaveStore(page);
+    return address;
+  }
+
+  private void fetch(int page, long address, int bytes) {
+    requireNonNull(store).get(page, transfer(bytes));
+    Memory.write(address, transfer, 0, bytes);
+  }
+
+  private void leaveStore(int page) {
+    requireNonNull(store).delete(page);
+    Integer bytes = coldLargeBytes.remove(page);
+    coldBytes -= bytes == null ? Slabs.BLOCK_BYTES : bytes;
+  }
+
+  private void place(int page, int bytes) {
+    resident.set(page);
+    residentPages++;
+    if (bytes <= Slabs.BLOCK_BYTES) {
+      table[2 * page] = slabs.allocate();
+    } else {
+      table[2 * page] = LARGE;
+      large.put(page, Arena.ofAuto().allocate(bytes));
+      largeBytes += bytes;
+    }
+  }
+
+  private void displace(int page) {
+    resident.clear(page);
+    residentPages--;
+    if (table[2 * page] == LARGE) {
+      largeBytes -= requireNonNull(large.remove(page)).byteSize();
+    } else {
+      slabs.free(table[2 * page]);
+    }
+  }
+
+  private byte[] transfer(int bytes) {
+    if (transfer.length != bytes) {
+      transfer = new byte[bytes];
+    }
+    return transfer;
+  }
+}

@@ -1,0 +1,155 @@
+package io.slicewatch.engine.memory;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out aligned blocks of 4 KiB, by number, from slabs of memory.
+ *
+ * <p>The first slabs are small, so that a small engine is cheap. The rest are huge pages. The
+ * lowest free block is always taken, and owners {@linkplain #settle settle} blocks that are left
+ * high up after a peak, so the top slabs empty and go back to the system.
+ */
+public final class Slabs implements AutoCloseable {
+  public static final int BLOCK_BYTES = 4096;
+
+  private static final int SLAB_SHIFT = 9;
+  private static final int SLAB_BLOCKS = 1 << SLAB_SHIFT;
+  private static final int[] SMALL_SLAB_BLOCKS = {8, 32, 128};
+  private static final boolean LINUX = "Linux".equals(System.getProperty("os.name"));
+
+  /** Memory, and what keeps it alive or frees it early. */
+  private static final class Slab {
+    private @Nullable MemorySegment collected;
+    private Cleaner.@Nullable Cleanable mapped;
+    private int usedBlocks;
+  }
+
+  /** Starts its thread only once some engine is large. */
+  private static final class Unmapper {
+    private static final Cleaner CLEANER = Cleaner.create();
+  }
+
+  private final BitSet used = new BitSet();
+  private long[] bases = new long[4];
+  private @Nullable Slab[] slabs = new Slab[4];
+  private int lowestFree;
+  private int usedBlocks;
+  private long heldBytes;
+
+  /** Returns a block with whatever it last held. */
+  public int allocate() {
+    int block = used.nextClearBit(lowestFree);
+    while ((block & (SLAB_BLOCKS - 1)) >= blocksOf(block >>> SLAB_SHIFT)) {
+      block = used.nextClearBit((block | (SLAB_BLOCKS - 1)) + 1);
+    }
+    slab(block >>> SLAB_SHIFT).usedBlocks++;
+    used.set(block);
+    usedBlocks++;
+    lowestFree = block + 1;
+    return block;
+  }
+
+  public void free(int block) {
+    slab(block >>> SLAB_SHIFT).usedBlocks--;
+    used.clear(block);
+    usedBlocks--;
+    lowestFree = Math.min(lowestFree, block);
+  }
+
+  public long address(int block) {
+    return bases[block >>> SLAB_SHIFT] + (long) (block & (SLAB_BLOCKS - 1)) * BLOCK_BYTES;
+  }
+
+  /** Moves a block's contents lower if it alone could keep a slab, and returns its number. */
+  public int settle(int block) {
+    if (block >>> SLAB_SHIFT <= SMALL_SLAB_BLOCKS.length + ((usedBlocks * 9L / 8) >>> SLAB_SHIFT)) {
+      return block;
+    }
+    int lower = allocate();
+    Memory.copy(address(block), address(lower), BLOCK_BYTES);
+    free(block);
+    return lower;
+  }
+
+  /**
+   * Gives empty slabs back to the system, but for one that the next blocks will come from. Tells
+   * whether there were any.
+   */
+  public boolean trim() {
+    long heldBefore = heldBytes;
+    boolean keepOne = true;
+    for (int i = 0; i < slabs.length; i++) {
+      Slab slab = slabs[i];
+      if (slab != null && slab.usedBlocks == 0) {
+        if (!keepOne) {
+          release(i, slab);
+        }
+        keepOne = false;
+      }
+    }
+    return heldBytes < heldBefore;
+  }
+
+  /** Returns the size of the blocks that are in use. */
+  public long usedBytes() {
+    return (long) usedBlocks * BLOCK_BYTES;
+  }
+
+  /** Returns the memory taken from the system. */
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  @Override
+  public void close() {
+    for (int i = 0; i < slabs.length; i++) {
+      Slab slab = slabs[i];
+      if (slab != null) {
+        release(i, slab);
+      }
+    }
+  }
+
+  private static int blocksOf(int slab) {
+    return slab < SMALL_SLAB_BLOCKS.length ? SMALL_SLAB_BLOCKS[slab] : SLAB_BLOCKS;
+  }
+
+  private Slab slab(int index) {
+    Slab slab = index < slabs.length ? slabs[index] : null;
+    return slab != null ? slab : acquire(index);
+  }
+
+  private Slab acquire(int index) {
+    if (index >= slabs.length) {
+      slabs = Arrays.copyOf(slabs, 2 * index);
+      bases = Arrays.copyOf(bases, 2 * index);
+    }
+    Slab slab = new Slab();
+    int bytes = blocksOf(index) * BLOCK_BYTES;
+    if (LINUX && bytes == HugePages.BYTES) {
+      long address = HugePages.map();
+      slab.mapped = Unmapper.CLEANER.register(slab, () -> HugePages.unmap(address));
+      bases[index] = address;
+    } else {
+      slab.collected = Arena.ofAuto().allocate(bytes, BLOCK_BYTES);
+      bases[index] = slab.collected.address();
+    }
+    slabs[index] = slab;
+    heldBytes += bytes;
+    return slab;
+  }
+
+  private void release(int index, Slab slab) {
+    if (slab.mapped != null) {
+      slab.mapped.clean();
+    }
+    slabs[index] = null;
+    bases[index] = 0;
+    heldBytes -= (long) blocksOf(index) * BLOCK_BYTES;
+  }
+}

@@ -1,0 +1,58 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import java.util.zip.CRC32C;
+
+/**
+ * The envelope of a snapshot's chunks.
+ *
+ * <pre>
+ * chunk  = version, kind, its number in the snapshot, body, CRC32C of all that in 8 bytes
+ * HEAD   = seed, range, each rule's cut, what the gap hooks saved
+ * ROWS   = { rule's index, rule's key, level, { a row as in RowCodec, its keys }, 0 }
+ * END    = how many rows there were
+ * </pre>
+ */
+final class Chunks {
+  static final int HEAD = 0;
+  static final int ROWS = 1;
+  static final int END = 2;
+
+  private static final int VERSION = 1;
+
+  private Chunks() {}
+
+  static void start(ByteWriter out, int kind, int number) {
+    out.clear();
+    out.writeByte(VERSION);
+    out.writeByte(kind);
+    out.writeVarint(number);
+  }
+
+  static byte[] seal(ByteWriter out) {
+    out.writeLong(checksum(out.array(), out.size()));
+    return out.toArray();
+  }
+
+  /** Checks a chunk, and returns a reader that is at its kind. */
+  static ByteReader open(byte[] chunk) {
+    int length = chunk.length - Long.BYTES;
+    if (length < 1
+        || new ByteReader(chunk, length, Long.BYTES).readLong() != checksum(chunk, length)) {
+      throw new IllegalArgumentException("a chunk of a snapshot is damaged");
+    }
+    ByteReader in = new ByteReader(chunk, 0, length);
+    int version = in.readByte();
+    if (version != VERSION) {
+      throw new IllegalArgumentException("a snapshot has the unknown format " + version);
+    }
+    return in;
+  }
+
+  private static long checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return crc.getValue();
+  }
+}

@@ -1,0 +1,190 @@
+package io.slicewatch.engine.rows;
+
+import static io.slicewatch.engine.rows.RowStore.NONE;
+
+import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups of one kin's families, and the moves that make a parent's event cost by states.
+ *
+ * <p>When a line treats every member alike, the groups in a state are joined and given a new state,
+ * deadline and evidence, and no row is touched. A row learns of it when it next takes a step of its
+ * own. The timers that rows had before go stale, and are swept as their pages come due. Rows of a
+ * group that ended are removed a few at a time.
+ *
+ * <p>A table may have several kins, and a move in one leaves the others' groups out of date. So
+ * only one kin at a time may have moved groups, and the others step their members one by one
+ * meanwhile.
+ */
+final class Groups {
+  /** Smaller groups are joined by marking their rows again, which frees the group at once. */
+  private static final int REMARK_BELOW = 8;
+
+  private final Kin kin;
+  private final Table table;
+  private final RowStore store;
+  private final Numbered<Group> groups = new Numbered<>();
+  private int movedRoots;
+
+  Groups(Kin kin) {
+    this.kin = kin;
+    this.table = kin.table;
+    this.store = table.store;
+  }
+
+  Group root(int mark) {
+    return groups.get(~mark).root();
+  }
+
+  /** Tells whether groups hold the true states of their members, and so may move. */
+  boolean areCurrent() {
+    return table.movedKin == null || kin.equals(table.movedKin);
+  }
+
+  /** Puts a row at the end of the loose group for the state that it stores. */
+  void join(Family family, int ref, long address, long weight) {
+    int slot = RowLayout.isOverflowed(address) ? family.idleSlot() : RowLayout.state(address);
+    Group group = family.groups[slot];
+    if (group == null || group.moved) {
+      group = new Group(groups.reserve(), family);
+      groups.put(group.id, group);
+      family.attach(group, slot);
+      store.kinBytes += Group.HEAP_BYTES;
+      group.head = ref;
+    } else {
+      kin.setNext(store.address(group.tail), ref);
+    }
+    kin.setLinks(address, group.tail, NONE, ~group.id);
+    group.tail = ref;
+    group.size++;
+    group.holders++;
+    group.weight += weight;
+    group.digest += weight * table.storedDigestFactor(address);
+    family.size++;
+  }
+
+  /** Takes a row out of its group, and returns its family, which may now be empty. */
+  Family leave(long address, long weight) {
+    Group named = groups.get(~kin.mark(address));
+    Group root = named.root();
+    if (kin.previous(address) == NONE) {
+      root.head = kin.next(address);
+    }
+    if (kin.next(address) == NONE) {
+      root.tail = kin.previous(address);
+    }
+    kin.unlink(address);
+    root.weight -= weight;
+    root.digest -= weight * (root.moved ? factor(root.move) : table.storedDigestFactor(address));
+    root.family.size--;
+    if (--root.size == 0) {
+      withdraw(root);
+    }
+    release(named);
+    return root.family;
+  }
+
+  /** Joins all the groups in one slot, and returns the result for {@link #move}. */
+  Group gather(Group first) {
+    Group all = first;
+    Group other = first.next;
+    withdraw(first);
+    while (other != null) {
+      Group next = other.next;
+      withdraw(other);
+      all = unite(all, other);
+      other = next;
+    }
+    return all;
+  }
+
+  /** Takes a group out of its family's slot and out of the timers, for {@link #move}. */
+  void withdraw(Group group) {
+    group.family.detach(group);
+    table.run.timers.schedule(group, Timer.NEVER);
+    if (group.moved && --movedRoots == 0) {
+      table.movedKin = null;
+    }
+    group.moved = false;
+  }
+
+  /** Takes a withdrawn group from its state to another, or to {@link Line#DONE}. */
+  void move(Group group, int target, long deadlineNs, long timeNs, long cause) {
+    group.move.state = group.slot;
+    group.move.enter(target, target == Line.DONE ? Timer.NEVER : deadlineNs, timeNs, cause);
+    table.countByState[group.slot] -= group.size;
+    table.digest -= group.digest;
+    group.digest = group.weight * factor(group.move);
+    table.digest += group.digest;
+    group.moved = true;
+    movedRoots++;
+    table.movedKin = kin;
+    if (target == Line.DONE) {
+      group.family.attach(group, group.family.idleSlot());
+      store.endedGroups.add(group);
+    } else {
+      group.family.attach(group, target);
+      table.countByState[target] += group.size;
+      table.run.timers.schedule(group, deadlineNs);
+    }
+  }
+
+  /** Returns, for each group's number, a copy of the move that now overrules its rows, if any. */
+  @Nullable Row[] copyMoves() {
+    @Nullable Row[] moves = new Row[groups.limit()];
+    groups.forEach(group -> {
+      Group root = group.root();
+      if (root.moved) {
+        Row copy = new Row();
+        copy.follow(root.move);
+        moves[group.id] = copy;
+      }
+    });
+    return moves;
+  }
+
+  void clear() {
+    store.endedGroups.removeIf(group -> kin.equals(group.family.kin));
+    store.kinBytes -= (long) groups.size() * Group.HEAP_BYTES;
+  }
+
+  private Group unite(Group one, Group other) {
+    boolean remark = Math.min(one.size, other.size) < REMARK_BELOW;
+    boolean oneSurvives = remark ? one.size >= other.size : one.rank >= other.rank;
+    Group root = oneSurvives ? one : other;
+    Group child = oneSurvives ? other : one;
+    if (remark) {
+      for (int ref = child.head; ref != NONE; ref = kin.next(store.address(ref))) {
+        store.beforeChange(RowStore.pageOf(ref));
+        long address = store.address(ref);
+        release(groups.get(~kin.mark(address)));
+        kin.setMark(address, ~root.id);
+      }
+      root.holders += child.size;
+    } else {
+      child.parent = root;
+      root.holders++;
+      root.rank = Math.max(root.rank, child.rank + 1);
+    }
+    kin.setNext(store.address(root.tail), child.head);
+    kin.setPrevious(store.address(child.head), root.tail);
+    root.tail = child.tail;
+    root.size += child.size;
+    root.weight += child.weight;
+    root.digest += child.digest;
+    return root;
+  }
+
+  private void release(Group named) {
+    for (Group group = named; group != null && --group.holders == 0; group = group.parent) {
+      groups.remove(group.id);
+      store.kinBytes -= Group.HEAP_BYTES;
+    }
+  }
+
+  private static long factor(Row move) {
+    return move.state == Line.DONE ? 0 : move.digestFactor();
+  }
+}

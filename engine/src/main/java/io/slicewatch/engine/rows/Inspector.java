@@ -1,0 +1,189 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.RuleVersion;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads rows out as plain values. It changes nothing, and may be called in the middle of a step.
+ */
+final class Inspector {
+  private final RowStore store;
+  private final Sources sources;
+  private @Nullable Frame scratch;
+
+  Inspector(RowStore store, Sources sources) {
+    this.store = store;
+    this.sources = sources;
+  }
+
+  @Nullable Instance find(RuleRun run, Binding binding) {
+    for (Table table : run.tables) {
+      if (table.mask == binding.mask()) {
+        int ref = table.find(keys(run, binding));
+        return ref != RowStore.NONE && isLive(table, ref) ? instance(table, ref) : null;
+      }
+    }
+    return null;
+  }
+
+  void forEachContaining(RuleRun run, Binding binding, Consumer<Instance> visitor) {
+    Instance exact = find(run, binding);
+    if (exact != null) {
+      visitor.accept(exact);
+    }
+    for (Table table : run.tables) {
+      if (table.mask == binding.mask() || (binding.mask() & ~table.mask) != 0) {
+        continue;
+      }
+      Kin kin = table.kin(binding.mask());
+      BoundKeys keys = keys(run, binding);
+      if (kin != null) {
+        kin.forEachRow(kin.find(keys), ref -> visitIfLive(table, ref, visitor));
+      } else {
+        table.shelves.forEach(page -> scan(page, keys, binding.mask(), visitor));
+      }
+    }
+  }
+
+  void forEachDue(RuleRun run, long untilNs, Consumer<Instance> visitor) {
+    run.timers.forEachDue(
+        untilNs,
+        due -> {
+          switch (due) {
+            case RowPage page -> visitDue(page, untilNs, visitor);
+            case Group group -> {
+              Kin kin = group.family.kin;
+              kin.forEachFrom(group.head, ref -> visitor.accept(instance(kin.table, ref)));
+            }
+          }
+        });
+  }
+
+  /** Copies a live row. */
+  Instance instance(Table table, int ref) {
+    RuleVersion rule = table.run.rule;
+    long address = store.address(ref);
+    Row row = new Row();
+    table.read(address, row);
+    BoundKeys keys = new BoundKeys();
+    table.loadKeys(address, keys);
+    long[] numbers = new long[rule.variables().count()];
+    List<String> texts = new ArrayList<>(numbers.length);
+    if (numbers.length > 0) {
+      Frame frame = scratch == null ? new Frame() : scratch;
+      scratch = frame;
+      table.layout.readVariables(address, frame);
+      for (int i = 0; i < numbers.length; i++) {
+        boolean isText = rule.variables().isText(i);
+        numbers[i] = isText ? 0 : frame.number(i);
+        int length = isText ? frame.textLength(i) : 0;
+        texts.add(new String(frame.textBytes(i), 0, length, StandardCharsets.UTF_8));
+      }
+    }
+    return new Instance(
+        rule,
+        keys.toBinding(table.mask),
+        row.state,
+        numbers,
+        texts,
+        row.deadlineNs,
+        row.overflowed,
+        evidence(table, row));
+  }
+
+  /** Returns the steps that a row remembers, oldest first, in a list that the caller may add to. */
+  List<Evidence> evidence(Table table, Row row) {
+    RuleVersion rule = table.run.rule;
+    List<Evidence> evidence = new ArrayList<>(4);
+    boolean openedIsListed =
+        isOpening(row, row.enteredNs, row.enteredCause)
+            || isOpening(row, row.changedNs, row.changedCause);
+    if (row.openedNs != Row.NO_TIME && !openedIsListed) {
+      // Only an instance of the first level is sure to have started fresh.
+      String from = table.level == 0 ? rule.stateName(0) : "";
+      evidence.add(event(rule, row.openedNs, row.openedCause, from, Cause.state(row.openedCause)));
+    }
+    if (row.enteredNs != Row.NO_TIME) {
+      int from = Cause.state(row.enteredCause);
+      evidence.add(
+          Cause.source(row.enteredCause) == Cause.TIMER
+              ? Verdicts.evidence(rule, row.enteredNs, from, row.state)
+              : event(rule, row.enteredNs, row.enteredCause, rule.stateName(from), row.state));
+    }
+    if (row.changedNs != Row.NO_TIME) {
+      String state = rule.stateName(row.state);
+      evidence.add(event(rule, row.changedNs, row.changedCause, state, row.state));
+    }
+    evidence.sort(Comparator.comparingLong(Evidence::timeNs));
+    return evidence;
+  }
+
+  private static boolean isOpening(Row row, long timeNs, long cause) {
+    return timeNs == row.openedNs
+        && Cause.source(cause) == Cause.source(row.openedCause)
+        && Cause.trigger(cause) == Cause.trigger(row.openedCause);
+  }
+
+  private Evidence event(RuleVersion rule, long timeNs, long cause, String from, int to) {
+    return new Evidence.Event(
+        rule.rule().triggers().get(Cause.trigger(cause)).event(),
+        sources.name(Cause.source(cause)),
+        timeNs,
+        from,
+        rule.stateName(to),
+        Map.of(),
+        "");
+  }
+
+  private void scan(RowPage page, BoundKeys keys, int mask, Consumer<Instance> visitor) {
+    Table table = page.table;
+    table.forEachRow(
+        page,
+        ref -> {
+          if (keys.matches(mask, store.address(ref) + table.layout.keysOffset, table.mask)) {
+            visitIfLive(table, ref, visitor);
+          }
+        });
+  }
+
+  private void visitDue(RowPage page, long untilNs, Consumer<Instance> visitor) {
+    Table table = page.table;
+    table.forEachRow(
+        page,
+        ref -> {
+          long address = store.address(ref);
+          if (table.movedGroup(address) == null && table.layout.deadlineNs(address) <= untilNs) {
+            visitor.accept(instance(table, ref));
+          }
+        });
+  }
+
+  private void visitIfLive(Table table, int ref, Consumer<Instance> visitor) {
+    if (isLive(table, ref)) {
+      visitor.accept(instance(table, ref));
+    }
+  }
+
+  private boolean isLive(Table table, int ref) {
+    return table.state(store.address(ref)) != Line.DONE;
+  }
+
+  private static BoundKeys keys(RuleRun run, Binding binding) {
+    BoundKeys keys = new BoundKeys();
+    keys.view(binding.keys(), 0, binding.mask(), run.program);
+    return keys;
+  }
+}

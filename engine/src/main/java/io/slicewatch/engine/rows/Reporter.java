@@ -1,0 +1,111 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.GapHooks;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns failed steps into verdicts, and hands them to the sink or to the reasoning about gaps. */
+final class Reporter {
+  private static final String OVERFLOW_MESSAGE = "a step's arithmetic overflowed";
+  private static final String OVERFLOW_REASON =
+      Verdicts.OVERFLOW
+          + ": a result did not fit its type, so the step had no effect and this instance takes no"
+          + " more";
+
+  private final RowEngine engine;
+  private final Inspector inspector;
+  private final Watchers watchers;
+  private final VerdictSink sink;
+  private EventBlock block = new EventBlock(0);
+  private int event;
+
+  Reporter(RowEngine engine, Inspector inspector, Watchers watchers, VerdictSink sink) {
+    this.engine = engine;
+    this.inspector = inspector;
+    this.watchers = watchers;
+    this.sink = sink;
+  }
+
+  /** Names the event of the steps that follow. */
+  void setEvent(EventBlock currentBlock, int currentEvent) {
+    block = currentBlock;
+    event = currentEvent;
+  }
+
+  boolean watchesTimers(RuleRun run) {
+    return watchers.interest(run.index) == GapHooks.TIMERS;
+  }
+
+  void beforeTimer(Table table, int ref) {
+    watchers.tell(table.run.index, hooks -> hooks.beforeTimer(inspector.instance(table, ref)));
+  }
+
+  /** Reports a {@code fail}. The row is as it was before the step; a timer has no route. */
+  void violation(
+      Table table,
+      BoundKeys keys,
+      Row row,
+      @Nullable Route route,
+      long timeNs,
+      int target,
+      String message) {
+    report(table, keys, row, route, timeNs, new Outcome(Verdict.Kind.VIOLATION, target, message));
+  }
+
+  void overflow(Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs) {
+    Outcome outcome = new Outcome(Verdict.Kind.INCONCLUSIVE, Line.STAY, OVERFLOW_MESSAGE);
+    report(table, keys, row, route, timeNs, outcome);
+  }
+
+  private record Outcome(Verdict.Kind kind, int target, String message) {}
+
+  private void report(
+      Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs, Outcome outcome) {
+    RuleVersion rule = table.run.rule;
+    boolean owned =
+        (route != null && route.isReader())
+            || engine.range().contains(rule.layout().firstPosition(table.mask, keys.hashes));
+    boolean watched = watchers.interest(rule.index()) != GapHooks.IDLE;
+    if (!owned && !watched) {
+      return;
+    }
+    Binding binding = keys.toBinding(table.mask);
+    List<Evidence> evidence = inspector.evidence(table, row);
+    VerdictId id;
+    if (route == null) {
+      id = Verdicts.id(outcome.kind(), binding, rule, timeNs);
+      evidence.add(Verdicts.evidence(rule, timeNs, row.state, outcome.target()));
+    } else {
+      id = Verdicts.id(outcome.kind(), binding, route, engine.sources(), block, event);
+      evidence.add(
+          Verdicts.evidence(route, engine.sources(), block, event, row.state, outcome.target()));
+    }
+    Verdict verdict =
+        new Verdict(
+            id,
+            outcome.kind(),
+            Verdicts.rule(engine.program(), rule, timeNs),
+            binding.toMap(rule),
+            timeNs,
+            timeNs,
+            outcome.message(),
+            List.copyOf(evidence),
+            outcome.kind() == Verdict.Kind.VIOLATION ? "" : OVERFLOW_REASON,
+            List.of());
+    if (watched) {
+      watchers.tell(rule.index(), hooks -> hooks.raised(rule.index(), binding, verdict, owned));
+    } else {
+      sink.accept(verdict);
+    }
+  }
+}

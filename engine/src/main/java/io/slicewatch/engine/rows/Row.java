@@ -1,0 +1,73 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.rules.program.Timer;
+
+/**
+ * An instance's state and evidence, read out of its row or about to be written to one. Its keys are
+ * in a {@link BoundKeys} and its variables in a frame.
+ */
+final class Row {
+  /** The time of something that has not happened. */
+  static final long NO_TIME = Long.MIN_VALUE;
+
+  int state;
+  boolean overflowed;
+  long deadlineNs;
+
+  /** The step that made the instance, or the one that it is a copy of. The state is that after. */
+  long openedNs;
+
+  long openedCause;
+
+  /** The last step with an arrow. The state is that before. */
+  long enteredNs;
+
+  long enteredCause;
+
+  /** The last step since then that only set variables. */
+  long changedNs;
+
+  long changedCause;
+
+  void makeFresh() {
+    state = 0;
+    overflowed = false;
+    deadlineNs = Timer.NEVER;
+    openedNs = NO_TIME;
+    openedCause = 0;
+    enteredNs = NO_TIME;
+    enteredCause = 0;
+    changedNs = NO_TIME;
+    changedCause = 0;
+  }
+
+  /** Takes an arrow. */
+  void enter(int target, long newDeadlineNs, long timeNs, long cause) {
+    enteredNs = timeNs;
+    enteredCause = Cause.in(cause, state);
+    changedNs = NO_TIME;
+    changedCause = 0;
+    state = target;
+    deadlineNs = newDeadlineNs;
+  }
+
+  /** Takes on the outcome of a move that the instance made as one of a group. */
+  void follow(Row move) {
+    state = move.state;
+    deadlineNs = move.deadlineNs;
+    enteredNs = move.enteredNs;
+    enteredCause = move.enteredCause;
+    changedNs = NO_TIME;
+    changedCause = 0;
+  }
+
+  /** Returns what the state and deadline add to a digest, for each unit of a row's weight. */
+  long digestFactor() {
+    return digestFactor(overflowed ? ~state : state, deadlineNs);
+  }
+
+  static long digestFactor(int state, long deadlineNs) {
+    long mixed = (deadlineNs + state * 0x9E37_79B9_7F4A_7C15L) * 0xD6E8_FEB8_6659_FD93L;
+    return mixed ^ (mixed >>> 32);
+  }
+}

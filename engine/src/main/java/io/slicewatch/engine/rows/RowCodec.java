@@ -1,0 +1,147 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
+import io.slicewatch.rules.program.Variables;
+import java.util.Arrays;
+
+/**
+ * One instance's state, evidence and variables in a snapshot. It knows nothing of pages or groups,
+ * so a snapshot does not depend on the layout of memory. One codec writes, or reads, one snapshot.
+ *
+ * <pre>
+ * row    = flags (never 0), state, each step that the flags name, [deadline], variables
+ * step   = time less that of the step before, source, trigger, state
+ * source = 0 for a timer; or its number in this snapshot, which the first time is followed by its
+ *          name and incarnation
+ * </pre>
+ *
+ * The first step of a row counts its time from the first step of the row before.
+ */
+final class RowCodec {
+  private static final int PRESENT = 1;
+  private static final int OVERFLOWED = 2;
+  private static final int ENTERED = 4;
+  private static final int CHANGED = 8;
+
+  private final Sources sources;
+
+  /** When writing, numbers by source. When reading, sources by number. */
+  private int[] mapped = new int[16];
+
+  private int sourceCount;
+  private long previousNs;
+
+  RowCodec(Sources sources) {
+    this.sources = sources;
+  }
+
+  void write(ByteWriter out, RuleVersion rule, Row row, Frame frame) {
+    boolean entered = row.enteredNs != Row.NO_TIME;
+    boolean changed = row.changedNs != Row.NO_TIME;
+    out.writeByte(
+        PRESENT
+            | (row.overflowed ? OVERFLOWED : 0)
+            | (entered ? ENTERED : 0)
+            | (changed ? CHANGED : 0));
+    out.writeVarint(row.state);
+    long baseNs = entered ? row.enteredNs : row.openedNs;
+    if (entered) {
+      writeStep(out, row.enteredNs - previousNs, row.enteredCause);
+      previousNs = baseNs;
+    }
+    writeStep(out, row.openedNs - previousNs, row.openedCause);
+    previousNs = baseNs;
+    if (changed) {
+      writeStep(out, row.changedNs - baseNs, row.changedCause);
+    }
+    if (rule.timer(row.state).isComputed()) {
+      out.writeSigned(row.deadlineNs - baseNs);
+    }
+    Variables variables = rule.variables();
+    for (int i = 0; i < variables.count(); i++) {
+      if (variables.isText(i)) {
+        out.writeVarint(frame.textLength(i));
+        out.writeRaw(frame.textBytes(i), 0, frame.textLength(i));
+      } else {
+        out.writeSigned(frame.number(i));
+      }
+    }
+  }
+
+  /** Reads a row, or returns false at the 0 that ends a run of them. */
+  boolean read(ByteReader in, RuleVersion rule, Row row, Frame frame) {
+    int flags = in.readByte();
+    if (flags == 0) {
+      return false;
+    }
+    row.makeFresh();
+    row.overflowed = (flags & OVERFLOWED) != 0;
+    row.state = in.readCount();
+    if ((flags & ENTERED) != 0) {
+      previousNs += in.readSigned();
+      row.enteredNs = previousNs;
+      row.enteredCause = readCause(in);
+    }
+    row.openedNs = previousNs + in.readSigned();
+    row.openedCause = readCause(in);
+    previousNs = (flags & ENTERED) != 0 ? row.enteredNs : row.openedNs;
+    if ((flags & CHANGED) != 0) {
+      row.changedNs = previousNs + in.readSigned();
+      row.changedCause = readCause(in);
+    }
+    Timer timer = rule.timer(row.state);
+    if (timer.isComputed()) {
+      row.deadlineNs = previousNs + in.readSigned();
+    } else if (!row.overflowed) {
+      row.deadlineNs = timer.fixedDeadlineNs(row.enteredNs);
+    }
+    Variables variables = rule.variables();
+    for (int i = 0; i < variables.count(); i++) {
+      if (variables.isText(i)) {
+        int length = in.readCount();
+        frame.setText(i, in.array(), in.skip(length), length);
+      } else {
+        frame.setNumber(i, in.readSigned());
+      }
+    }
+    return true;
+  }
+
+  private void writeStep(ByteWriter out, long sinceNs, long cause) {
+    out.writeSigned(sinceNs);
+    int source = Cause.source(cause);
+    if (source == Cause.TIMER) {
+      out.writeByte(0);
+    } else if (source < mapped.length && mapped[source] != 0) {
+      out.writeVarint(mapped[source]);
+    } else {
+      map(source, ++sourceCount);
+      out.writeVarint(sourceCount);
+      out.writeBytes(sources.nameUtf8(source));
+      out.writeLong(sources.incarnation(source));
+    }
+    out.writeVarint(Cause.trigger(cause));
+    out.writeVarint(Cause.state(cause));
+  }
+
+  private long readCause(ByteReader in) {
+    int number = in.readCount();
+    if (number > sourceCount) {
+      int length = in.readCount();
+      map(++sourceCount, sources.intern(in.array(), in.skip(length), length, in.readLong()));
+    }
+    return Cause.of(number == 0 ? Cause.TIMER : mapped[number], in.readCount(), in.readCount());
+  }
+
+  private void map(int from, int to) {
+    if (from >= mapped.length) {
+      mapped = Arrays.copyOf(mapped, 2 * from);
+    }
+    mapped[from] = to;
+  }
+}

@@ -1,0 +1,351 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.GapHooks;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.RuleStats;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.Timer;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The engine: keeps each rule's cut, and puts events, timers and gaps in their order for it. A rule
+ * that no event has matched costs 13 bytes here and nothing anywhere else.
+ */
+public final class RowEngine implements Engine {
+  /** How many rows must share a partial binding before they are kept in groups. */
+  public static final int FAMILY_SIZE = 32;
+
+  private final PositionRange range;
+  private final Sources sources;
+  private final int familySize;
+  private final RowStore store = new RowStore();
+  private final Spiller spiller = new Spiller(store);
+  private final Tidier tidier = new Tidier(store);
+  private final BoundKeys keys = new BoundKeys();
+  private final List<RuleRun> started = new ArrayList<>();
+  private final Inspector inspector;
+  private final Watchers watchers;
+  private final Stepper stepper;
+  private final Timers timers;
+  private final Batch batch;
+  private Program program;
+  private @Nullable RuleRun[] runs = {};
+  private long[] cutsNs = {};
+  private boolean open = true;
+
+  /** Use {@link Engine#create}. Tests lower {@code familySize} to reach groups with few rows. */
+  public RowEngine(
+      Program program, PositionRange range, Sources sources, VerdictSink sink, int familySize) {
+    this.program = program;
+    this.range = range;
+    this.sources = sources;
+    this.familySize = familySize;
+    this.inspector = new Inspector(store, sources);
+    this.watchers = new Watchers(new NoGaps());
+    this.stepper = new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller);
+    this.timers = new Timers(store, stepper, spiller);
+    this.batch = new Batch(this, store);
+    setProgram(program);
+  }
+
+  @Override
+  public void apply(EventBlock block, BitSet rules) {
+    requireOpen();
+    try {
+      for (int next = 0; next < block.size(); ) {
+        next = batch.fill(block, next, rules);
+        for (int match = 0; match < batch.matches(); match++) {
+          apply(block, batch.event(match), batch.route(block, match));
+        }
+        tidier.afterSteps(batch.matches());
+        spiller.relieve();
+      }
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  private void apply(EventBlock block, int event, Route route) {
+    int rule = route.rule().index();
+    RuleRun run = run(rule);
+    long timeNs = block.timeNs(event);
+    if (timeNs <= cutsNs[rule]) {
+      throw new IllegalArgumentException(
+          "an event at %d is not after the cut of %s, %d"
+              .formatted(timeNs, run.rule, cutsNs[rule]));
+    }
+    if (run.timers.firstDueNs() < timeNs) {
+      timers.fire(run, timeNs - 1);
+    }
+    run.matches++;
+    if (block.flags(event) != 0) {
+      watchers.tell(rule, hooks -> hooks.lost(route, block, event));
+      return;
+    }
+    if (watchers.interest(rule) != GapHooks.IDLE) {
+      watchers.tell(rule, hooks -> hooks.beforeEvent(route, block, event));
+    }
+    batch.bind(block, event, route, keys);
+    stepper.applyEvent(run, route, keys, block, event);
+  }
+
+  @Override
+  public void apply(GapNotice notice, BitSet rules) {
+    requireOpen();
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      int index = rule;
+      if (notice.atNs() > BEGINNING) {
+        fireTimers(rule, notice.atNs() - 1);
+      }
+      watchers.tell(rule, hooks -> hooks.notice(index, notice));
+    }
+  }
+
+  @Override
+  public void advance(BitSet rules, long timeNs) {
+    requireOpen();
+    try {
+      for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+        if (timeNs > cutsNs[rule]) {
+          int index = rule;
+          fireTimers(rule, timeNs);
+          cutsNs[rule] = timeNs;
+          if (watchers.interest(rule) != GapHooks.IDLE) {
+            watchers.tell(rule, hooks -> hooks.advanced(index, timeNs));
+          }
+        }
+      }
+      tidier.afterAdvance(started);
+      spiller.relieve();
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  /** Fires a rule's timers up to a time, and forgets its rows if it is removed by then. */
+  private void fireTimers(int rule, long timeNs) {
+    RuleRun run = runs[rule];
+    if (run == null) {
+      return;
+    }
+    long removedNs = run.rule.untilNs();
+    timers.fire(run, Math.min(timeNs, removedNs - 1));
+    if (timeNs >= removedNs && removedNs != Timer.NEVER) {
+      for (Table table : run.tables) {
+        table.clear();
+      }
+      started.remove(run);
+      runs[rule] = null;
+    }
+  }
+
+  @Override
+  public long cutNs(int rule) {
+    return rule < cutsNs.length ? cutsNs[rule] : BEGINNING;
+  }
+
+  @Override
+  public void setProgram(Program next) {
+    int rules = next.rules().size();
+    for (RuleRun run : started) {
+      if (run.index >= rules || next.rule(run.index).key() != run.rule.key()) {
+        throw new IllegalArgumentException("the new program lacks " + run.rule);
+      }
+    }
+    program = next;
+    started.forEach(run -> run.setProgram(next));
+    runs = Arrays.copyOf(runs, rules);
+    growCuts(rules);
+    watchers.reset(rules);
+  }
+
+  @Override
+  public Snapshot snapshot(PositionRange part) {
+    requireOpen();
+    if (!range.contains(part)) {
+      throw new IllegalArgumentException(part + " is not inside " + range);
+    }
+    ByteWriter head = new ByteWriter(256);
+    head.writeVarint(cutsNs.length);
+    for (int rule = 0; rule < cutsNs.length; rule++) {
+      head.writeSigned(cutsNs[rule] - (rule == 0 ? 0 : cutsNs[rule - 1]));
+    }
+    head.writeBytes(watchers.hooks.snapshot(part));
+    return new SnapshotWriter(this, store, started, part, head.toArray());
+  }
+
+  /** Reads what {@link #snapshot} put in the head. */
+  void readHead(ByteReader in, boolean isFirst) {
+    int rules = in.readCount();
+    growCuts(rules);
+    long cutNs = 0;
+    for (int rule = 0; rule < rules; rule++) {
+      cutNs += in.readSigned();
+      if (!isFirst && cutNs != cutsNs[rule]) {
+        throw new IllegalArgumentException("snapshots with different cuts cannot be merged");
+      }
+      cutsNs[rule] = cutNs;
+    }
+    watchers.hooks.restore(in.readBytes());
+  }
+
+  @Override
+  public Restore restore() {
+    if (!started.isEmpty()) {
+      throw new IllegalStateException("only an empty engine can be restored");
+    }
+    return new SnapshotReader(this, spiller);
+  }
+
+  void restored() {
+    watchers.reset(runs.length);
+  }
+
+  @Override
+  public long digest(int rule) {
+    RuleRun run = runs[rule];
+    return (run == null ? 0 : run.digest()) + watchers.hooks.digest(rule);
+  }
+
+  @Override
+  public long rows() {
+    long ended = store.endedGroups.stream().mapToLong(group -> group.size).sum();
+    return store.liveRows - ended;
+  }
+
+  @Override
+  public long bytes() {
+    return store.slabs.heldBytes() + store.otherBytes();
+  }
+
+  @Override
+  public long coldBytes() {
+    return store.pages.coldBytes();
+  }
+
+  @Override
+  public void useColdStore(ColdStore coldStore) {
+    store.pages.useStore(coldStore);
+  }
+
+  @Override
+  public void setMemoryLimit(long bytes) {
+    spiller.setLimit(bytes);
+  }
+
+  @Override
+  public List<RuleStats> stats() {
+    return started.stream()
+        .map(run -> Census.stats(run, cutsNs[run.index]))
+        .sorted(Comparator.comparingInt(RuleStats::rule))
+        .toList();
+  }
+
+  @Override
+  public long[] sampleRows(int count) {
+    requireOpen();
+    return Census.sampleRows(started, store, count);
+  }
+
+  @Override
+  public @Nullable Instance find(int rule, Binding binding) {
+    requireOpen();
+    RuleRun run = runs[rule];
+    return run == null ? null : inspector.find(run, binding);
+  }
+
+  @Override
+  public void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor) {
+    requireOpen();
+    RuleRun run = runs[rule];
+    if (run != null) {
+      inspector.forEachContaining(run, binding, visitor);
+    }
+  }
+
+  @Override
+  public void forEachDue(int rule, long untilNs, Consumer<Instance> visitor) {
+    requireOpen();
+    RuleRun run = runs[rule];
+    if (run != null) {
+      inspector.forEachDue(run, untilNs, visitor);
+    }
+  }
+
+  @Override
+  public Program program() {
+    return program;
+  }
+
+  @Override
+  public PositionRange range() {
+    return range;
+  }
+
+  @Override
+  public Sources sources() {
+    return sources;
+  }
+
+  @Override
+  public void close() {
+    if (open) {
+      open = false;
+      store.close();
+    }
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  /** After {@link #close} an address would point at memory that is gone. */
+  void requireOpen() {
+    if (!open) {
+      throw new IllegalStateException("the engine is closed");
+    }
+  }
+
+  EventType type(int index) {
+    return program.type(index);
+  }
+
+  RuleRun run(int rule) {
+    RuleRun run = runs[rule];
+    if (run == null) {
+      run = new RuleRun(program, rule, store, familySize);
+      runs[rule] = run;
+      started.add(run);
+    }
+    return run;
+  }
+
+  private void growCuts(int rules) {
+    int known = cutsNs.length;
+    if (rules > known) {
+      cutsNs = Arrays.copyOf(cutsNs, rules);
+      Arrays.fill(cutsNs, known, rules, BEGINNING);
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
+import io.slicewatch.rules.program.Variables;
+import java.util.stream.IntStream;
+
+/**
+ * The bytes of a row, for one level of one rule. A rule pays only for what it uses:
+ *
+ * <pre>
+ *  8  when the state was entered. A fixed deadline is this plus the state's duration
+ *  8  what caused that (48 bits), the state (12), and the flags ended and overflowed
+ * 14  when and why the instance was opened
+ * 14  when and why its variables last changed, if some line sets them and has no arrow
+ *  8  the deadline, if some state computes it
+ *  8  each variable that is a number
+ * 12  the links of each {@link Kin}
+ *     the packed keys; each text variable as 4 bytes of length and UTF-8; padding to 4 bytes
+ * </pre>
+ *
+ * So an instance with a UUID for its key and no variables takes 48 bytes.
+ */
+final class RowLayout {
+  private static final int ENTERED_NS = 0;
+  private static final int HEAD = 8;
+  private static final int OPENED_NS = 16;
+  private static final int OPENED_CAUSE = 24;
+  private static final int OPTIONAL = 30;
+  private static final int STATE_SHIFT = 48;
+  private static final long ENDED = 1L << 63;
+  private static final long OVERFLOWED = 1L << 62;
+  private static final int ABSENT = -1;
+  private static final long MIX = 0xD6E8_FEB8_6659_FD93L;
+
+  final int mask;
+  final int keysOffset;
+  final int linksOffset;
+  private final int changedOffset;
+  private final int deadlineOffset;
+  private final int numbersOffset;
+  private final int[] numbers;
+  private final int[] texts;
+  private final Timer[] timers;
+
+  RowLayout(RuleVersion rule, int mask, int kins) {
+    Variables variables = rule.variables();
+    this.mask = mask;
+    this.numbers =
+        IntStream.range(0, variables.count()).filter(i -> !variables.isText(i)).toArray();
+    this.texts = IntStream.range(0, variables.count()).filter(variables::isText).toArray();
+    this.timers = new Timer[rule.stateCount()];
+    boolean computesDeadline = false;
+    boolean setsWithoutArrow = false;
+    for (int i = 0; i < timers.length; i++) {
+      State state = rule.rule().states().get(i);
+      timers[i] = rule.timer(i);
+      computesDeadline |= timers[i].isComputed();
+      for (Transition line : state.on()) {
+        setsWithoutArrow |= line.target() == Transition.STAY && !line.assignments().isEmpty();
+      }
+    }
+    int afterChanged = OPTIONAL + (setsWithoutArrow ? 14 : 0);
+    this.changedOffset = setsWithoutArrow ? OPTIONAL : ABSENT;
+    this.deadlineOffset = computesDeadline ? afterChanged : ABSENT;
+    this.numbersOffset = afterChanged + (computesDeadline ? Long.BYTES : 0);
+    this.linksOffset = numbersOffset + numbers.length * Long.BYTES;
+    this.keysOffset = linksOffset + kins * Kin.LINK_BYTES;
+  }
+
+  static boolean isEnded(long row) {
+    return (Memory.getLong(row + HEAD) & ENDED) != 0;
+  }
+
+  static void markEnded(long row) {
+    Memory.putLong(row + HEAD, Memory.getLong(row + HEAD) | ENDED);
+  }
+
+  static int state(long row) {
+    return (int) (Memory.getLong(row + HEAD) >>> STATE_SHIFT) & 0xFFF;
+  }
+
+  static boolean isOverflowed(long row) {
+    return (Memory.getLong(row + HEAD) & OVERFLOWED) != 0;
+  }
+
+  static long openedNs(long row) {
+    return Memory.getLong(row + OPENED_NS);
+  }
+
+  long deadlineNs(long row) {
+    if (deadlineOffset != ABSENT) {
+      return Memory.getLong(row + deadlineOffset);
+    }
+    return isOverflowed(row)
+        ? Timer.NEVER
+        : timers[state(row)].fixedDeadlineNs(Memory.getLong(row + ENTERED_NS));
+  }
+
+  /** Returns the size of a row that is stored, ended or not. */
+  int size(long row) {
+    int size = keysOffset + BoundKeys.storedLength(row + keysOffset, mask);
+    for (int i = 0; i < texts.length; i++) {
+      size += Integer.BYTES + Memory.getInt(row + size);
+    }
+    return padded(size);
+  }
+
+  /** Returns the size of the row that these keys and variables would make. */
+  int size(BoundKeys keys, Frame frame) {
+    int size = keysOffset + keys.length(mask);
+    for (int variable : texts) {
+      size += Integer.BYTES + frame.textLength(variable);
+    }
+    return padded(size);
+  }
+
+  boolean hasTexts() {
+    return texts.length != 0;
+  }
+
+  void read(long row, Row into) {
+    long head = Memory.getLong(row + HEAD);
+    into.state = (int) (head >>> STATE_SHIFT) & 0xFFF;
+    into.overflowed = (head & OVERFLOWED) != 0;
+    into.deadlineNs = deadlineNs(row);
+    into.enteredNs = Memory.getLong(row + ENTERED_NS);
+    into.enteredCause = head & Cause.MASK;
+    into.openedNs = Memory.getLong(row + OPENED_NS);
+    into.openedCause = Memory.get48(row + OPENED_CAUSE);
+    into.changedNs = changedOffset == ABSENT ? Row.NO_TIME : Memory.getLong(row + changedOffset);
+    into.changedCause = changedOffset == ABSENT ? 0 : Memory.get48(row + changedOffset + 8);
+  }
+
+  void readVariables(long row, Frame into) {
+    for (int i = 0; i < numbers.length; i++) {
+      into.setNumber(numbers[i], Memory.getLong(row + numbersOffset + (long) i * Long.BYTES));
+    }
+    if (hasTexts()) {
+      long text = textsAddress(row);
+      for (int variable : texts) {
+        int length = Memory.getInt(text);
+        Memory.read(text + Integer.BYTES, into.reserveText(variable, length), 0, length);
+        text += Integer.BYTES + length;
+      }
+    }
+  }
+
+  /** Writes all but the links and the keys, which must be there already. */
+  void write(long row, Row from, Frame frame) {
+    long flags = from.overflowed ? OVERFLOWED : 0;
+    Memory.putLong(row + ENTERED_NS, from.enteredNs);
+    Memory.putLong(row + HEAD, flags | (long) from.state << STATE_SHIFT | from.enteredCause);
+    Memory.putLong(row + OPENED_NS, from.openedNs);
+    Memory.put48(row + OPENED_CAUSE, from.openedCause);
+    if (changedOffset != ABSENT) {
+      Memory.putLong(row + changedOffset, from.changedNs);
+      Memory.put48(row + changedOffset + 8, from.changedCause);
+    }
+    if (deadlineOffset != ABSENT) {
+      Memory.putLong(row + deadlineOffset, from.deadlineNs);
+    }
+    for (int i = 0; i < numbers.length; i++) {
+      Memory.putLong(row + numbersOffset + (long) i * Long.BYTES, frame.number(numbers[i]));
+    }
+    if (hasTexts()) {
+      long text = textsAddress(row);
+      for (int variable : texts) {
+        int length = frame.textLength(variable);
+        Memory.putInt(text, length);
+        Memory.write(text + Integer.BYTES, frame.textBytes(variable), 0, length);
+        text += Integer.BYTES + length;
+      }
+    }
+  }
+
+  /** Returns an odd hash of a row's keys and variables: its weight in the table's digest. */
+  long weight(long row, int keysHash) {
+    long weight = mix(keysHash);
+    for (int i = 0; i < numbers.length; i++) {
+      weight = mix(weight + Memory.getLong(row + numbersOffset + (long) i * Long.BYTES));
+    }
+    if (hasTexts()) {
+      long text = textsAddress(row);
+      for (int i = 0; i < texts.length; i++) {
+        long end = text + Integer.BYTES + Memory.getInt(text);
+        for (; text < end; text++) {
+          weight = weight * 31 + Memory.getByte(text);
+        }
+        weight = mix(weight);
+      }
+    }
+    return weight | 1;
+  }
+
+  private long textsAddress(long row) {
+    return row + keysOffset + BoundKeys.storedLength(row + keysOffset, mask);
+  }
+
+  private static long mix(long value) {
+    long mixed = value * MIX;
+    return mixed ^ (mixed >>> 32);
+  }
+
+  private static int padded(int size) {
+    return (size + 3) & ~3;
+  }
+}

@@ -1,0 +1,68 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.memory.Slabs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known about one page of rows without reading it. Rows are appended and never reused; an
+ * ended row stays as a hole until the page is empty or is evacuated.
+ */
+final class RowPage extends Due {
+  /** Comparing keys may read a word that starts in a row's last bytes. */
+  static final int SLACK_BYTES = Long.BYTES;
+
+  static final int CAPACITY_BYTES = Slabs.BLOCK_BYTES - SLACK_BYTES;
+
+  /** What this object, and its entries in tables, take on the heap. */
+  static final int HEAP_BYTES = 96;
+
+  final int id;
+  Table table;
+
+  /** Which of its table's open pages this is or was. */
+  int shelf;
+
+  int usedBytes;
+
+  /** How many rows have been appended, ended ones included. */
+  int rows;
+
+  /** When the first of them was opened, which stands for the age of all. */
+  long openedNs;
+
+  long lastDeadlineNs;
+
+  /** Whether the rows were appended in order of deadline. */
+  boolean sorted;
+
+  /** Whether the index slots of its rows were fetched, in time for their timers. */
+  boolean warmed;
+
+  /** For a page that is not sorted, and once it is due: its rows' offsets by deadline. */
+  short @Nullable [] order;
+
+  /** The next row whose timer may fire: its offset if sorted, else its index in the order. */
+  int cursor;
+
+  /** The table's pages, oldest first. */
+  @Nullable RowPage previous;
+
+  @Nullable RowPage next;
+
+  RowPage(int id, Table table) {
+    this.id = id;
+    this.table = table;
+  }
+
+  void reset(Table owner, int newShelf) {
+    table = owner;
+    shelf = newShelf;
+    usedBytes = 0;
+    rows = 0;
+    lastDeadlineNs = Long.MIN_VALUE;
+    sorted = true;
+    warmed = false;
+    order = null;
+    cursor = 0;
+  }
+}

@@ -1,0 +1,124 @@
+package io.slicewatch.engine.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.engine.memory.Pages;
+import io.slicewatch.engine.memory.Slabs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that all of an engine's tables share.
+ *
+ * <p>A row is named by a <em>ref</em>: its page in 22 bits and its offset, in units of 4 bytes, in
+ * 10. No row has the ref 0. A ref is good until the row is rewritten or evacuated.
+ */
+final class RowStore implements AutoCloseable {
+  static final int NONE = 0;
+
+  private static final int OFFSET_BITS = 10;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+
+  final Slabs slabs = new Slabs();
+  final Pages pages = new Pages(slabs);
+
+  /** Open snapshots, which must copy a page before its rows change. */
+  final List<SnapshotWriter> snapshots = new ArrayList<>();
+
+  /** Groups that have ended, and whose rows are still to be removed. */
+  final List<Group> endedGroups = new ArrayList<>();
+
+  /** Rows in pages, by whether they have ended. */
+  long liveRows;
+
+  long holes;
+
+  /** What families and groups take on the heap. */
+  long kinBytes;
+
+  private @Nullable RowPage[] byId = new RowPage[8];
+  private int pageObjects;
+
+  static int ref(int page, int offset) {
+    return page << OFFSET_BITS | offset >>> 2;
+  }
+
+  static int pageOf(int ref) {
+    return ref >>> OFFSET_BITS;
+  }
+
+  static int offsetOf(int ref) {
+    return (ref & OFFSET_MASK) << 2;
+  }
+
+  /** Returns a value that no row has as its ref, because no row starts in a page's last word. */
+  static int tag(int number) {
+    return number << OFFSET_BITS | OFFSET_MASK;
+  }
+
+  static boolean isTag(int value) {
+    return (value & OFFSET_MASK) == OFFSET_MASK;
+  }
+
+  static int untag(int value) {
+    return value >>> OFFSET_BITS;
+  }
+
+  long address(int ref) {
+    return pages.address(pageOf(ref)) + offsetOf(ref);
+  }
+
+  /** Call before changing anything in a stored row but its links to other rows. */
+  void beforeChange(int page) {
+    for (int i = 0; i < snapshots.size(); i++) {
+      snapshots.get(i).preserve(page);
+    }
+  }
+
+  RowPage page(int id) {
+    return requireNonNull(byId[id]);
+  }
+
+  /** Returns the page with this number if it has live rows. A snapshot's copy has none. */
+  @Nullable RowPage pageIfLive(int id) {
+    return pages.count(id) > 0 ? byId[id] : null;
+  }
+
+  RowPage newPage(Table table, int shelf, int rowBytes) {
+    int id = pages.allocate(rowBytes + RowPage.SLACK_BYTES);
+    if (id >= byId.length) {
+      byId = Arrays.copyOf(byId, id + id / 2);
+    }
+    RowPage page = byId[id];
+    if (page == null) {
+      page = new RowPage(id, table);
+      byId[id] = page;
+      pageObjects++;
+    }
+    page.reset(table, shelf);
+    return page;
+  }
+
+  /** Lets go of the objects of pages that are not in use, which are otherwise kept for reuse. */
+  void dropSparePages() {
+    for (int id = 1; id < byId.length; id++) {
+      if (byId[id] != null && pages.nextInUse(id) != id) {
+        byId[id] = null;
+        pageObjects--;
+      }
+    }
+  }
+
+  /** Returns the memory that is not in slabs. */
+  long otherBytes() {
+    return pages.otherBytes() + (long) pageObjects * RowPage.HEAP_BYTES + kinBytes;
+  }
+
+  @Override
+  public void close() {
+    slabs.close();
+    pages.close();
+  }
+}

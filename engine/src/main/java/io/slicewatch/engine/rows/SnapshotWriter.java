@@ -1,0 +1,191 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the rows as they were at one moment, while the engine goes on.
+ *
+ * <p>Starting lists the pages, how full each is, and where groups have moved: about a hundredth of
+ * the work of reading the rows. After that a page is copied only if one of its rows is about to
+ * change before the page's turn has come. Pages are written oldest first, so that a restored engine
+ * finds their deadlines in order.
+ */
+final class SnapshotWriter implements Snapshot {
+  private static final int CHUNK_BYTES = 256 * 1024;
+
+  /** A chunk reads no more pages than this, however few of their rows are in the range. */
+  private static final int CHUNK_PAGES = 256;
+
+  /** What is left to write of one table. Pages are pairs of a number and the bytes used. */
+  private static final class Part {
+    final Table table;
+    final @Nullable Kin movedKin;
+    final @Nullable Row[] moves;
+    final IntStack pages = new IntStack();
+    int next;
+
+    Part(Table table) {
+      this.table = table;
+      this.movedKin = table.movedKin;
+      this.moves = movedKin == null ? new Row[0] : movedKin.groups.copyMoves();
+    }
+  }
+
+  private final RowEngine engine;
+  private final RowStore store;
+  private final @Nullable PositionRange filter;
+  private final Deque<Part> parts = new ArrayDeque<>();
+  private final BitSet waiting = new BitSet();
+  private final Map<Integer, Integer> copies = new HashMap<>();
+  private final ByteWriter out = new ByteWriter(1024);
+  private final RowCodec codec;
+  private final Row row = new Row();
+  private final Frame frame = new Frame();
+  private final BoundKeys keys = new BoundKeys();
+  private byte[] keyBytes = new byte[64];
+  private int chunks;
+  private long rows;
+  private boolean closed;
+
+  /** Lists what to write. The head's body is what comes after the seed and the range. */
+  SnapshotWriter(
+      RowEngine engine, RowStore store, List<RuleRun> runs, PositionRange range, byte[] headBody) {
+    this.engine = engine;
+    this.store = store;
+    this.filter = range.equals(engine.range()) ? null : range;
+    this.codec = new RowCodec(engine.sources());
+    for (RuleRun run : runs) {
+      for (Table table : run.tables) {
+        list(table);
+      }
+    }
+    Chunks.start(out, Chunks.HEAD, 0);
+    out.writeLong(engine.program().seed());
+    out.writeLong(range.first());
+    out.writeLong(range.last());
+    out.writeRaw(headBody, 0, headBody.length);
+    store.snapshots.add(this);
+  }
+
+  /** Keeps a page's contents, if they are still to be written. */
+  void preserve(int page) {
+    if (waiting.get(page)) {
+      waiting.clear(page);
+      copies.put(page, store.pages.copy(page));
+    }
+  }
+
+  @Override
+  public byte @Nullable [] nextChunk() {
+    if (closed) {
+      return null;
+    }
+    engine.requireOpen();
+    if (chunks > 0 && parts.isEmpty()) {
+      Chunks.start(out, Chunks.END, chunks);
+      out.writeVarint(rows);
+      close();
+    } else if (chunks > 0) {
+      Chunks.start(out, Chunks.ROWS, chunks);
+      for (int pages = 0; pages < CHUNK_PAGES && out.size() < CHUNK_BYTES && !parts.isEmpty(); ) {
+        pages += writeRun(parts.getFirst(), CHUNK_PAGES - pages);
+      }
+    }
+    chunks++;
+    return Chunks.seal(out);
+  }
+
+  @Override
+  public void close() {
+    if (!closed && engine.isOpen()) {
+      copies.values().forEach(store.pages::free);
+      store.snapshots.remove(this);
+    }
+    closed = true;
+  }
+
+  private void list(Table table) {
+    Part part = new Part(table);
+    table.shelves.forEach(page -> {
+      part.pages.push(page.id);
+      part.pages.push(page.usedBytes);
+      waiting.set(page.id);
+    });
+    if (part.pages.size() > 0) {
+      parts.add(part);
+    }
+  }
+
+  /** Writes some pages of one table, and returns how many. */
+  private int writeRun(Part part, int maxPages) {
+    RuleVersion rule = part.table.run.rule;
+    out.writeVarint(rule.index());
+    out.writeLong(rule.key());
+    out.writeVarint(part.table.level);
+    int pages = 0;
+    for (; pages < maxPages && out.size() < CHUNK_BYTES && part.next < part.pages.size(); pages++) {
+      int page = part.pages.get(part.next++);
+      int usedBytes = part.pages.get(part.next++);
+      Integer copy = copies.remove(page);
+      waiting.clear(page);
+      writePage(part, store.pages.peek(copy == null ? page : copy), usedBytes);
+      if (copy != null) {
+        store.pages.free(copy);
+      }
+    }
+    out.writeByte(0);
+    if (part.next == part.pages.size()) {
+      parts.removeFirst();
+    }
+    return pages;
+  }
+
+  private void writePage(Part part, long base, int usedBytes) {
+    RowLayout layout = part.table.layout;
+    for (long address = base; address < base + usedBytes; address += layout.size(address)) {
+      if (RowLayout.isEnded(address)) {
+        continue;
+      }
+      layout.read(address, row);
+      int mark = part.movedKin == null ? 0 : part.movedKin.mark(address);
+      Row move = mark < 0 ? part.moves[~mark] : null;
+      if (move != null) {
+        row.follow(move);
+      }
+      if (row.state != Line.DONE) {
+        writeRow(part.table, address);
+      }
+    }
+  }
+
+  private void writeRow(Table table, long address) {
+    if (filter != null) {
+      table.loadKeys(address, keys);
+      if (!table.overlaps(filter, keys)) {
+        return;
+      }
+    }
+    table.layout.readVariables(address, frame);
+    codec.write(out, table.run.rule, row, frame);
+    int length = BoundKeys.storedLength(address + table.layout.keysOffset, table.mask);
+    if (keyBytes.length < length) {
+      keyBytes = new byte[2 * length];
+    }
+    Memory.read(address + table.layout.keysOffset, keyBytes, 0, length);
+    out.writeRaw(keyBytes, 0, length);
+    rows++;
+  }
+}

@@ -1,0 +1,110 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.memory.Memory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Finds the rows and groups whose deadlines have come, in order, and has them stepped. */
+final class Timers {
+  private static final int MOST_ROWS_IN_A_PAGE = 128;
+
+  private final RowStore store;
+  private final Stepper stepper;
+  private final Spiller spiller;
+  private final BoundKeys keys = new BoundKeys();
+  private final long[] slots = new long[MOST_ROWS_IN_A_PAGE];
+
+  /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
+  long touched;
+
+  Timers(RowStore store, Stepper stepper, Spiller spiller) {
+    this.store = store;
+    this.stepper = stepper;
+    this.spiller = spiller;
+  }
+
+  /** Fires a rule's timers up to and including a time. */
+  void fire(RuleRun run, long untilNs) {
+    while (run.timers.firstDueNs() <= untilNs) {
+      switch (run.timers.first()) {
+        case RowPage page -> fireFirstRow(run, page, untilNs);
+        case Group group -> stepper.fireGroup(group);
+      }
+    }
+  }
+
+  /** A row whose timer fires always leaves its page, so the next one is the first still there. */
+  private void fireFirstRow(RuleRun run, RowPage page, long untilNs) {
+    Table table = page.table;
+    long base = store.pages.address(page.id);
+    int offset = page.sorted ? firstInPlace(page, base) : firstInOrder(page, base);
+    long deadlineNs = table.layout.deadlineNs(base + offset);
+    if (deadlineNs > page.dueNs) {
+      run.timers.schedule(page, deadlineNs);
+      if (deadlineNs > untilNs || page.heapIndex != 0) {
+        return;
+      }
+    }
+    if (!page.warmed) {
+      warm(page, base);
+    }
+    int ref = RowStore.ref(page.id, offset);
+    if (table.movedGroup(base + offset) != null) {
+      table.evacuate(ref, keys);
+    } else {
+      stepper.fireRow(table, ref, deadlineNs);
+    }
+    spiller.relieve();
+  }
+
+  private static int firstInPlace(RowPage page, long base) {
+    while (RowLayout.isEnded(base + page.cursor)) {
+      page.cursor += page.table.layout.size(base + page.cursor);
+    }
+    return page.cursor;
+  }
+
+  private static int firstInOrder(RowPage page, long base) {
+    short[] order = page.order;
+    if (order == null) {
+      order = sort(page, base);
+      page.order = order;
+      page.cursor = 0;
+    }
+    while (RowLayout.isEnded(base + order[page.cursor])) {
+      page.cursor++;
+    }
+    return order[page.cursor];
+  }
+
+  private static short[] sort(RowPage page, long base) {
+    RowLayout layout = page.table.layout;
+    List<Integer> offsets = new ArrayList<>(page.rows);
+    page.table.forEachRow(page, ref -> offsets.add(RowStore.offsetOf(ref)));
+    offsets.sort(Comparator.comparingLong(offset -> layout.deadlineNs(base + offset)));
+    short[] order = new short[offsets.size()];
+    for (int i = 0; i < order.length; i++) {
+      order[i] = offsets.get(i).shortValue();
+    }
+    return order;
+  }
+
+  /** Fetches the index slots of a page's rows together, so that their cache misses overlap. */
+  private void warm(RowPage page, long base) {
+    Table table = page.table;
+    int count = 0;
+    for (int offset = 0; offset < page.usedBytes; offset += table.layout.size(base + offset)) {
+      if (!RowLayout.isEnded(base + offset)) {
+        table.loadKeys(base + offset, keys);
+        slots[count++] = table.index.home(keys.hash(table.mask));
+      }
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += Memory.getLong(slots[i]);
+    }
+    touched += sum;
+    page.warmed = true;
+  }
+}

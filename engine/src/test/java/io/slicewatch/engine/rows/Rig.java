@@ -1,0 +1,162 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** One engine, fed with readable events, and the verdicts that it has reached. */
+final class Rig implements AutoCloseable {
+  static final long SECOND = 1_000_000_000L;
+
+  final Engine engine;
+  final List<Verdict> verdicts = new ArrayList<>();
+  private final Sources sources = new Sources();
+  private final EventBlock block = new EventBlock(100);
+  private long sequence;
+
+  Rig(String rules) {
+    this(Program.of(RuleSet.compile(rules)), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+  }
+
+  Rig(Program program, PositionRange range, int familySize) {
+    engine = new RowEngine(program, range, sources, verdicts::add, familySize);
+  }
+
+  /** Gives the engine a store on the heap, and a limit. */
+  Rig limitMemory(long bytes) {
+    Map<Integer, byte[]> pages = new HashMap<>();
+    engine.useColdStore(
+        new ColdStore() {
+          @Override
+          public void put(int page, byte[] contents) {
+            pages.put(page, contents.clone());
+          }
+
+          @Override
+          public void get(int page, byte[] contents) {
+            byte[] stored = Objects.requireNonNull(pages.get(page));
+            System.arraycopy(stored, 0, contents, 0, stored.length);
+          }
+
+          @Override
+          public void delete(int page) {
+            Objects.requireNonNull(pages.remove(page));
+          }
+
+          @Override
+          public void close() {
+            pages.clear();
+          }
+        });
+    engine.setMemoryLimit(bytes);
+    return this;
+  }
+
+  /** Queues an event from the source "app". The fields are names and values in turn. */
+  void emit(long timeNs, String type, Object... fields) {
+    Map<String, Object> byName = new HashMap<>();
+    for (int i = 0; i < fields.length; i += 2) {
+      byName.put((String) fields[i], fields[i + 1]);
+    }
+    emit(TraceEvent.of(type, "app", timeNs, byName), sequence++);
+  }
+
+  void emit(TraceEvent event, long number) {
+    for (EventType type : engine.program().typesNamed(event.type())) {
+      byte[] fields = event.encode(type.schema(), false);
+      block.add(type.index(), event.timeNs(), sources.intern(event.source(), 0), number, fields, 0);
+      if (block.isFull()) {
+        flush();
+      }
+    }
+  }
+
+  void flush() {
+    engine.apply(block, allRules());
+    block.clear();
+  }
+
+  void advance(long timeNs) {
+    flush();
+    engine.advance(allRules(), timeNs);
+  }
+
+  /** Returns each verdict as its binding's keys, its time in seconds and its message. */
+  List<String> summaries() {
+    return verdicts.stream()
+        .map(each -> each.binding().values() + " " + each.timeNs() / SECOND + " " + each.message())
+        .toList();
+  }
+
+  /** Describes every instance fully, in a fixed order. */
+  List<String> instances() {
+    List<String> all = new ArrayList<>();
+    for (int rule = 0; rule < engine.program().rules().size(); rule++) {
+      engine.forEachContaining(rule, Binding.EMPTY, instance -> all.add(describe(instance)));
+    }
+    return all.stream().sorted().toList();
+  }
+
+  List<Long> digests() {
+    return allRules().stream().mapToObj(engine::digest).toList();
+  }
+
+  List<byte[]> snapshot() {
+    return drain(engine.snapshot(engine.range()));
+  }
+
+  Rig restore(List<byte[]> chunks) {
+    Restore restore = engine.restore();
+    chunks.forEach(restore::add);
+    restore.finish();
+    return this;
+  }
+
+  static List<byte[]> drain(Snapshot snapshot) {
+    List<byte[]> chunks = new ArrayList<>();
+    for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
+      chunks.add(chunk);
+    }
+    return chunks;
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+  }
+
+  private BitSet allRules() {
+    BitSet rules = new BitSet();
+    rules.set(0, engine.program().rules().size());
+    return rules;
+  }
+
+  private static String describe(Instance instance) {
+    return List.of(
+            instance.rule(),
+            instance.binding(),
+            instance.stateName(),
+            instance.variables(),
+            instance.deadlineNs(),
+            instance.overflowed(),
+            instance.evidence())
+        .toString();
+  }
+}
