@@ -35,16 +35,28 @@ public final class Credentials {
 
   /** Reads a credentials file. No error message quotes its contents. */
   public static Credentials read(Path file) throws IOException {
-    String text = new String(Files.readAllBytes(file), US_ASCII);
+    try {
+      return parse(new String(Files.readAllBytes(file), US_ASCII));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Reads the text of a credentials file.
+   *
+   * @throws IllegalArgumentException if it is not one
+   */
+  public static Credentials parse(String text) {
     Matcher token = TOKEN.matcher(text);
     int pem = text.indexOf(CERTIFICATE);
     if (!token.find() || pem < 0) {
-      throw new IOException(file + " needs a line token=... and then the cluster's certificate");
+      throw new IllegalArgumentException("credentials need a line token=... and a certificate");
     }
     try {
       return new Credentials(token.group(1), trusting(text.substring(pem).getBytes(US_ASCII)));
-    } catch (GeneralSecurityException e) {
-      throw new IOException("the certificate in " + file + " is damaged", e);
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalArgumentException("the certificate in the credentials is damaged", e);
     }
   }
 
