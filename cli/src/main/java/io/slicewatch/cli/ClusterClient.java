@@ -2,12 +2,22 @@ package io.slicewatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.emitter.Credentials;
+import io.slicewatch.server.security.ClusterKey;
+import io.slicewatch.server.security.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.URL;
+import java.net.URLEncoder;
+import java.net.UnknownHostException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -15,6 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +42,9 @@ final class ClusterClient {
   static final long END = -1;
 
   private static final int CONNECT_TIMEOUT_MS = 700;
+  private static final int PROMPT_MS = 1000;
+  private static final int SLOW_CALL_MS = 25_000;
+  private static final long RETRY_NS = 100_000_000;
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration PATIENCE_WITH_NO_NODE = Duration.ofSeconds(3);
 
@@ -37,19 +53,54 @@ final class ClusterClient {
    *
    * @param next the cursor of the next page
    * @param end the cursor after the newest verdict stored so far
+   * @param cluster the ID of the cluster that these cursors belong to
    */
-  record VerdictPage(byte[] lines, long next, long end) {}
+  record VerdictPage(byte[] lines, long next, long end, String cluster) {}
 
   private record Answer(int status, byte[] body, HttpURLConnection headers) {}
 
+  private record Login(String token, SSLSocketFactory sockets) {
+    Login(Credentials credentials) {
+      this(credentials.token(), credentials.sslContext().getSocketFactory());
+    }
+  }
+
   private final CopyOnWriteArrayList<String> endpoints;
-  private final @Nullable Path credentials;
+  private final @Nullable Login login;
+  private final Duration leastPatience;
   private volatile int current;
   private volatile boolean everAnswered;
 
   ClusterClient(List<String> endpoints, @Nullable Path credentials) {
+    this(
+        endpoints,
+        credentials == null ? null : new Login(readCredentials(credentials)),
+        PATIENCE_WITH_NO_NODE);
+  }
+
+  private ClusterClient(List<String> endpoints, @Nullable Login login, Duration leastPatience) {
     this.endpoints = new CopyOnWriteArrayList<>(endpoints);
-    this.credentials = credentials;
+    this.login = login;
+    this.leastPatience = leastPatience;
+  }
+
+  /** A client for a joining node, which signs its own token, and waits for the others to start. */
+  static ClusterClient ofNode(List<String> endpoints, @Nullable ClusterKey key) throws IOException {
+    Login login =
+        key == null
+            ? null
+            : new Login(Credentials.parse(key.clientFile(ClusterKey.newToken(Role.ADMIN))));
+    return new ClusterClient(endpoints, login, Duration.ofMinutes(1));
+  }
+
+  static Credentials readCredentials(Path file) {
+    try {
+      return Credentials.read(file);
+    } catch (NoSuchFileException | AccessDeniedException e) {
+      throw new UncheckedIOException(e);
+    } catch (IOException | IllegalArgumentException e) {
+      throw CommandFailure.badInput(file + " is not an emit, read or admin credentials file");
+    }
   }
 
   /** Makes these files, by name, the cluster's rules, and returns once they are in force. */
@@ -61,19 +112,48 @@ final class ClusterClient {
     return call("GET", "/v1/status", null);
   }
 
+  /** Whether one node says now that events can be accepted. */
+  boolean isReady(String endpoint) {
+    try {
+      return once(endpoint, "GET", "/readyz", null, 5 * PROMPT_MS).status() == 200;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
   /** The verdicts from a cursor on. With none stored yet, waits up to {@code waitMs} for one. */
   VerdictPage verdicts(long from, int waitMs) {
+    return verdicts(from, waitMs, null);
+  }
+
+  /** The same, for one rule if it is given. */
+  VerdictPage verdicts(long from, int waitMs, @Nullable String rule) {
     String path = "/v1/verdicts?from=" + (from == END ? "end" : from) + "&wait_ms=" + waitMs;
-    Answer answer = exchange("GET", path, null, waitMs + 1000);
+    path += rule == null ? "" : "&rule=" + URLEncoder.encode(rule, UTF_8);
+    Answer answer = exchange("GET", path, null, waitMs + PROMPT_MS);
+    String cluster = answer.headers().getHeaderField("Slicewatch-Cluster");
+    if (cluster == null) {
+      throw CommandFailure.unfinished("what answers at --cluster is not a Slicewatch node");
+    }
     return new VerdictPage(
         answer.body(),
-        Long.parseLong(answer.headers().getHeaderField("Slicewatch-Next")),
-        Long.parseLong(answer.headers().getHeaderField("Slicewatch-End")));
+        answer.headers().getHeaderFieldLong("Slicewatch-Next", 0),
+        answer.headers().getHeaderFieldLong("Slicewatch-End", 0),
+        cluster);
+  }
+
+  /** Posts an operator's request, and prints the cluster's word on it. */
+  void order(String path, Object body) {
+    Terminal.println(Terminal.text(call("POST", path, body).path("message")));
   }
 
   JsonNode call(String method, String path, @Nullable Object body) {
     byte[] bytes = body == null ? null : JsonMapper.shared().writeValueAsBytes(body);
-    return JsonMapper.shared().readTree(exchange(method, path, bytes, 3000).body());
+    try {
+      return JsonMapper.shared().readTree(exchange(method, path, bytes, SLOW_CALL_MS).body());
+    } catch (JacksonException e) {
+      throw CommandFailure.unfinished("what answers at --cluster is not a Slicewatch node");
+    }
   }
 
   private Answer exchange(String method, String path, byte @Nullable [] body, int timeoutMs) {
@@ -81,28 +161,45 @@ final class ClusterClient {
     Map<String, String> problems = new LinkedHashMap<>();
     boolean anyListening = everAnswered;
     for (int round = 0; ; round++) {
+      int stretch = 1 << Math.min(round, 3);
       for (int tries = endpoints.size(); tries > 0; tries--) {
         String endpoint = endpoints.get(current % endpoints.size());
         try {
-          Answer answer = once(endpoint, method, path, body, timeoutMs << Math.min(round, 3));
+          if (timeoutMs == SLOW_CALL_MS && endpoints.size() > 1) {
+            // A paused node accepts connections, and would use up the whole timeout.
+            var _ = once(endpoint, "GET", "/healthz", null, PROMPT_MS * stretch);
+          }
+          Answer answer =
+              once(
+                  endpoint,
+                  method,
+                  path,
+                  body,
+                  Math.min(timeoutMs * stretch, Math.max(timeoutMs, SLOW_CALL_MS)));
           if (answer.status() != 503 && answer.status() != 429) {
             return accept(answer);
           }
           anyListening = true;
           problems.put(endpoint, errorIn(answer));
+        } catch (SSLException e) {
+          problems.put(
+              endpoint,
+              "TLS failed. The node is not secured, or these credentials are another cluster's");
         } catch (IOException e) {
-          anyListening |= e instanceof java.net.SocketTimeoutException;
-          problems.put(endpoint, String.valueOf(e.getMessage()));
+          anyListening |= e instanceof SocketTimeoutException;
+          problems.put(
+              endpoint,
+              e instanceof UnknownHostException ? "unknown host" : String.valueOf(e.getMessage()));
         }
         current = (current + 1) % endpoints.size();
       }
-      if (System.nanoTime() - startNs
-          > (anyListening ? PATIENCE : PATIENCE_WITH_NO_NODE).toNanos()) {
+      long waitedNs = System.nanoTime() - startNs;
+      if (waitedNs > leastPatience.toNanos() && (!anyListening || waitedNs > PATIENCE.toNanos())) {
         StringBuilder message = new StringBuilder("no node could answer");
         problems.forEach((node, problem) -> message.append("\n  " + node + ": " + problem));
         throw CommandFailure.unfinished(message.toString());
       }
-      LockSupport.parkNanos(100_000_000);
+      LockSupport.parkNanos(RETRY_NS);
     }
   }
 
@@ -123,12 +220,10 @@ final class ClusterClient {
   private Answer once(
       String endpoint, String method, String path, byte @Nullable [] body, int timeoutMs)
       throws IOException {
-    String scheme = credentials == null ? "http://" : "https://";
-    var connection =
-        (HttpURLConnection)
-            URI.create(scheme + endpoint + path).toURL().openConnection(Proxy.NO_PROXY);
+    HttpURLConnection connection = open(endpoint, path);
     connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
     connection.setReadTimeout(timeoutMs);
+    connection.setInstanceFollowRedirects(false);
     connection.setRequestMethod(method);
     if (body != null) {
       connection.setRequestProperty("Content-Type", "application/json");
@@ -148,14 +243,23 @@ final class ClusterClient {
     }
   }
 
+  private HttpURLConnection open(String endpoint, String path) throws IOException {
+    URL url = URI.create((login == null ? "http://" : "https://") + endpoint + path).toURL();
+    HttpURLConnection connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+    if (login != null && connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(login.sockets());
+      // Only the cluster's own certificate is trusted, and that proves more than a name does.
+      secure.setHostnameVerifier((_, _) -> true);
+      secure.setRequestProperty("Authorization", "Bearer " + login.token());
+    }
+    return connection;
+  }
+
   private static String errorIn(Answer answer) {
     try {
       return JsonMapper.shared().readTree(answer.body()).required("error").asString();
     } catch (JacksonException notOurs) {
-      return "HTTP "
-          + answer.status()
-          + " "
-          + new String(answer.body(), UTF_8).lines().findFirst().orElse("");
+      return "HTTP " + answer.status() + ", which is not a Slicewatch node's answer";
     }
   }
 }

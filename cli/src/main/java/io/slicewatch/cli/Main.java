@@ -29,6 +29,9 @@ public final class Main {
           // Trying rules.
 
           // Running a cluster.
+          UpCommand.class,
+          NodeCommand.class,
+          CredentialsCommand.class,
 
           // Feeding a cluster.
           AgentCommand.class,
@@ -36,6 +39,10 @@ public final class Main {
           // Measuring.
 
           // Using a cluster.
+          AlertsCommand.class,
+          StatusCommand.class,
+          SourcesCommand.class,
+          GapsCommand.class,
           RulesCommand.class);
 
   @Option(

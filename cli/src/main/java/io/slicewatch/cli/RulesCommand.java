@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
     name = "rules",
     description = "Apply, test and explain rules.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {})
+    subcommands = {ApplyCommand.class})
 final class RulesCommand {}

@@ -48,6 +48,7 @@ public final class Peers implements AutoCloseable {
   private final IoLoop controlLoop;
   private final List<IoLoop> dataLoops = new ArrayList<>();
   private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
+  private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
   private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
   private final Map<LinkId, Channel> incoming = new ConcurrentHashMap<>();
   private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
@@ -85,6 +86,11 @@ public final class Peers implements AutoCloseable {
     });
   }
 
+  /** Fixes where some members are, whatever a stored map says. */
+  public void pinEndpoints(Map<Integer, String> byNode) {
+    pinned.putAll(byNode);
+  }
+
   public Counts counts() {
     return new Counts(
         sentBytes.sum(), receivedBytes.sum(), droppedMessages.sum(), queuedBytes.get());
@@ -96,7 +102,7 @@ public final class Peers implements AutoCloseable {
   }
 
   @Nullable String endpointOf(int node) {
-    return endpoints.get(node);
+    return pinned.getOrDefault(node, endpoints.get(node));
   }
 
   @Nullable Guard guard() {
@@ -113,7 +119,7 @@ public final class Peers implements AutoCloseable {
                   : " expects node " + hello.to() + " here"));
       return null;
     }
-    endpoints.putIfAbsent(hello.from(), hello.endpoint());
+    setEndpoints(Map.of(hello.from(), hello.endpoint()));
     return loopFor(new LinkId(hello.from(), hello.traffic()));
   }
 

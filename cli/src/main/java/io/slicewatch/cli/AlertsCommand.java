@@ -1,0 +1,85 @@
+package io.slicewatch.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints the cluster's verdicts. */
+@Command(
+    name = "alerts",
+    description = {
+      "Print every stored verdict once.",
+      "The list is complete, or the exit status is not 0."
+    })
+final class AlertsCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster;
+
+  @Option(names = "--json", description = "Print each verdict as one line of JSON.")
+  boolean json;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Go on with new verdicts, and reconnect after faults.")
+  boolean follow;
+
+  @Option(
+      names = "--from",
+      paramLabel = "CURSOR",
+      description = "Start at a cursor that --show-cursor gave, or at 'end'.")
+  String from = "0";
+
+  @Option(
+      names = "--show-cursor",
+      description = "Print on standard error the cursor after each group of verdicts.")
+  boolean showCursor;
+
+  @Option(names = "--rule", paramLabel = "NAME", description = "Print only this rule's verdicts.")
+  @Nullable String rule;
+
+  private final OutputStream out = new FileOutputStream(FileDescriptor.out);
+
+  @Override
+  public Integer call() {
+    if (!from.matches("end|[0-9]{1,18}")) {
+      throw CommandFailure.badInput("--from takes a cursor, which is a whole number, or 'end'");
+    }
+    long cursor = from.equals("end") ? ClusterClient.END : Long.parseLong(from);
+    VerdictFeed feed = new VerdictFeed(cluster.client(), cursor, rule);
+    if (follow) {
+      feed.follow(this::print);
+    } else {
+      feed.readStored(this::print);
+    }
+    return 0;
+  }
+
+  private void print(ClusterClient.VerdictPage page) {
+    byte[] bytes = page.lines();
+    if (!json) {
+      bytes =
+          new String(bytes, UTF_8)
+              .lines()
+              .map(VerdictText::render)
+              .collect(Collectors.joining())
+              .getBytes(UTF_8);
+    }
+    try {
+      out.write(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (showCursor && (bytes.length > 0 || !follow)) {
+      System.err.println("cursor " + page.next());
+    }
+  }
+}

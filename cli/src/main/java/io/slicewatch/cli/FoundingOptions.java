@@ -1,0 +1,77 @@
+package io.slicewatch.cli;
+
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.node.NodeConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What is fixed when a cluster first starts. */
+final class FoundingOptions {
+  @Option(
+      names = "--source-wait",
+      paramLabel = "TIME",
+      converter = Units.Time.class,
+      description =
+          "For a new cluster: how long to wait for a silent source before it counts as a gap. Default: 30s.")
+  @Nullable Duration sourceWait;
+
+  @Option(
+      names = "--keep-verdicts",
+      paramLabel = "TIME",
+      converter = Units.Time.class,
+      description = "For a new cluster: how long verdicts are stored. Default: 30d.")
+  @Nullable Duration keepVerdicts;
+
+  @Option(
+      names = "--lanes",
+      paramLabel = "N",
+      description = "For a new cluster: how many lanes to start with. Default: by its cores.")
+  int lanes;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "For a new cluster: how many shards to start with. Default: by its cores.")
+  int shards;
+
+  private static final int MAX_PARTS = 4096;
+
+  NodeConfig.Founding founding(long clusterId, List<Member> members) {
+    Settings defaults = Settings.defaults(clusterId);
+    Settings settings =
+        new Settings(
+            clusterId,
+            sourceWait == null ? defaults.sourceWaitNs() : sourceWait.toNanos(),
+            keepVerdicts == null ? defaults.verdictRetentionNs() : keepVerdicts.toNanos(),
+            defaults.values());
+    return new NodeConfig.Founding(settings, members, Map.of(), lanes, shards);
+  }
+
+  /** The same options, as words for a node's command line. */
+  List<String> arguments() {
+    if (Math.min(lanes, shards) < 0 || Math.max(lanes, shards) > MAX_PARTS) {
+      throw CommandFailure.badInput("--lanes and --shards go up to " + MAX_PARTS);
+    }
+    List<String> words = new ArrayList<>();
+    addTime(words, "--source-wait=", sourceWait);
+    addTime(words, "--keep-verdicts=", keepVerdicts);
+    if (lanes > 0) {
+      words.add("--lanes=" + lanes);
+    }
+    if (shards > 0) {
+      words.add("--shards=" + shards);
+    }
+    return words;
+  }
+
+  private static void addTime(List<String> words, String option, @Nullable Duration time) {
+    if (time != null) {
+      words.add(option + time.toMillis() + "ms");
+    }
+  }
+}

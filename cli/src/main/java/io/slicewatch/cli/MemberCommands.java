@@ -1,0 +1,108 @@
+package io.slicewatch.cli;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** The commands by which an operator decides about members. */
+final class MemberCommands {
+  private MemberCommands() {}
+
+  @Command(
+      name = "drain",
+      description = "Move all work off a node, which may be dead, and remove it from the cluster.")
+  static final class Drain implements Runnable {
+    private static final long POLL_NS = 500_000_000;
+
+    @Mixin ClusterOption cluster;
+
+    @Parameters(paramLabel = "NODE", description = "The node's ID, as status shows it.")
+    int node;
+
+    @Option(names = "--cancel", description = "Let the node take work again.")
+    boolean cancel;
+
+    @Option(names = "--no-wait", description = "Return at once, not when the node has left.")
+    boolean noWait;
+
+    @Override
+    public void run() {
+      ClusterClient client = cluster.client();
+      JsonNode before = client.status();
+      client.order("/v1/nodes/drain", Map.of("node", node, "cancel", cancel));
+      if (cancel || noWait) {
+        return;
+      }
+      // A node that has left hears no more maps, so another one must say when that is.
+      List<String> others =
+          before
+              .path("nodes")
+              .valueStream()
+              .filter(member -> member.path("id").asInt() != node)
+              .map(member -> member.path("endpoint").asString())
+              .toList();
+      ClusterClient witness = new ClusterClient(others, cluster.credentials());
+      Set<String> told = new HashSet<>();
+      for (JsonNode status = witness.status(); isMember(status); status = witness.status()) {
+        status
+            .path("waits")
+            .valueStream()
+            .map(StatusText::describeWait)
+            .filter(told::add)
+            .forEach(System.err::println);
+        LockSupport.parkNanos(POLL_NS);
+      }
+      Terminal.println("Node " + node + " has left the cluster. Its process can be stopped.");
+    }
+
+    private boolean isMember(JsonNode status) {
+      return status.path("nodes").isEmpty()
+          || status
+              .path("nodes")
+              .valueStream()
+              .anyMatch(member -> member.path("id").asInt() == node);
+    }
+  }
+
+  @Command(
+      name = "vouch",
+      description = {
+        "Declare that a restarted node's disk is not an old copy.",
+        "The logs that wait for its missing partner then go on. If the disk is an old copy after all, accepted events are lost."
+      })
+  static final class Vouch implements Runnable {
+    @Mixin ClusterOption cluster;
+
+    @Parameters(
+        paramLabel = "NODE",
+        description = "The ID of the node that survives, as status names it.")
+    int node;
+
+    @Override
+    public void run() {
+      cluster.client().order("/v1/nodes/vouch", Map.of("node", node));
+    }
+  }
+
+  @Command(
+      name = "override",
+      description = {
+        "Give up on the voters that are missing.",
+        "The controller restarts from the newest state that can be reached. Use it only when status asks for it, and the missing nodes are not running."
+      })
+  static final class OverrideVoters implements Runnable {
+    @Mixin ClusterOption cluster;
+
+    @Override
+    public void run() {
+      cluster.client().order("/v1/nodes/override", Map.of());
+    }
+  }
+}

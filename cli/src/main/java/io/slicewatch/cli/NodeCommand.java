@@ -1,0 +1,254 @@
+package io.slicewatch.cli;
+
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.server.Membership;
+import io.slicewatch.server.Node;
+import io.slicewatch.server.NodeSettings;
+import io.slicewatch.server.disk.DataFolder;
+import io.slicewatch.server.security.ClusterKey;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** Runs one node, and holds the commands about members. */
+@Command(
+    name = "node",
+    description = {
+      "Run one node in the foreground.",
+      "With only --data it runs as it last did. An empty folder needs --init or --join."
+    },
+    subcommands = {
+      MemberCommands.Drain.class,
+      MemberCommands.Vouch.class,
+      MemberCommands.OverrideVoters.class
+    })
+final class NodeCommand implements Callable<Integer> {
+  static final int DEFAULT_PORT = 7400;
+  static final String LOOPBACK = "127.0.0.1";
+
+  @Option(names = "--data", paramLabel = "DIR", description = "The node's folder.")
+  @Nullable Path data;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The port for HTTP, emitters and peers. Default: 7400.")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT,...",
+      description =
+          "On an empty folder, join this cluster, in place of any member that had this address.")
+  @Nullable String join;
+
+  @Option(
+      names = "--init",
+      description = "On an empty folder, start a new cluster. Give it once, to one node.")
+  boolean init;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "The name or address at which others reach this node. Default: 127.0.0.1.")
+  @Nullable String host;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description = "The address to listen on. Default: that of --host.")
+  @Nullable String bind;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "FILE",
+      description = "The cluster's node.credentials. Any address but loopback needs it.")
+  @Nullable Path credentials;
+
+  @Option(
+      names = "--machine",
+      paramLabel = "NAME",
+      description = "Equal for nodes that can fail together. Default: the host's name.")
+  @Nullable String machine;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "This node's share of the cores. Default: all.")
+  @Nullable Integer cores;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Units.Memory.class,
+      description = "This node's share of the memory, such as 16g. Default: all.")
+  @Nullable Long memoryBytes;
+
+  @Mixin FoundingOptions foundingOptions;
+
+  /** Only {@link LocalCluster} gives this. The node then ends when its standard input does. */
+  @Option(names = "--local", hidden = true)
+  @Nullable String local;
+
+  @Override
+  public Integer call() throws IOException {
+    if (data == null) {
+      throw CommandFailure.badInput("name the node's folder with --data DIR");
+    }
+    try {
+      run(data);
+    } catch (DataFolder.Unusable e) {
+      throw CommandFailure.badInput(String.valueOf(e.getMessage()));
+    }
+    return 0;
+  }
+
+  private void run(Path path) throws IOException {
+    checkOptions(Membership.read(path) != null, path);
+    try (DataFolder folder = DataFolder.open(path)) {
+      NodeSettings settings = settings(NodeSettings.read(path));
+      ClusterKey key;
+      Node node;
+      try {
+        key = settings.credentials() == null ? null : ClusterKey.read(settings.credentials());
+        node = new Node(folder, settings, key);
+      } catch (IllegalArgumentException e) {
+        throw CommandFailure.badInput(String.valueOf(e.getMessage()));
+      }
+      node.start(entry(Membership.read(path), settings, key));
+      if (local != null) {
+        System.in.transferTo(OutputStream.nullOutputStream());
+        Runtime.getRuntime().halt(0);
+      }
+      new CompletableFuture<Void>().join();
+    }
+  }
+
+  private void checkOptions(boolean member, Path path) {
+    if (init && join != null) {
+      throw CommandFailure.badInput("give --init or --join, not both");
+    }
+    if (local == null && init && member) {
+      throw CommandFailure.badInput(path + " is a member of a cluster already. Leave out --init");
+    }
+    if (local == null && !init && join == null && !member) {
+      throw CommandFailure.badInput(
+          path + " holds no node. Give --join HOST:PORT to join a cluster, or --init to start one");
+    }
+    if (!foundingOptions.arguments().isEmpty() && !init) {
+      throw CommandFailure.badInput(
+          "--source-wait, --keep-verdicts, --lanes and --shards go with --init");
+    }
+    if (port != null && (port < 1 || port > 65_535)) {
+      throw CommandFailure.badInput("--port must be from 1 to 65535");
+    }
+    if (cores != null && cores < 1) {
+      throw CommandFailure.badInput("--cores must be at least 1");
+    }
+    if (host != null
+        && (!host.matches("[\\w.:-]+") || host.equals("0.0.0.0") || host.equals("::"))) {
+      throw CommandFailure.badInput(
+          "--host must be a name or address that others can reach. To listen on every address, add --bind 0.0.0.0");
+    }
+    if (machine != null && !machine.matches("[\\w.:/-]{1,200}")) {
+      throw CommandFailure.badInput("--machine takes letters, digits and . : / - _");
+    }
+  }
+
+  private NodeSettings settings(@Nullable NodeSettings stored) {
+    NodeSettings last =
+        stored != null
+            ? stored
+            : new NodeSettings(LOOPBACK, DEFAULT_PORT, null, null, null, null, null);
+    return new NodeSettings(
+        host != null ? host : last.host(),
+        port != null ? port : last.port(),
+        bind != null ? bind : last.bind(),
+        machine != null ? machine : last.machine(),
+        cores != null ? cores : last.cores(),
+        memoryBytes != null ? memoryBytes : last.memoryBytes(),
+        credentials != null ? credentials.toAbsolutePath() : last.credentials());
+  }
+
+  private Node.Entry entry(
+      @Nullable Membership stored, NodeSettings settings, @Nullable ClusterKey key)
+      throws IOException {
+    LocalCluster.Place place = local == null ? null : LocalCluster.Place.parse(local);
+    if (place != null && join == null) {
+      return localEntry(place, stored, settings);
+    }
+    if (stored != null) {
+      return new Node.Entry(stored, null, false);
+    }
+    if (join != null) {
+      return new Node.Entry(
+          join(ClusterOption.parse(join), settings.asMember(0), key), null, false);
+    }
+    long clusterId = new SecureRandom().nextLong();
+    return new Node.Entry(
+        new Membership(clusterId, 0, Map.of(0, settings.endpoint()), Set.of()),
+        foundingOptions.founding(clusterId, List.of(settings.asMember(0))),
+        false);
+  }
+
+  private Node.Entry localEntry(
+      LocalCluster.Place place, @Nullable Membership stored, NodeSettings settings) {
+    if (stored != null && stored.clusterId() != place.clusterId()) {
+      throw CommandFailure.badInput(data + " belongs to another cluster");
+    }
+    Member self = settings.asMember(place.node());
+    List<Member> members = new ArrayList<>();
+    place
+        .endpoints()
+        .forEach((id, endpoint) ->
+            members.add(Member.of(id, endpoint, self.machine(), self.cores(), self.memoryBytes())));
+    Membership membership =
+        new Membership(
+            place.clusterId(),
+            place.node(),
+            place.endpoints(),
+            stored == null ? Set.of() : stored.revokedTokens());
+    return new Node.Entry(
+        membership, init ? foundingOptions.founding(place.clusterId(), members) : null, true);
+  }
+
+  /** Asks until the cluster answers, since its first node may still be starting. */
+  private static Membership join(List<String> cluster, Member self, @Nullable ClusterKey key)
+      throws IOException {
+    ClusterClient client = ClusterClient.ofNode(cluster, key);
+    Map<String, Object> request =
+        Map.of(
+            "endpoint",
+            self.endpoint(),
+            "machine",
+            self.machine(),
+            "cores",
+            self.cores(),
+            "memory_bytes",
+            self.memoryBytes());
+    JsonNode joined = client.call("POST", "/v1/nodes/join", request);
+    Map<Integer, String> seeds = new TreeMap<>();
+    joined
+        .path("seeds")
+        .forEachEntry((id, endpoint) -> seeds.put(Integer.valueOf(id), endpoint.asString()));
+    return new Membership(
+        HexFormat.fromHexDigitsToLong(joined.path("cluster").asString()),
+        joined.path("node").asInt(),
+        seeds,
+        Set.of());
+  }
+}

@@ -1,0 +1,154 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Terminal.bytes;
+import static io.slicewatch.cli.Terminal.count;
+import static io.slicewatch.cli.Terminal.millis;
+import static io.slicewatch.cli.Terminal.pairs;
+import static io.slicewatch.cli.Terminal.styled;
+import static io.slicewatch.cli.Terminal.text;
+
+import java.util.List;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/** Shows the cluster's status to a person, with what needs attention first. */
+final class StatusText {
+  private static final int USUAL_ROWS = 16;
+  private static final int USUAL_MOVES = 5;
+
+  private final JsonNode status;
+  private final int maxRows;
+  private final StringBuilder out = new StringBuilder();
+
+  StatusText(JsonNode status, boolean all) {
+    this.status = status;
+    this.maxRows = all ? Integer.MAX_VALUE : USUAL_ROWS;
+  }
+
+  String render() {
+    boolean ready = status.path("ready").asBoolean();
+    out.append(
+        "Cluster %s is %s.%n"
+            .formatted(
+                text(status.path("cluster")),
+                ready ? styled("bold,green", "ready") : styled("bold,red", "not ready")));
+    out.append(
+        "Sources %s, events accepted %s, live instances %s, lag %s.%n"
+            .formatted(
+                count(status.path("open_sources")),
+                count(status.path("accepted")),
+                count(status.path("instances")),
+                millis(status.path("lag_ms"))));
+    list("Waiting", status.path("waits").valueStream().map(StatusText::describeWait).toList());
+    list("Warnings", status.path("warnings").valueStream().map(Terminal::text).toList());
+    table("nodes", "NODE ADDRESS STATE SHARDS INSTANCES MEMORY DISK CONNECTIONS", this::nodeRow);
+    table("lanes", "LANE NODES SOURCES ACCEPTED LAG STORED BACKPRESSURE", StatusText::laneRow);
+    table("shards", "SHARD POSITIONS NODE STATE INSTANCES MEMORY LAG", StatusText::shardRow);
+    table("rules", "RULE MATCHES LAG INSTANCES STATES AGES", StatusText::ruleRow);
+    table("sources", SourcesCommand.HEADINGS, SourcesCommand::row);
+    table(
+        "hot_keys",
+        "HOT_KEY EVENTS/S",
+        key ->
+            new String[] {
+              text(key.path("parameter")) + "=" + text(key.path("key")),
+              count(key.path("events_per_second"))
+            });
+    List<String> moves = status.path("moves").valueStream().map(Terminal::text).toList();
+    list(
+        "Latest moves",
+        maxRows > USUAL_ROWS
+            ? moves
+            : moves.subList(Math.max(0, moves.size() - USUAL_MOVES), moves.size()));
+    return out.toString();
+  }
+
+  static String describeWait(JsonNode wait) {
+    return text(wait.path("reason"))
+        + (wait.path("rules").isEmpty() ? "" : "\n    It holds up " + text(wait.path("rules")))
+        + (wait.has("command")
+            ? "\n    If that will not change: " + text(wait.path("command"))
+            : "");
+  }
+
+  private void list(String title, List<String> lines) {
+    if (!lines.isEmpty()) {
+      out.append('\n').append(styled("bold", title)).append('\n');
+      lines.stream().limit(maxRows).forEach(line -> out.append("  ").append(line).append('\n'));
+      noteHidden(lines.size());
+    }
+  }
+
+  private void table(String member, String headings, Function<JsonNode, String[]> row) {
+    JsonNode items = status.path(member);
+    if (!items.isEmpty()) {
+      TextTable table = new TextTable().add(headings.split(" ", -1));
+      items.valueStream().limit(maxRows).forEach(item -> table.add(row.apply(item)));
+      out.append('\n').append(table.render(""));
+      noteHidden(items.size());
+    }
+  }
+
+  private void noteHidden(int rows) {
+    if (rows > maxRows) {
+      out.append("... and ").append(rows - maxRows).append(" more, which --all shows\n");
+    }
+  }
+
+  private String[] nodeRow(JsonNode node) {
+    String state = node.path("up").asBoolean() ? "up" : "DOWN";
+    state += node.path("draining").asBoolean() ? ", draining" : "";
+    if (node.path("voter").asBoolean()) {
+      state += node.path("id").equals(status.path("leader")) ? ", leader" : ", voter";
+    }
+    return new String[] {
+      text(node.path("id")),
+      text(node.path("endpoint")),
+      state,
+      count(node.path("shards")),
+      count(node.path("instances")),
+      bytes(node.path("resident_bytes")),
+      bytes(node.path("disk_used_bytes")),
+      count(node.path("connections"))
+    };
+  }
+
+  private static String[] laneRow(JsonNode lane) {
+    return new String[] {
+      text(lane.path("id")),
+      text(lane.path("nodes")),
+      count(lane.path("sources")),
+      count(lane.path("accepted")),
+      millis(lane.path("lag_ms")),
+      bytes(lane.path("stored_bytes")),
+      text(lane.path("pressure"))
+    };
+  }
+
+  private static String[] shardRow(JsonNode shard) {
+    String positions =
+        text(shard.path("first")).substring(0, 10)
+            + ".."
+            + text(shard.path("last")).substring(0, 10);
+    return new String[] {
+      text(shard.path("id")),
+      positions,
+      text(shard.path("node")),
+      text(shard.path("phase")),
+      count(shard.path("instances")),
+      bytes(shard.path("instance_bytes")),
+      millis(shard.path("lag_ms"))
+    };
+  }
+
+  private static String[] ruleRow(JsonNode rule) {
+    return new String[] {
+      text(rule.path("name")) + (rule.path("shadow").asBoolean() ? " (shadow)" : ""),
+      count(rule.path("matches")),
+      millis(rule.path("lag_ms")),
+      count(rule.path("instances")),
+      pairs(rule.path("instances_by_state")),
+      pairs(rule.path("instances_by_age"))
+    };
+  }
+}

@@ -1,0 +1,53 @@
+package io.slicewatch.cli;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine;
+
+/** Reads the sizes and durations that options take. */
+final class Units {
+  private static final Pattern SIZE = Pattern.compile("(?i)([1-9][0-9]{0,6})([mg])(i?b)?");
+  private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,4})(ms|s|m|h|d)?");
+
+  private Units() {}
+
+  /** A memory size such as {@code 512m} or {@code 16g}, in bytes. */
+  static final class Memory implements CommandLine.ITypeConverter<Long> {
+    private static final long LEAST_BYTES = 256L << 20;
+
+    @Override
+    public Long convert(String text) {
+      Matcher size = SIZE.matcher(text);
+      long bytes =
+          size.matches()
+              ? Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20)
+              : 0;
+      if (bytes < LEAST_BYTES) {
+        throw new CommandLine.TypeConversionException("give a size of at least 256m, such as 16g");
+      }
+      return bytes;
+    }
+  }
+
+  /** A duration as rules write it, such as {@code 30s}. A bare number is seconds. */
+  static final class Time implements CommandLine.ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      Matcher duration = DURATION.matcher(text);
+      if (!duration.matches()) {
+        throw new CommandLine.TypeConversionException(
+            "give a whole number and ms, s, m, h or d, such as 30s");
+      }
+      long count = Long.parseLong(duration.group(1));
+      return switch (Objects.requireNonNullElse(duration.group(2), "s")) {
+        case "ms" -> Duration.ofMillis(count);
+        case "m" -> Duration.ofMinutes(count);
+        case "h" -> Duration.ofHours(count);
+        case "d" -> Duration.ofDays(count);
+        default -> Duration.ofSeconds(count);
+      };
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.slicewatch.cli;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the verdict log by its cursor, so each verdict comes once, whichever node answers. */
+final class VerdictFeed {
+  private static final int WAIT_MS = 500;
+
+  private final ClusterClient client;
+  private final @Nullable String rule;
+  private long cursor;
+  private @Nullable String clusterId;
+
+  VerdictFeed(ClusterClient client, long cursor, @Nullable String rule) {
+    this.client = client;
+    this.cursor = cursor;
+    this.rule = rule;
+  }
+
+  /** Reads all that was stored before the call, or throws {@link CommandFailure}. */
+  void readStored(Consumer<ClusterClient.VerdictPage> reader) {
+    ClusterClient.VerdictPage page = next(0);
+    reader.accept(page);
+    for (long end = page.end(); cursor < end; ) {
+      reader.accept(next(1));
+    }
+  }
+
+  /** Reads on through any outage, until the thread is interrupted. */
+  void follow(Consumer<ClusterClient.VerdictPage> reader) {
+    boolean connected = true;
+    while (!Thread.currentThread().isInterrupted()) {
+      ClusterClient.VerdictPage page;
+      try {
+        page = next(WAIT_MS);
+      } catch (CommandFailure failure) {
+        if (failure.exitStatus() == CommandFailure.BAD_INPUT) {
+          throw failure;
+        }
+        if (connected) {
+          System.err.println("slicewatch: still trying, but " + failure.getMessage());
+        }
+        connected = false;
+        continue;
+      }
+      connected = true;
+      reader.accept(page);
+    }
+  }
+
+  private ClusterClient.VerdictPage next(int waitMs) {
+    ClusterClient.VerdictPage page = client.verdicts(cursor, waitMs, rule);
+    if (clusterId != null && !clusterId.equals(page.cluster())) {
+      System.err.println(
+          "slicewatch: another cluster now answers at this address. Reading it from its start.");
+      page = client.verdicts(0, 0, rule);
+    }
+    clusterId = page.cluster();
+    cursor = page.next();
+    return page;
+  }
+}

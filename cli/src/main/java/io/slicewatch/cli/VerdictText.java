@@ -1,0 +1,83 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Terminal.pairs;
+import static io.slicewatch.cli.Terminal.styled;
+import static io.slicewatch.cli.Terminal.text;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Shows a verdict to a person: what broke, for which key, and the events that led there. */
+final class VerdictText {
+  private static final String INDENT = "  ";
+
+  private VerdictText() {}
+
+  /** Takes a verdict's JSON, and gives several lines, the last of them blank. */
+  static String render(String json) {
+    JsonNode verdict = JsonMapper.shared().readTree(json);
+    boolean violation = verdict.path("verdict").asString().equals("violation");
+    StringBuilder out = new StringBuilder();
+    out.append(violation ? styled("bold,red", "VIOLATION") : styled("bold,yellow", "INCONCLUSIVE"));
+    out.append(' ').append(styled("bold", text(verdict.path("rule"))));
+    if (!verdict.path("binding").isEmpty()) {
+      out.append(' ').append(pairs(verdict.path("binding")));
+    }
+    out.append(verdict.path("shadow").asBoolean(false) ? " (shadow)\n" : "\n");
+    for (String member : List.of("message", "reason")) {
+      if (!verdict.path(member).asString("").isEmpty()) {
+        out.append(INDENT).append(text(verdict.path(member))).append('\n');
+      }
+    }
+    out.append(evidence(verdict.path("evidence")));
+    for (JsonNode gap : verdict.path("gaps")) {
+      out.append(INDENT)
+          .append("gap ")
+          .append(text(gap.path("id")))
+          .append(" of source ")
+          .append(text(gap.path("source")));
+      out.append(gap.has("from") ? ", from " + text(gap.path("from")) : "");
+      out.append(gap.has("until") ? ", until " + text(gap.path("until")) : ", still open")
+          .append('\n');
+    }
+    String facts =
+        Stream.of("time", "id", "owner", "severity", "runbook")
+            .filter(verdict::has)
+            .map(member -> member + " " + text(verdict.path(member)))
+            .collect(Collectors.joining(", "));
+    return out.append(INDENT).append(styled("faint", facts)).append("\n\n").toString();
+  }
+
+  /** A line for each entry of the evidence. */
+  static String evidence(JsonNode entries) {
+    TextTable table = new TextTable();
+    for (JsonNode entry : entries) {
+      String what;
+      if (entry.has("deadline")) {
+        String expected =
+            entry
+                .path("expected")
+                .valueStream()
+                .map(Terminal::text)
+                .collect(Collectors.joining(" or "));
+        what = expected.isEmpty() ? "deadline" : "deadline, with no " + expected;
+      } else {
+        String source = text(entry.path("source"));
+        what = text(entry.path("event")) + (source.isEmpty() ? "" : " from " + source);
+      }
+      String move =
+          entry.has("to")
+              ? (entry.has("from") ? text(entry.path("from")) + " " : "")
+                  + "-> "
+                  + text(entry.path("to"))
+              : "";
+      String trace = entry.has("trace") ? " trace " + text(entry.path("trace")) : "";
+      table.add(
+          text(entry.path("time")), what, move, (pairs(entry.path("fields")) + trace).strip());
+    }
+    return table.render(INDENT + INDENT);
+  }
+}

@@ -1,0 +1,32 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+
+/**
+ * A node's operating system process: the reply to a {@link Query}. The server answers it, at {@link
+ * #address}.
+ *
+ * @param cpuSeconds user and system time since the process started
+ * @param droppedMessages messages between nodes that found a queue full
+ */
+public record ProcessStatus(
+    long pid,
+    double uptimeSeconds,
+    double cpuSeconds,
+    long residentBytes,
+    long heapBytes,
+    long diskUsedBytes,
+    long diskFreeBytes,
+    int connections,
+    long sentBytes,
+    long receivedBytes,
+    long droppedMessages)
+    implements Message {
+  /** Asks a node about its process. */
+  public record Query() implements Message {}
+
+  public static Address address(int node) {
+    return new Address(node, Address.Kind.SERVICE, 100);
+  }
+}

@@ -1,0 +1,102 @@
+package io.slicewatch.server;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.node.NodeConfig;
+import io.slicewatch.cluster.node.ProcessStatus;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.server.api.Api;
+import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.disk.DataFolder;
+import io.slicewatch.server.disk.FileDisk;
+import io.slicewatch.server.http.HttpService;
+import io.slicewatch.server.net.Port;
+import io.slicewatch.server.process.Fatal;
+import io.slicewatch.server.runtime.NodeRuntime;
+import io.slicewatch.server.security.ClusterKey;
+import io.slicewatch.server.security.Guard;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running node. It has no orderly shutdown, because it must survive being killed at any moment:
+ * it ends when its process does.
+ */
+public final class Node {
+  /**
+   * How a node takes its place in a cluster.
+   *
+   * @param founding given only at the first start of the cluster
+   * @param seedsAreCurrent whether the seeds are right even where the stored map differs
+   */
+  public record Entry(
+      Membership membership, NodeConfig.@Nullable Founding founding, boolean seedsAreCurrent) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final DataFolder folder;
+  private final NodeSettings settings;
+  private final @Nullable Guard guard;
+  private final Port port;
+  private volatile @Nullable ClusterMap map;
+
+  /**
+   * Takes the port, so that a node that cannot listen fails before it joins anything.
+   *
+   * @param key the cluster's key, without which the node listens only on loopback
+   */
+  public Node(DataFolder folder, NodeSettings settings, @Nullable ClusterKey key)
+      throws IOException {
+    InetSocketAddress address = settings.listenAddress();
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("the host " + address.getHostString() + " is unknown");
+    }
+    if (key == null && !address.getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          address.getHostString()
+              + " is not a loopback address, so the node needs --credentials."
+              + " Make them with 'slicewatch credentials create DIR'");
+    }
+    this.folder = folder;
+    this.settings = settings;
+    this.guard = key == null ? null : new Guard(key);
+    this.port = new Port(address, settings.asMember(0).cores());
+  }
+
+  /** Records the settings and membership in the folder, and starts the agent and the services. */
+  public void start(Entry entry) throws IOException {
+    Membership membership = entry.membership();
+    settings.write(folder);
+    membership.write(folder);
+    if (guard != null) {
+      guard.setRevoked(membership.revokedTokens());
+    }
+    Member self = settings.asMember(membership.node());
+    FileDisk disk = new FileDisk(folder.state(), Fatal::stop);
+    NodeRuntime runtime = new NodeRuntime(membership.clusterId(), self, disk, guard, Fatal::stop);
+    if (entry.seedsAreCurrent()) {
+      runtime.peers().pinEndpoints(membership.seeds());
+    }
+    NodeConfig config =
+        new NodeConfig(membership.clusterId(), self, membership.seeds(), entry.founding());
+    runtime.spawn(Address.agent(self.id()), context -> new NodeAgent(context, config));
+    runtime.spawn(
+        ProcessStatus.address(self.id()),
+        context ->
+            new ProcessKeeper(
+                context, runtime, folder, port, guard, membership, newer -> map = newer));
+    HttpService http = new HttpService(Api.routes(new ClusterAccess(runtime, () -> map)), guard);
+    port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
+    LOG.info(
+        "Node {} listens on {}{}, with {} cores and {} MiB",
+        self.id(),
+        self.endpoint(),
+        guard == null ? "" : " with TLS",
+        self.cores(),
+        self.memoryBytes() >> 20);
+  }
+}

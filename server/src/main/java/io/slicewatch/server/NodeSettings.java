@@ -1,0 +1,86 @@
+package io.slicewatch.server;
+
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.server.disk.DataFolder;
+import io.slicewatch.server.process.Machine;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a node runs. It is kept in the node's folder, so that the folder alone can start it again.
+ *
+ * @param host the name or address that others reach it at
+ * @param bind the address that it listens on, if that is not {@code host}
+ * @param machine null for the host's name
+ * @param cores its share of the machine's cores, or null for all
+ * @param memoryBytes its share of the machine's memory, or null for all
+ * @param credentials the file with the cluster's key, or null on a cluster that is not secured
+ */
+public record NodeSettings(
+    String host,
+    int port,
+    @Nullable String bind,
+    @Nullable String machine,
+    @Nullable Integer cores,
+    @Nullable Long memoryBytes,
+    @Nullable Path credentials) {
+  private static final String FILE = "settings";
+
+  /** The settings that a folder last ran with, or null if it has never run. */
+  public static @Nullable NodeSettings read(Path folder) throws IOException {
+    Map<String, String> values = DataFolder.read(folder, FILE);
+    if (values == null) {
+      return null;
+    }
+    Function<String, Optional<String>> optional = name -> Optional.ofNullable(values.get(name));
+    return new NodeSettings(
+        optional.apply("host").orElseThrow(),
+        optional.apply("port").map(Integer::valueOf).orElseThrow(),
+        values.get("bind"),
+        values.get("machine"),
+        optional.apply("cores").map(Integer::valueOf).orElse(null),
+        optional.apply("memory").map(Long::valueOf).orElse(null),
+        optional.apply("credentials").map(Path::of).orElse(null));
+  }
+
+  void write(DataFolder folder) throws IOException {
+    Map<String, String> values = new TreeMap<>();
+    BiConsumer<String, @Nullable Object> put =
+        (name, value) ->
+            Optional.ofNullable(value).ifPresent(given -> values.put(name, given.toString()));
+    put.accept("host", host);
+    put.accept("port", port);
+    put.accept("bind", bind);
+    put.accept("machine", machine);
+    put.accept("cores", cores);
+    put.accept("memory", memoryBytes);
+    put.accept("credentials", credentials);
+    folder.write(FILE, values);
+  }
+
+  /** Its {@code host:port}. */
+  public String endpoint() {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+
+  public InetSocketAddress listenAddress() {
+    return new InetSocketAddress(bind != null ? bind : host, port);
+  }
+
+  /** The node as the cluster map will describe it. */
+  public Member asMember(int id) {
+    return Member.of(
+        id,
+        endpoint(),
+        machine != null ? machine : Machine.name(),
+        cores != null ? cores : Machine.cores(),
+        memoryBytes != null ? memoryBytes : Machine.memoryBytes());
+  }
+}

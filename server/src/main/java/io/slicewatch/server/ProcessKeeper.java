@@ -1,0 +1,115 @@
+package io.slicewatch.server;
+
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.node.ProcessStatus;
+import io.slicewatch.cluster.runtime.Actor;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.server.api.TokenRoutes;
+import io.slicewatch.server.disk.DataFolder;
+import io.slicewatch.server.net.Peers;
+import io.slicewatch.server.net.Port;
+import io.slicewatch.server.process.Machine;
+import io.slicewatch.server.runtime.NodeRuntime;
+import io.slicewatch.server.security.Guard;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The actor that links the process to the cluster. It follows the map, to keep the folder's {@link
+ * Membership} and the revoked tokens current, and it answers for the process in status.
+ */
+final class ProcessKeeper implements Actor {
+  private static final int MAX_SEEDS = 16;
+
+  private final Context context;
+  private final NodeRuntime runtime;
+  private final DataFolder folder;
+  private final Port port;
+  private final @Nullable Guard guard;
+  private final Consumer<ClusterMap> onMap;
+  private final long startNs = System.nanoTime();
+  private Membership membership;
+
+  ProcessKeeper(
+      Context context,
+      NodeRuntime runtime,
+      DataFolder folder,
+      Port port,
+      @Nullable Guard guard,
+      Membership membership,
+      Consumer<ClusterMap> onMap) {
+    this.context = context;
+    this.runtime = runtime;
+    this.folder = folder;
+    this.port = port;
+    this.guard = guard;
+    this.membership = membership;
+    this.onMap = onMap;
+  }
+
+  @Override
+  public void start() {
+    context.send(Address.agent(runtime.node()), new Request.Follow());
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (message instanceof MapUpdate(ClusterMap map)) {
+      onMap.accept(map);
+      remember(map);
+    } else if (message instanceof ProcessStatus.Query) {
+      context.send(from, status());
+    }
+  }
+
+  private void remember(ClusterMap map) {
+    Map<Integer, String> seeds = new TreeMap<>();
+    for (Member member : map.members()) {
+      if (seeds.size() < MAX_SEEDS || map.voters().contains(member.id())) {
+        seeds.put(member.id(), member.endpoint());
+      }
+    }
+    Set<String> revoked = new TreeSet<>(membership.revokedTokens());
+    if (revoked.addAll(TokenRoutes.revokedIn(map.settings())) && guard != null) {
+      guard.setRevoked(revoked);
+      runtime.listeners().closeRevoked(guard);
+    }
+    Membership newer = new Membership(membership.clusterId(), membership.node(), seeds, revoked);
+    if (!newer.equals(membership)) {
+      membership = newer;
+      try {
+        newer.write(folder);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private ProcessStatus status() {
+    Runtime jvm = Runtime.getRuntime();
+    Peers.Counts traffic = runtime.peers().counts();
+    return new ProcessStatus(
+        ProcessHandle.current().pid(),
+        Math.round((System.nanoTime() - startNs) / 1e6) / 1000.0,
+        Machine.processCpuSeconds(),
+        Machine.processResidentBytes(),
+        jvm.totalMemory() - jvm.freeMemory(),
+        runtime.disk().usedBytes(),
+        runtime.disk().freeBytes(),
+        port.connections(),
+        traffic.sentBytes(),
+        traffic.receivedBytes(),
+        runtime.droppedMessages());
+  }
+}

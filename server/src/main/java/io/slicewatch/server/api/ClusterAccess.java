@@ -1,0 +1,142 @@
+package io.slicewatch.server.api;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.runtime.NodeRuntime;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** How a route asks the cluster's actors. Its calls block, and fail with a 503. */
+public final class ClusterAccess {
+  private static final Duration AGENT_PATIENCE = Duration.ofSeconds(Request.PATIENCE_SECONDS + 2);
+  private static final Duration VIEW_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration PRIMARY_PATIENCE = Duration.ofSeconds(8);
+  private static final long FIRST_RESEND_NS = 300_000_000;
+  private static final Duration MAP_CHECK = Duration.ofMillis(50);
+
+  private final NodeRuntime runtime;
+  private final Supplier<@Nullable ClusterMap> maps;
+
+  public ClusterAccess(NodeRuntime runtime, Supplier<@Nullable ClusterMap> maps) {
+    this.runtime = runtime;
+    this.maps = maps;
+  }
+
+  /** This node's ID. */
+  public int node() {
+    return runtime.node();
+  }
+
+  public Reply.NodeView view() {
+    Message view = await(ask(Address.agent(node()), new Request.GetView(), VIEW_PATIENCE));
+    if (view == null) {
+      throw HttpFailure.unavailable("this node is too busy to answer");
+    }
+    return (Reply.NodeView) view;
+  }
+
+  /** The newest map that this node has. */
+  public ClusterMap map() {
+    ClusterMap map = maps.get();
+    if (map == null) {
+      Reply.NodeView view = view();
+      map = view.map();
+      if (map == null) {
+        throw HttpFailure.unavailable("this node is not ready: " + view.notReady());
+      }
+    }
+    return map;
+  }
+
+  /** The same, once the cluster has logs. */
+  public ClusterMap mapWithLogs() {
+    ClusterMap map = map();
+    if (map.logs().isEmpty()) {
+      throw HttpFailure.unavailable("the cluster needs a second node");
+    }
+    return map;
+  }
+
+  /** Has the controller carry out a request. */
+  public <T extends Reply> T control(Request request, Class<T> replyType) {
+    return switch (await(ask(Address.agent(node()), request, AGENT_PATIENCE))) {
+      case null -> throw HttpFailure.unavailable("the controller did not answer");
+      case Reply.Refused refused ->
+          throw new HttpFailure(refused.retry() ? 503 : 400, refused.message());
+      case Message reply -> replyType.cast(reply);
+    };
+  }
+
+  public CompletableFuture<Message> ask(Address to, Message message, Duration patience) {
+    return runtime.ask(to, message, patience);
+  }
+
+  /**
+   * Asks a log's primary, and asks again when the log moves or the answer is late.
+   *
+   * @param holdNs how long the primary may rightly keep the question before it answers
+   */
+  public <T extends Message> T askPrimary(
+      int log, Message message, long holdNs, Class<T> replyType) {
+    CompletableFuture<Message> first = new CompletableFuture<>();
+    long giveUpNs = System.nanoTime() + holdNs + PRIMARY_PATIENCE.toNanos();
+    long pauseNs = FIRST_RESEND_NS;
+    long resendNs = 0;
+    Segment asked = null;
+    while (System.nanoTime() - giveUpNs < 0) {
+      LogChain chain = mapWithLogs().log(log);
+      boolean moved = asked == null || asked.epoch() != chain.open().epoch();
+      if (moved || System.nanoTime() - resendNs >= 0) {
+        pauseNs = moved ? FIRST_RESEND_NS : Math.min(2 * pauseNs, 4 * FIRST_RESEND_NS);
+        resendNs = System.nanoTime() + holdNs + pauseNs;
+        asked = chain.open();
+        var _ =
+            ask(chain.primary(), message, PRIMARY_PATIENCE.plusNanos(holdNs))
+                .thenAccept(first::complete);
+      }
+      Message reply = await(first.copy().orTimeout(MAP_CHECK.toNanos(), NANOSECONDS));
+      if (reply != null) {
+        return replyType.cast(reply);
+      }
+    }
+    throw HttpFailure.unavailable(
+        (log == LogChain.VERDICTS ? "the verdict log" : "lane " + log)
+            + " is not answering; see 'slicewatch status'");
+  }
+
+  /** Asks every lane's primary at once, and gives the replies in the order of the lanes. */
+  public <T extends Message> List<T> askLanes(Message message, Class<T> replyType) {
+    List<CompletableFuture<T>> replies =
+        mapWithLogs().lanes().stream()
+            .map(lane ->
+                CompletableFuture.supplyAsync(
+                    () -> askPrimary(lane.id(), message, 0, replyType), Thread::startVirtualThread))
+            .toList();
+    try {
+      return replies.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof HttpFailure failure ? failure : e;
+    }
+  }
+
+  /** Waits for a reply, and gives null if none came in time. */
+  public static @Nullable Message await(CompletableFuture<Message> reply) {
+    try {
+      return reply.join();
+    } catch (CompletionException timedOut) {
+      return null;
+    }
+  }
+}

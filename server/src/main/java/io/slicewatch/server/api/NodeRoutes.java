@@ -1,0 +1,66 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.Route;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the cluster's members, and ends the waits that only an operator can end. */
+final class NodeRoutes {
+  record Join(@Nullable String endpoint, @Nullable String machine, int cores, long memoryBytes) {}
+
+  record Joined(String cluster, int node, Map<Integer, String> seeds) {}
+
+  record Drain(@Nullable Integer node, boolean cancel) {}
+
+  record Vouch(@Nullable Integer node) {}
+
+  private static final Pattern ENDPOINT = Pattern.compile("[\\w.:\\[\\]-]{1,255}:[1-9][0-9]{0,4}");
+
+  private final ClusterAccess cluster;
+
+  NodeRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.admin("/v1/nodes/join", call -> join(call.json(Join.class))),
+        Route.admin("/v1/nodes/drain", call -> drain(call.json(Drain.class))),
+        Route.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
+        Route.admin("/v1/nodes/override", _ -> carryOut(new Request.OverrideVoters())));
+  }
+
+  private Answer join(Join join) {
+    String endpoint = Call.required(join.endpoint(), "endpoint");
+    if (!ENDPOINT.matcher(endpoint).matches()
+        || Integer.parseInt(endpoint.substring(endpoint.lastIndexOf(':') + 1)) > 65_535
+        || join.cores() < 1
+        || join.memoryBytes() < 1) {
+      throw HttpFailure.badRequest("a node needs an endpoint as HOST:PORT, cores and memory_bytes");
+    }
+    Request request =
+        new Request.Join(
+            endpoint, Call.required(join.machine(), "machine"), join.cores(), join.memoryBytes());
+    Reply.Joined joined = cluster.control(request, Reply.Joined.class);
+    return Answer.json(new Joined(Words.hex(joined.clusterId()), joined.node(), joined.seeds()));
+  }
+
+  private Answer drain(Drain drain) {
+    return carryOut(new Request.Drain(Call.required(drain.node(), "node"), drain.cancel()));
+  }
+
+  private Answer vouch(Vouch vouch) {
+    return carryOut(new Request.Vouch(Call.required(vouch.node(), "node")));
+  }
+
+  private Answer carryOut(Request request) {
+    return Answer.json(cluster.control(request, Reply.Done.class));
+  }
+}

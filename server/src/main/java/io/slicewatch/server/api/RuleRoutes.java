@@ -1,0 +1,57 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.rules.RuleFile;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.Route;
+import io.slicewatch.server.security.Role;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and replaces the cluster's rules. */
+final class RuleRoutes {
+  record Apply(@Nullable Map<String, String> files, boolean fresh, boolean dryRun) {}
+
+  record Outcome(String rule, String action, boolean pastIsGap) {}
+
+  record Applied(int change, @Nullable String effective, boolean dryRun, List<Outcome> rules) {}
+
+  record Rules(int change, Map<String, String> files) {}
+
+  private final ClusterAccess cluster;
+
+  RuleRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.read("/v1/rules", _ -> current()),
+        new Route("PUT", "/v1/rules", Role.ADMIN, 2 * RuleFile.MAX_BYTES, this::apply));
+  }
+
+  private Answer current() {
+    Change change = cluster.map().inForce();
+    return Answer.json(new Rules(change.number(), new TreeMap<>(change.ruleFiles())));
+  }
+
+  private Answer apply(Call call) {
+    Apply apply = call.json(Apply.class);
+    Map<String, String> files = new TreeMap<>(Call.required(apply.files(), "files"));
+    files.forEach((name, text) -> Call.required(text, name));
+    Reply.Applied applied =
+        cluster.control(
+            new Request.ApplyRules(files, apply.fresh(), apply.dryRun()), Reply.Applied.class);
+    List<Outcome> outcomes =
+        applied.rules().stream()
+            .map(rule -> new Outcome(rule.rule(), Words.of(rule.kind()), rule.pastIsGap()))
+            .toList();
+    String effective = apply.dryRun() ? null : Words.time(applied.effectiveNs());
+    return Answer.json(new Applied(applied.change(), effective, apply.dryRun(), outcomes));
+  }
+}

@@ -1,0 +1,71 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.Route;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Lists sources, retires the dead ones, and dismisses gaps. */
+final class SourceRoutes {
+  record Retire(@Nullable Set<String> names, @Nullable Set<String> liveHosts) {}
+
+  record Dismiss(@Nullable String gap, boolean all) {}
+
+  private final ClusterAccess cluster;
+
+  SourceRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.read("/v1/sources", _ -> list()),
+        Route.admin("/v1/sources/retire", call -> retire(call.json(Retire.class))),
+        Route.admin("/v1/gaps/dismiss", call -> dismiss(call.json(Dismiss.class))));
+  }
+
+  private Answer list() {
+    List<LaneStatus> lanes = cluster.askLanes(new LaneMessage.Query(true), LaneStatus.class);
+    return Answer.json(Map.of("sources", SourceView.of(lanes, RulesInForce.of(cluster.view()))));
+  }
+
+  private Answer retire(Retire retire) {
+    Set<String> names = retire.names() == null ? Set.of() : retire.names();
+    Set<String> liveHosts = retire.liveHosts();
+    if (liveHosts == null ? names.isEmpty() : liveHosts.isEmpty()) {
+      throw HttpFailure.badRequest("give \"names\", or \"live_hosts\" with at least one host");
+    }
+    List<String> retired = new ArrayList<>();
+    List<String> stillHeard = new ArrayList<>();
+    for (LaneMessage.Retired lane :
+        cluster.askLanes(new LaneMessage.Retire(names, liveHosts), LaneMessage.Retired.class)) {
+      retired.addAll(lane.retired());
+      stillHeard.addAll(lane.stillHeard());
+    }
+    return Answer.json(new LaneMessage.Retired(retired, stillHeard));
+  }
+
+  private Answer dismiss(Dismiss dismiss) {
+    String gap = dismiss.gap();
+    if (dismiss.all() == (gap != null)) {
+      throw HttpFailure.badRequest("give either \"gap\" or \"all\": true");
+    }
+    if (gap != null && (!gap.matches("[0-9a-fA-F]{16}") || Gap.parseId(gap) == Gap.ALL)) {
+      throw HttpFailure.badRequest(
+          "a gap's ID is 16 hex digits, as an inconclusive verdict gives it");
+    }
+    cluster.askLanes(
+        new LaneMessage.Dismiss(gap == null ? Gap.ALL : Gap.parseId(gap)),
+        LaneMessage.Dismissed.class);
+    return Answer.json(
+        Map.of(
+            "message", gap == null ? "Dismissed every gap so far." : "Dismissed gap " + gap + "."));
+  }
+}

@@ -1,0 +1,208 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.log.LogStatus;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.node.ProcessStatus;
+import io.slicewatch.cluster.shard.ShardLoad;
+import io.slicewatch.cluster.shard.ShardStatus;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to {@code GET /v1/status}.
+ *
+ * @param ready whether every lane accepts events
+ * @param lagMs how far checking is behind the cluster's time, in the range that is furthest behind
+ * @param instances live instances, counting one copy of each
+ * @param instanceCopies the same over all copies, which take {@code instanceBytes}
+ * @param sources only those that are not on time
+ * @param waits what the cluster is waiting for; empty when all is well
+ */
+record StatusReport(
+    String cluster,
+    int node,
+    boolean ready,
+    @Nullable String time,
+    @Nullable Integer leader,
+    @Nullable Long lagMs,
+    long accepted,
+    int openSources,
+    long instances,
+    long instanceCopies,
+    long instanceBytes,
+    List<Waits.Wait> waits,
+    List<String> warnings,
+    List<NodeRow> nodes,
+    List<LogRow> lanes,
+    @Nullable LogRow verdictLog,
+    List<ShardRow> shards,
+    List<RuleView> rules,
+    List<SourceView> sources,
+    List<ShardLoad.HotKey> hotKeys,
+    List<String> moves) {
+
+  /** The members that come from its process are left out when it does not answer. */
+  record NodeRow(
+      int id,
+      String endpoint,
+      String machine,
+      boolean up,
+      boolean draining,
+      boolean voter,
+      int cores,
+      long memoryLimitBytes,
+      int shards,
+      long instances,
+      long instanceBytes,
+      @com.fasterxml.jackson.annotation.JsonUnwrapped @Nullable ProcessStatus process) {}
+
+  record LogRow(
+      int id,
+      long epoch,
+      List<Integer> nodes,
+      boolean answering,
+      long storedBytes,
+      @Nullable Integer sources,
+      @Nullable Long accepted,
+      @Nullable Long lagMs,
+      @Nullable String pressure) {}
+
+  record ShardRow(
+      long id,
+      int node,
+      String first,
+      String last,
+      boolean live,
+      String phase,
+      @Nullable Long lagMs,
+      long events,
+      long instances,
+      long instanceBytes) {}
+
+  static StatusReport of(Survey survey, int node) {
+    ClusterMap map = survey.map();
+    ControllerStatus controller = survey.controller();
+    RulesInForce rules = RulesInForce.of(survey.view());
+    List<ShardStatus> once = survey.oneCopyOfEachRange();
+    List<SourceView> sources = SourceView.of(survey.lanes().values(), rules);
+    List<RuleView> ruleViews = RuleView.of(survey, rules);
+    return new StatusReport(
+        Words.hex(map.settings().clusterId()),
+        node,
+        survey.view().notReady() == null && survey.lanes().size() == map.lanes().size(),
+        Words.time(survey.nowNs()),
+        controller == null || controller.leader() == ControllerStatus.NO_LEADER
+            ? null
+            : Integer.valueOf(controller.leader()),
+        once.stream()
+            .map(shard -> lagMs(survey, shard))
+            .filter(Objects::nonNull)
+            .max(Comparator.naturalOrder())
+            .orElse(null),
+        sum(survey.lanes().values(), LaneStatus::accepted),
+        (int) sum(survey.lanes().values(), LaneStatus::openSources),
+        sum(once, ShardStatus::rows),
+        sum(survey.shards().values(), ShardStatus::rows),
+        sum(survey.shards().values(), ShardStatus::bytes),
+        Waits.of(survey, sources),
+        Waits.warnings(survey, rules, ruleViews),
+        map.members().stream().map(member -> nodeRow(survey, member)).toList(),
+        map.lanes().stream().map(lane -> logRow(survey, lane)).toList(),
+        map.logs().isEmpty() ? null : logRow(survey, map.log(LogChain.VERDICTS)),
+        map.shards().stream()
+            .map(copy -> shardRow(survey, copy))
+            .sorted(Comparator.comparing(ShardRow::first))
+            .toList(),
+        ruleViews,
+        sources,
+        once.stream().flatMap(shard -> shard.hotKeys().stream()).toList(),
+        controller == null ? List.of() : controller.moves());
+  }
+
+  static <T> long sum(Collection<T> items, ToLongFunction<T> value) {
+    return items.stream().mapToLong(value).sum();
+  }
+
+  private static @Nullable Long lagMs(Survey survey, ShardStatus shard) {
+    return shard.rules().isEmpty()
+        ? null
+        : Words.lagMs(survey.nowNs(), survey.nowNs() - shard.lagNs());
+  }
+
+  private static NodeRow nodeRow(Survey survey, Member member) {
+    List<ShardCopy> copies =
+        survey.map().shards().stream().filter(copy -> copy.node() == member.id()).toList();
+    List<ShardStatus> shards =
+        copies.stream()
+            .map(copy -> survey.shards().get(copy.id()))
+            .filter(Objects::nonNull)
+            .toList();
+    ProcessStatus process = survey.processes().get(member.id());
+    return new NodeRow(
+        member.id(),
+        member.endpoint(),
+        member.machine(),
+        process != null,
+        member.draining(),
+        survey.map().voters().contains(member.id()),
+        member.cores(),
+        member.memoryBytes(),
+        copies.size(),
+        sum(shards, ShardStatus::rows),
+        sum(shards, ShardStatus::bytes),
+        process);
+  }
+
+  private static LogRow logRow(Survey survey, LogChain chain) {
+    List<LogStatus> copies =
+        survey.logs().stream().filter(copy -> copy.log() == chain.id()).toList();
+    boolean led = copies.stream().anyMatch(copy -> copy.role() == LogStatus.Role.PRIMARY);
+    long storedBytes = sum(copies, LogStatus::storedBytes);
+    Segment open = chain.open();
+    LaneStatus lane = survey.lanes().get(chain.id());
+    if (lane == null) {
+      return new LogRow(
+          chain.id(), open.epoch(), open.holders(), led, storedBytes, null, null, null, null);
+    }
+    return new LogRow(
+        chain.id(),
+        open.epoch(),
+        open.holders(),
+        true,
+        storedBytes,
+        lane.openSources(),
+        lane.accepted(),
+        Words.lagMs(lane.nowNs(), lane.frontier().commonNs()),
+        Words.of(lane.pressure()));
+  }
+
+  private static ShardRow shardRow(Survey survey, ShardCopy copy) {
+    String first = Words.hex(copy.firstPosition());
+    String last = Words.hex(copy.lastPosition());
+    ShardStatus shard = survey.shards().get(copy.id());
+    return shard == null
+        ? new ShardRow(
+            copy.id(), copy.node(), first, last, copy.live(), "not answering", null, 0, 0, 0)
+        : new ShardRow(
+            copy.id(),
+            copy.node(),
+            first,
+            last,
+            copy.live(),
+            shard.phase(),
+            lagMs(survey, shard),
+            shard.events(),
+            shard.rows(),
+            shard.bytes());
+  }
+}

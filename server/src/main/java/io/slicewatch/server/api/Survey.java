@@ -1,0 +1,125 @@
+package io.slicewatch.server.api;
+
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.log.LogStatus;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.node.ProcessStatus;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.ShardStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cluster's actors said about themselves at one moment. Those that did not answer in time
+ * are missing.
+ */
+record Survey(
+    Reply.NodeView view,
+    ClusterMap map,
+    @Nullable ControllerStatus controller,
+    Map<Integer, ProcessStatus> processes,
+    Map<Integer, LaneStatus> lanes,
+    List<LogStatus> logs,
+    Map<Long, ShardStatus> shards) {
+  private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  /** Asks the actors on the chosen nodes, all at once. */
+  static Survey take(ClusterAccess cluster, IntPredicate chosen) {
+    Reply.NodeView view = cluster.view();
+    ClusterMap map = view.map() != null ? view.map() : ClusterMap.empty(Settings.defaults(0));
+    List<Question> questions = new ArrayList<>();
+    BiConsumer<Address, Message> ask =
+        (to, query) -> {
+          Member member = map.member(to.node());
+          if (chosen.test(to.node())
+              && (to.node() == cluster.node() || (member != null && member.up()))) {
+            questions.add(new Question(to, cluster.ask(to, query, PATIENCE)));
+          }
+        };
+    ask.accept(Address.agent(cluster.node()), new Request.GetStatus());
+    map.members()
+        .forEach(
+            member -> ask.accept(ProcessStatus.address(member.id()), new ProcessStatus.Query()));
+    map.lanes().forEach(lane -> ask.accept(lane.primary(), new LaneMessage.Query(false)));
+    for (LogChain log : map.logs()) {
+      log.nodes().forEach(node -> ask.accept(Address.log(node, log.id()), new LogStatus.Query()));
+    }
+    map.shards()
+        .forEach(
+            copy -> ask.accept(Address.shard(copy.node(), copy.id()), new ShardStatus.Query()));
+    return collect(view, map, questions);
+  }
+
+  private record Question(Address to, CompletableFuture<Message> reply) {}
+
+  private static Survey collect(Reply.NodeView view, ClusterMap map, List<Question> questions) {
+    ControllerStatus controller = null;
+    Map<Integer, ProcessStatus> processes = new TreeMap<>();
+    Map<Integer, LaneStatus> lanes = new TreeMap<>();
+    List<LogStatus> logs = new ArrayList<>();
+    Map<Long, ShardStatus> shards = new TreeMap<>();
+    for (Question question : questions) {
+      switch (ClusterAccess.await(question.reply())) {
+        case ControllerStatus status -> controller = status;
+        case ProcessStatus status -> processes.put(question.to().node(), status);
+        case LaneStatus status -> lanes.put(status.lane(), status);
+        case LogStatus status -> logs.add(status);
+        case ShardStatus status -> shards.put(status.copy(), status);
+        case null, default -> {}
+      }
+    }
+    return new Survey(view, map, controller, processes, lanes, logs, shards);
+  }
+
+  /** Cluster time, or 0 until this node has it. */
+  long nowNs() {
+    return view.services() == null ? 0 : view.services().clock().nowNs();
+  }
+
+  /** One answer for each stretch of positions, so that sums count no twin twice. */
+  List<ShardStatus> oneCopyOfEachRange() {
+    return cover(map.shards().stream().filter(copy -> shards.containsKey(copy.id())).toList())
+        .stream()
+        .map(copy -> requireNonNull(shards.get(copy.id())))
+        .toList();
+  }
+
+  /** As many of these copies as cover their positions once, preferring live ones. */
+  static List<ShardCopy> cover(List<ShardCopy> copies) {
+    List<ShardCopy> sorted = new ArrayList<>(copies);
+    sorted.removeIf(copy -> !copy.live() && !copy.founding());
+    sorted.sort(
+        Comparator.comparing(ShardCopy::firstPosition, Long::compareUnsigned)
+            .thenComparingLong(ShardCopy::id));
+    List<ShardCopy> cover = new ArrayList<>();
+    for (ShardCopy copy : sorted) {
+      if (cover.isEmpty()
+          || Long.compareUnsigned(copy.lastPosition(), cover.getLast().lastPosition()) > 0) {
+        if (!cover.isEmpty() && cover.getLast().firstPosition() == copy.firstPosition()) {
+          cover.removeLast();
+        }
+        cover.add(copy);
+      }
+    }
+    return cover;
+  }
+}

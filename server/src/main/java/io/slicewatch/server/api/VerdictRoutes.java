@@ -1,0 +1,93 @@
+package io.slicewatch.server.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictCodec;
+import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.Route;
+import java.io.ByteArrayOutputStream;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Reads stored verdicts a page at a time, and waits at the end for new ones. */
+final class VerdictRoutes {
+  private static final int PAGE_BYTES = 512 << 10;
+  private static final long MAX_WAIT_MS = 30_000;
+  private static final long MAX_HOLD_NS = 500_000_000;
+  private static final int MAX_NODES_NAMED = 8;
+
+  private final ClusterAccess cluster;
+
+  VerdictRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  List<Route> routes() {
+    return List.of(Route.read("/v1/verdicts", this::page));
+  }
+
+  private Answer page(Call call) {
+    long waitNs = MILLISECONDS.toNanos(call.number("wait_ms", 0, MAX_WAIT_MS));
+    long untilNs = System.nanoTime() + waitNs;
+    boolean fromEnd = "end".equals(call.parameter("from"));
+    long from = fromEnd ? 0 : call.number("from", 0, Long.MAX_VALUE);
+    long end = 0;
+    if (fromEnd || waitNs == 0) {
+      end =
+          cluster
+              .askPrimary(
+                  LogChain.VERDICTS, new VerdictMessage.FindEnd(), 0, VerdictMessage.End.class)
+              .end();
+      from = fromEnd ? end : from;
+    }
+    VerdictMessage.Page page;
+    do {
+      long holdNs = Math.clamp(untilNs - System.nanoTime(), 0, MAX_HOLD_NS);
+      Message read = new VerdictMessage.Read(from, PAGE_BYTES, holdNs);
+      page = cluster.askPrimary(LogChain.VERDICTS, read, holdNs, VerdictMessage.Page.class);
+      from = Math.max(from, page.next());
+    } while (page.batches().isEmpty() && untilNs - System.nanoTime() > 0);
+
+    ClusterMap map = cluster.map();
+    String nodes =
+        map.members().stream()
+            .filter(Member::available)
+            .limit(MAX_NODES_NAMED)
+            .map(Member::endpoint)
+            .collect(Collectors.joining(","));
+    return Answer.ok("application/x-ndjson", toLines(page, call.parameter("rule")))
+        .with("Slicewatch-Next", from)
+        .with("Slicewatch-End", Math.max(end, page.end()))
+        .with("Slicewatch-Cluster", HexFormat.of().toHexDigits(map.settings().clusterId()))
+        .with("Slicewatch-Nodes", nodes);
+  }
+
+  private static byte[] toLines(VerdictMessage.Page page, @Nullable String rule) {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    try (JsonGenerator json =
+        Answer.JSON.writer().withRootValueSeparator("").createGenerator(lines)) {
+      for (byte[] bytes : page.batches()) {
+        for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
+          Verdict verdict = VerdictCodec.decode(bytes, batch.offset(), batch.length());
+          if (rule == null || rule.equals(verdict.rule().name())) {
+            VerdictJson.write(json, verdict);
+            json.writeRaw('\n');
+          }
+        }
+      }
+    }
+    return lines.toByteArray();
+  }
+}

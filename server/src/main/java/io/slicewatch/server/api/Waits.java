@@ -1,0 +1,152 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.log.LogStatus;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.shard.ShardStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Puts into words what the cluster is waiting for, and what looks wrong. */
+final class Waits {
+  /**
+   * One thing that holds the cluster up.
+   *
+   * @param command what an operator can run to end the wait; absent if it ends by itself
+   */
+  record Wait(
+      String reason,
+      List<Integer> nodes,
+      @Nullable String source,
+      List<String> rules,
+      @Nullable String command) {
+    static Wait onNodes(String reason, List<Integer> nodes, String command) {
+      return new Wait(reason, nodes, null, List.of(), command.isEmpty() ? null : command);
+    }
+  }
+
+  private static final int MAX_SOURCES = 20;
+
+  private Waits() {}
+
+  static List<Wait> of(Survey survey, List<SourceView> sources) {
+    List<Wait> waits = new ArrayList<>();
+    String notReady = survey.view().notReady();
+    if (notReady != null) {
+      waits.add(Wait.onNodes(notReady, List.of(), ""));
+    }
+    if (survey.controller() != null) {
+      survey
+          .controller()
+          .waits()
+          .forEach(wait -> waits.add(Wait.onNodes(wait.reason(), wait.nodes(), wait.command())));
+    }
+    survey.logs().forEach(log -> addLog(waits, log));
+    survey.map().lanes().forEach(lane -> addLane(waits, lane, survey.lanes().get(lane.id())));
+    sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
+    return waits.stream().distinct().toList();
+  }
+
+  /** What does not hold the cluster up, but that an operator should know. */
+  static List<String> warnings(Survey survey, RulesInForce rules, List<RuleView> views) {
+    List<String> warnings = new ArrayList<>();
+    for (ShardStatus shard : survey.shards().values()) {
+      if (shard.digestMismatches() > 0) {
+        warnings.add(
+            "shard " + shard.copy() + " differs from its twin, which is a bug in Slicewatch");
+      }
+    }
+    Set<String> declared = RuleView.declaredTypes(survey);
+    if (declared.isEmpty() || survey.lanes().size() < survey.map().lanes().size()) {
+      return warnings;
+    }
+    for (RuleView rule : views) {
+      if (!rule.undeclaredTypes().isEmpty()) {
+        String never = rule.matches() == 0 && rule.instances() == 0 ? " has never matched:" : ":";
+        warnings.add(
+            "rule "
+                + rule.name()
+                + never
+                + " no source declares "
+                + String.join(", ", rule.undeclaredTypes()));
+      }
+    }
+    declared.removeAll(rules.ruleSet().events().keySet());
+    if (!declared.isEmpty()) {
+      warnings.add(
+          "sources declare event types that no rule file does: " + String.join(", ", declared));
+    }
+    return warnings;
+  }
+
+  private static void addLog(List<Wait> waits, LogStatus log) {
+    String name = log.log() == LogChain.VERDICTS ? "the verdict log" : "lane " + log.log();
+    if (log.role() == LogStatus.Role.WAITING) {
+      String reason =
+          "%s waits for node %d, because node %d has restarted and its disk might be an old copy"
+              .formatted(name, log.waitingFor(), log.node());
+      waits.add(
+          Wait.onNodes(reason, List.of(log.waitingFor()), "slicewatch node vouch " + log.node()));
+    } else if (log.role() == LogStatus.Role.LOST) {
+      waits.add(
+          Wait.onNodes(
+              name + " has lost its newest entries on both of its disks", List.of(log.node()), ""));
+    }
+    if (log.unreadable()) {
+      waits.add(
+          Wait.onNodes(name + " needs entries that no copy can give now", List.of(log.node()), ""));
+    }
+  }
+
+  private static void addLane(List<Wait> waits, LogChain chain, @Nullable LaneStatus lane) {
+    String reason =
+        lane == null
+            ? "is not answering"
+            : switch (lane.pressure()) {
+              case NONE -> "";
+              case SHARDS -> "applies backpressure, because shards are behind";
+              case LOG -> "applies backpressure, because its disks sync too slowly";
+              case DISK -> "applies backpressure, because a disk is nearly full";
+            };
+    if (!reason.isEmpty()) {
+      waits.add(Wait.onNodes("lane " + chain.id() + " " + reason, chain.open().holders(), ""));
+    }
+  }
+
+  private static void addSource(List<Wait> waits, SourceView source) {
+    String who = "source " + source.name() + " on " + source.host();
+    if (source.gap() != null && source.state().equals(Words.of(LaneStatus.State.SILENT))) {
+      String reason =
+          who
+              + " has been silent for "
+              + source.silentMs() / 1000
+              + " s, so gap "
+              + source.gap()
+              + " is open";
+      waits.add(
+          new Wait(
+              reason,
+              List.of(),
+              source.name(),
+              List.of(),
+              "slicewatch sources retire " + quoted(source.name())));
+    } else if (!source.holdsUp().isEmpty()) {
+      String reason =
+          who
+              + " is "
+              + source.state().replace('_', ' ')
+              + (source.lagMs() == null ? "" : ", " + source.lagMs() + " ms behind");
+      waits.add(new Wait(reason, List.of(), source.name(), source.holdsUp(), null));
+    }
+  }
+
+  /** A name as a shell must be given it. */
+  private static String quoted(String name) {
+    if (name.matches("\\w[\\w./:@-]*")) {
+      return name;
+    }
+    return (name.startsWith("-") ? "-- '" : "'") + name.replace("'", "'\\''") + "'";
+  }
+}

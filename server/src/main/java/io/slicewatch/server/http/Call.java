@@ -1,0 +1,59 @@
+package io.slicewatch.server.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** A request that has arrived whole, and has passed the node's checks. */
+public record Call(Map<String, List<String>> query, HttpHeaders headers, byte[] body) {
+  public @Nullable String parameter(String name) {
+    List<String> values = query.get(name);
+    return values == null ? null : values.getLast();
+  }
+
+  /** A parameter that is a whole number from 0 to {@code max}. */
+  public long number(String name, long ifAbsent, long max) {
+    String text = parameter(name);
+    if (text == null) {
+      return ifAbsent;
+    }
+    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) > max) {
+      throw HttpFailure.badRequest(name + " must be a whole number from 0 to " + max);
+    }
+    return Long.parseLong(text);
+  }
+
+  /** The body as a record. An unknown member is an error, since it may be a misspelt option. */
+  public <T> T json(Class<T> type) {
+    try {
+      T value =
+          body.length == 0 ? Answer.JSON.readValue("{}", type) : Answer.JSON.readValue(body, type);
+      if (value == null) {
+        throw HttpFailure.badRequest("the body must be a JSON object");
+      }
+      return value;
+    } catch (tools.jackson.databind.exc.UnrecognizedPropertyException e) {
+      throw HttpFailure.badRequest(
+          "unknown member \""
+              + e.getPropertyName()
+              + "\"; the members are "
+              + e.getKnownPropertyIds());
+    } catch (JacksonException e) {
+      String member = e.getPath().isEmpty() ? null : e.getPath().getFirst().getPropertyName();
+      throw HttpFailure.badRequest(
+          member == null
+              ? "the body must be a JSON object"
+              : "\"" + member + "\" is malformed or of the wrong type");
+    }
+  }
+
+  /** Refuses a body that lacks a member. */
+  public static <T> T required(@Nullable T value, String member) {
+    if (value == null) {
+      throw HttpFailure.badRequest("\"" + member + "\" is missing");
+    }
+    return value;
+  }
+}

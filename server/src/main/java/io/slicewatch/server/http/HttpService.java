@@ -1,0 +1,150 @@
+package io.slicewatch.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.flow.FlowControlHandler;
+import io.slicewatch.server.security.Guard;
+import io.slicewatch.server.security.Role;
+import io.slicewatch.server.security.Token;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's routes, and the checks that come before any of them.
+ *
+ * <p>A node without credentials listens on loopback, where the danger is a browser that some other
+ * site steers. So it refuses a foreign {@code Origin}, and a {@code Host} that is not a loopback
+ * name, which is how a rebound DNS name shows. A secured node asks for a token instead of the
+ * {@code Host}.
+ */
+public final class HttpService {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpService.class);
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile(
+          "(localhost\\.?|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?", Pattern.CASE_INSENSITIVE);
+  private static final String BEARER = "Bearer ";
+  private static final int MAX_LINE_BYTES = 16 << 10;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+
+  /** Each call in progress takes a KiB for each of its body, and this many more. */
+  private static final int CALL_KIB = 32;
+
+  private static final int ROUTE_BUDGET_KIB = 64 << 10;
+
+  private final List<Route> routes;
+  private final Map<Route, Semaphore> budgets = new HashMap<>();
+  private final @Nullable Guard guard;
+
+  public HttpService(List<Route> routes, @Nullable Guard guard) {
+    this.routes = List.copyOf(routes);
+    this.guard = guard;
+    routes.forEach(route -> budgets.put(route, new Semaphore(ROUTE_BUDGET_KIB)));
+  }
+
+  /** Makes a connection speak HTTP. */
+  public void install(ChannelPipeline pipeline) {
+    HttpDecoderConfig limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(64 << 10);
+    pipeline.addLast(
+        new HttpServerCodec(limits), new FlowControlHandler(), new HttpConnection(this));
+  }
+
+  /** Finds the route of a request whose body has yet to come, or refuses it. */
+  Route admit(HttpRequest request, String path) {
+    checkSite(request.headers());
+    List<Route> atPath = routes.stream().filter(route -> route.path().equals(path)).toList();
+    if (atPath.isEmpty()) {
+      throw new HttpFailure(404, "there is nothing at this path; /v1/openapi.json lists the paths");
+    }
+    String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
+    Route route =
+        atPath.stream()
+            .filter(candidate -> candidate.method().equals(method))
+            .findFirst()
+            .orElseThrow(() ->
+                new HttpFailure(
+                    405,
+                    "this path takes "
+                        + atPath.stream().map(Route::method).collect(Collectors.joining(" or "))));
+    checkToken(request.headers(), route.role());
+    return route;
+  }
+
+  /**
+   * Runs a route's handler in the background. Each route has its own bound on calls in progress.
+   */
+  void run(Route route, Call call, Consumer<Answer> done) {
+    int cost = CALL_KIB + (call.body().length >> 10);
+    Semaphore budget = requireNonNull(budgets.get(route));
+    if (!budget.tryAcquire(cost)) {
+      done.accept(new HttpFailure(429, "too many of these requests are in progress").answer());
+      return;
+    }
+    Thread.startVirtualThread(() -> {
+      try {
+        done.accept(answer(route, call));
+      } finally {
+        budget.release(cost);
+      }
+    });
+  }
+
+  private static Answer answer(Route route, Call call) {
+    try {
+      return route.handler().handle(call);
+    } catch (HttpFailure refusal) {
+      return refusal.answer();
+    } catch (RuntimeException | StackOverflowError bug) {
+      LOG.error("{} {} failed", route.method(), route.path(), bug);
+      return new HttpFailure(500, "this is a bug in Slicewatch; see the node's log").answer();
+    }
+  }
+
+  private void checkSite(HttpHeaders headers) {
+    String host = headers.get(HttpHeaderNames.HOST, "localhost");
+    if (guard == null && !LOOPBACK_HOST.matcher(host).matches()) {
+      throw new HttpFailure(403, "a node without credentials answers only to a loopback Host");
+    }
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    if (origin != null
+        && !origin.equalsIgnoreCase((guard == null ? "http://" : "https://") + host)) {
+      throw new HttpFailure(403, "requests from other sites are refused");
+    }
+  }
+
+  private void checkToken(HttpHeaders headers, @Nullable Role needed) {
+    if (guard == null || needed == null) {
+      return;
+    }
+    String given = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+    if (!given.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new HttpFailure(401, "this needs a token: send 'Authorization: Bearer TOKEN'");
+    }
+    Token token = guard.check(given.substring(BEARER.length()).strip());
+    if (token == null) {
+      throw new HttpFailure(401, "the token is not this cluster's, or has been revoked");
+    }
+    if (!token.role().includes(needed)) {
+      throw new HttpFailure(
+          403, "this needs a token for " + needed.word() + ", not one for " + token.role().word());
+    }
+  }
+}
