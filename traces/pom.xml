@@ -9,12 +9,16 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>slicewatch-traces</artifactId>
-  <description>Trace files, and checking them with no cluster.</description>
+  <description>Trace files and rule tests: reading, checking with no cluster, and playing to one.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.slicewatch</groupId>
       <artifactId>slicewatch-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-emitter</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

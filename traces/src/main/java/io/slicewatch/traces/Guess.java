@@ -23,6 +23,10 @@ final class Guess {
   long lines;
   private @Nullable Map<String, Set<FieldType>> candidates;
 
+  static boolean isName(String name) {
+    return name.matches("[A-Za-z]\\w{0,127}");
+  }
+
   void see(Members line, Declarations declared) {
     Map<String, Set<FieldType>> seen = new HashMap<>();
     for (int member = 0; member < line.count; member++) {
@@ -57,7 +61,7 @@ final class Guess {
     if (candidates != null) {
       candidates.forEach((name, types) ->
           PREFERRED.stream()
-              .filter(type -> types.contains(type) && name.matches("[A-Za-z]\\w{0,127}"))
+              .filter(type -> types.contains(type) && isName(name))
               .findFirst()
               .ifPresent(type -> fields.add(new EventSchema.Field(name, type))));
     }

@@ -82,11 +82,13 @@ public final class Ignored {
     return lines;
   }
 
-  /** A declaration for each undeclared type, which all its lines fit. */
+  /** A declaration for each undeclared type with a legal name, which all its lines fit. */
   public List<EventSchema> guessedSchemas() {
     List<EventSchema> schemas = new ArrayList<>();
     for (int id = 0; id < types.size(); id++) {
-      schemas.add(new EventSchema(names.name(id), types.get(id).fields()));
+      if (Guess.isName(names.name(id))) {
+        schemas.add(new EventSchema(names.name(id), types.get(id).fields()));
+      }
     }
     return schemas;
   }

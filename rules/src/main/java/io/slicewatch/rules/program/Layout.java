@@ -32,7 +32,8 @@ public final class Layout {
   private final int[] bits;
   private final Set<Trigger> readers;
 
-  Layout(Rule rule) {
+  /** Lays out a rule. */
+  public Layout(Rule rule) {
     this.order = chooseOrder(rule);
     this.readers = findReaders(rule);
     this.bits = new int[order.length];

@@ -124,6 +124,11 @@ public final class TermParser {
     return literal("a value", "write a field, a variable, a number, a string, true or false");
   }
 
+  /** A literal on its own, as a test gives a field. */
+  public Expr.Literal value() {
+    return literal("a value", "write a number, a \"string\", true or false").value();
+  }
+
   Constant literal(String what, String fix) {
     Token token = tokens.peek();
     if (token.is("-") && tokens.peek(1).kind() == Kind.NUMBER) {

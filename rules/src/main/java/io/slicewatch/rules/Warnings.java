@@ -1,0 +1,129 @@
+package io.slicewatch.rules;
+
+import io.slicewatch.rules.ast.Place;
+import io.slicewatch.rules.ast.Reach;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.program.Layout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Finds what is legal in a rule but is probably a mistake, or will cost a lot at scale. */
+public final class Warnings {
+  private final Rule rule;
+  private final List<String> found = new ArrayList<>();
+
+  private Warnings(Rule rule) {
+    this.rule = rule;
+  }
+
+  /** The warnings for every rule, each one line that starts with its place. */
+  public static List<String> of(RuleSet rules) {
+    return rules.rules().stream().flatMap(rule -> of(rule).stream()).toList();
+  }
+
+  /** The warnings for one rule. */
+  public static List<String> of(Rule rule) {
+    Warnings warnings = new Warnings(rule);
+    warnings.checkStates();
+    warnings.checkRoutes();
+    return warnings.found;
+  }
+
+  private void checkStates() {
+    BitSet reachable = Reach.from(rule, 0, _ -> true);
+    boolean canFail = any(reachable, line -> line.failure() != null);
+    if (!canFail) {
+      warn(rule.place(), "it cannot fail: no 'fail' can be reached");
+    }
+    for (int index = 0; index < rule.states().size(); index++) {
+      State state = rule.states().get(index);
+      if (!reachable.get(index)) {
+        warn(state, "cannot be reached: no arrow leads to it");
+        continue;
+      }
+      checkLines(state);
+      BitSet onward = Reach.from(rule, index, _ -> true);
+      if (canFail && !any(onward, line -> line.failure() != null) && !freshInstanceCanFail()) {
+        warn(state, "cannot fail from here on: '-> done' in its place would free the memory");
+      }
+      if (index > 0 || holdsInstancesInFirstState(reachable)) {
+        checkEnds(index, onward);
+      }
+    }
+  }
+
+  /** If so, a state with no {@code fail} may be there to stop that, as in "only after". */
+  private boolean freshInstanceCanFail() {
+    return rule.states().getFirst().on().stream().anyMatch(line -> line.failure() != null);
+  }
+
+  private boolean holdsInstancesInFirstState(BitSet reachable) {
+    return any(reachable, line -> line.target() == 0)
+        || rule.states().getFirst().on().stream()
+            .anyMatch(line -> line.target() == Transition.STAY && !line.assignments().isEmpty());
+  }
+
+  private void checkEnds(int index, BitSet onward) {
+    State state = rule.states().get(index);
+    String fix =
+        index == 0
+            ? "move to a later state that has 'after ... -> done'"
+            : "a limit such as 'after 30d -> done' would free them";
+    BitSet byTimers = Reach.from(rule, index, line -> line.triggers().isEmpty());
+    if (!any(onward, line -> line.target() == Transition.DONE)) {
+      warn(state, "never ends, so its instances pile up: " + fix);
+    } else if (!any(
+        byTimers, line -> line.triggers().isEmpty() && line.target() == Transition.DONE)) {
+      warn(state, "never ends unless an event ends it, so instances may pile up: " + fix);
+    }
+  }
+
+  private void checkLines(State state) {
+    Set<Trigger> taken = new HashSet<>();
+    for (Transition line : state.on()) {
+      if (taken.containsAll(line.triggers())) {
+        warn(line.place(), "this line is never taken: an earlier one with no 'if' always is");
+      } else if (line.guard() == null) {
+        taken.addAll(line.triggers());
+      }
+    }
+    for (int i = 1; i < state.after().size(); i++) {
+      if (state.after().get(i - 1).guard() == null) {
+        warn(state.after().get(i).place(), "this line is never taken: the one before has no 'if'");
+      }
+    }
+  }
+
+  private void checkRoutes() {
+    Layout layout = new Layout(rule);
+    String leading = rule.parameters().get(layout.order()[0]);
+    for (Trigger trigger : rule.triggers()) {
+      if (layout.prefixLength(rule.mask(trigger)) == 0) {
+        warn(
+            rule.place(),
+            "event '%s' goes to every shard, as it lacks '%s': fine if it is rare, or else add keys so that one parameter is in every event"
+                .formatted(RuleText.trigger(trigger), leading));
+      }
+    }
+  }
+
+  private boolean any(BitSet states, Predicate<Transition> test) {
+    return states.stream()
+        .anyMatch(state -> rule.states().get(state).transitions().stream().anyMatch(test));
+  }
+
+  private void warn(State state, String text) {
+    warn(state.place(), "state '" + state.name() + "' " + text);
+  }
+
+  private void warn(Place place, String text) {
+    found.add(place + ": warning: " + rule.name() + ": " + text);
+  }
+}

@@ -1,0 +1,38 @@
+package io.slicewatch.traces.ruletest;
+
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Which fields a test has to give: those that a rule under test binds or reads. */
+final class Needs {
+  private Needs() {}
+
+  static Set<String> fields(List<Rule> rules, String event) {
+    Set<String> needed = new HashSet<>();
+    for (Rule rule : rules) {
+      for (State state : rule.states()) {
+        for (Transition line : state.on()) {
+          for (Trigger trigger : line.triggers()) {
+            if (trigger.event().equals(event)) {
+              needed.addAll(trigger.fieldByParameter().values());
+              line.forEachExpr(expr -> add(expr, needed));
+            }
+          }
+        }
+      }
+    }
+    return needed;
+  }
+
+  private static void add(Expr expr, Set<String> needed) {
+    if (expr instanceof Expr.FieldRef field) {
+      needed.add(field.name());
+    }
+  }
+}
