@@ -34,6 +34,8 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- -Werror stops at the first file. With -Dchecks.warnings=-g, all warnings are listed. -->
+    <checks.warnings>-Werror</checks.warnings>
     <antlr.version>4.13.2</antlr.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
@@ -242,7 +244,7 @@
             <configuration>
               <fork>true</fork>
               <compilerArgs>
-                <arg>-Werror</arg>
+                <arg>${checks.warnings}</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

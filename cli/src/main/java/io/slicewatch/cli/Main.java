@@ -37,6 +37,7 @@ public final class Main {
           AgentCommand.class,
 
           // Measuring.
+          BenchCommand.class,
 
           // Using a cluster.
           AlertsCommand.class,

@@ -1,0 +1,80 @@
+package io.slicewatch.bench;
+
+import static io.slicewatch.bench.Workload.SECOND_NS;
+
+import java.util.random.RandomGenerator;
+
+/** Writes the profiles that are made of very many like events into a player's script. */
+record Crowds(Workload workload, Script script, Payments payments, Expectations expectations) {
+  private static final int FANOUT_HOLDS = 500_000;
+  private static final int LEASES_PER_PLANTED = 10_000;
+
+  /** The holds of an account that closes: 500,000, or fewer at a low rate. */
+  static int fanoutHolds(Workload workload) {
+    return (int)
+        Math.min(FANOUT_HOLDS, Math.min((double) workload.rate(), 2.5 * workload.ratePerPlayer()));
+  }
+
+  /** Each close takes 30 s from its first hold to its last release. */
+  void fanOut() {
+    int holds = fanoutHolds(workload);
+    for (long fromNs = workload.warmupNs();
+        fromNs + 30 * SECOND_NS <= workload.endNs();
+        fromNs += 60 * SECOND_NS) {
+      boolean violates = fromNs == workload.warmupNs();
+      Story story = new Story(payments, expectations, payments.fresh(1));
+      long first = payments.fresh(holds);
+      script.repeat(fromNs, 8 * SECOND_NS, holds, (i, _) -> story.hold(first + i));
+      long closeNs = fromNs + 9 * SECOND_NS;
+      script.at(
+          closeNs,
+          _ -> {
+            Moment deadline = story.close().plus(10 * SECOND_NS);
+            // Each violation is written down with its late release, so that no one step is long.
+            script.repeat(
+                closeNs + (violates ? 13 : 1) * SECOND_NS,
+                6 * SECOND_NS,
+                holds,
+                (i, _) -> {
+                  story.release(first + i);
+                  if (violates) {
+                    story.expect(
+                        Alert.FANOUT,
+                        "holds_end_with_account",
+                        story.ofBoth(first + i),
+                        "still open after the account closed",
+                        deadline,
+                        closeNs + 10 * SECOND_NS);
+                  }
+                });
+          });
+    }
+  }
+
+  /**
+   * Leases begin over the first 45 s. A third run out from 60 s to 70 s, and the rest in an hour.
+   */
+  void leases(long clusterStartNs, RandomGenerator random) {
+    int count = (int) (15 * workload.ratePerPlayer());
+    long first = payments.fresh(count);
+    script.repeat(
+        0,
+        45 * SECOND_NS,
+        count,
+        (i, _) -> {
+          boolean soon = i % 3 == 0;
+          long dueNs = (soon ? 60 : 3600) * SECOND_NS + random.nextLong(10 * SECOND_NS);
+          boolean planted = soon && i / 3 % LEASES_PER_PLANTED == 0;
+          long droppedBefore = payments.dropped();
+          payments.lease(first + i, clusterStartNs + dueNs, planted);
+          if (planted && payments.dropped() == droppedBefore) {
+            String binding = "lease=" + payments.ids().uuid(first + i);
+            expectations.expect(
+                new Expectations.Identity("lease_runs_out", binding, "the lease ran out"),
+                new Moment(clusterStartNs + dueNs, clusterStartNs + dueNs),
+                Alert.DEADLINE,
+                dueNs);
+          }
+        });
+  }
+}

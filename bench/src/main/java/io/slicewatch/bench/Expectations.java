@@ -1,0 +1,162 @@
+package io.slicewatch.bench;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** Matches the verdicts that arrive with the violations that were planted, one by one. */
+final class Expectations {
+  private static final int EXAMPLES = 5;
+
+  /**
+   * What makes a violation the one that was planted.
+   *
+   * @param binding {@code name=value} for each parameter, sorted and joined by commas
+   */
+  record Identity(String rule, String binding, String message) {}
+
+  private record Arrival(Identity identity, long timeNs, long arrivedNs) {}
+
+  /** A violation that has not arrived yet. */
+  static final class Expected {
+    private final Moment time;
+    private final Alert kind;
+    private final long plannedNs;
+    private volatile boolean excused;
+
+    private Expected(Moment time, Alert kind, long plannedNs) {
+      this.time = time;
+      this.kind = kind;
+      this.plannedNs = plannedNs;
+    }
+
+    /** One of its events was dropped, so the cluster cannot be sure of it. */
+    void excuse() {
+      excused = true;
+    }
+  }
+
+  private final long warmupNs;
+  private final Map<Identity, Expected> awaited = new HashMap<>();
+  private final Map<Identity, Arrival> unexpected = new HashMap<>();
+  private final Map<String, Arrival> seenIds = new HashMap<>();
+  private final Set<String> doubted = new HashSet<>();
+  private final Map<Alert, Histogram> latencies = new EnumMap<>(Alert.class);
+  private final Histogram recent = Tally.newHistogram();
+  private final List<String> oddities = new ArrayList<>();
+  private long alerts;
+  private long inconclusive;
+  private long misstated;
+  private long lastPlannedNs;
+
+  Expectations(long warmupNs) {
+    this.warmupNs = warmupNs;
+  }
+
+  /** Expects a violation whose event or deadline was planned for this time in the run. */
+  synchronized Expected expect(Identity identity, Moment time, Alert kind, long plannedNs) {
+    Expected expected = new Expected(time, kind, plannedNs);
+    lastPlannedNs = Math.max(lastPlannedNs, plannedNs);
+    Arrival arrival = unexpected.remove(identity);
+    if (arrival == null) {
+      awaited.put(identity, expected);
+    } else {
+      matched(expected, arrival);
+    }
+    return expected;
+  }
+
+  /** Takes a violation. The same one may come again, but only under the same ID. */
+  synchronized void violation(String id, Identity identity, long timeNs, long arrivedNs) {
+    Arrival arrival = new Arrival(identity, timeNs, arrivedNs);
+    Arrival before = seenIds.putIfAbsent(id, arrival);
+    if (before != null) {
+      if (!before.identity.equals(identity) || before.timeNs != timeNs) {
+        misstated++;
+        note("one ID for two verdicts: " + before + " and " + identity);
+      }
+      return;
+    }
+    alerts++;
+    Expected expected = awaited.remove(identity);
+    if (expected != null) {
+      matched(expected, arrival);
+    } else if (unexpected.put(identity, arrival) != null) {
+      misstated++;
+    }
+  }
+
+  synchronized void inconclusive(String rule, String binding, String reason) {
+    inconclusive++;
+    doubted.add(rule + " " + binding);
+    note("inconclusive: " + rule + " " + binding + ": " + reason);
+  }
+
+  /** The number of violations that must still come. */
+  synchronized long outstanding() {
+    return missing().count();
+  }
+
+  synchronized long alerts() {
+    return alerts;
+  }
+
+  synchronized long lastPlannedNs() {
+    return lastPlannedNs;
+  }
+
+  /** The latencies, in microseconds, since this was last called. */
+  synchronized Histogram takeRecent() {
+    Histogram taken = recent.copy();
+    recent.reset();
+    return taken;
+  }
+
+  synchronized void addTo(Tally tally) {
+    tally.add(Tally.Count.ALERTS, alerts);
+    tally.add(Tally.Count.FALSE_ALERTS, unexpected.size() + misstated);
+    tally.add(Tally.Count.MISSING_ALERTS, outstanding());
+    tally.add(Tally.Count.HELD_BACK_ALERTS, awaited.size() - outstanding());
+    tally.add(Tally.Count.INCONCLUSIVE, inconclusive);
+    latencies.forEach(tally::add);
+  }
+
+  /** A few of the things that were wrong or doubtful, for a person to read. */
+  synchronized List<String> examples() {
+    List<String> examples = new ArrayList<>(oddities);
+    unexpected.keySet().stream().limit(EXAMPLES).forEach(each -> examples.add("false: " + each));
+    missing().limit(EXAMPLES).forEach(each -> examples.add("missing: " + each));
+    return examples;
+  }
+
+  private Stream<Identity> missing() {
+    return awaited.entrySet().stream()
+        .filter(each -> !each.getValue().excused)
+        .map(Map.Entry::getKey)
+        .filter(each -> !doubted.contains(each.rule() + " " + each.binding()));
+  }
+
+  private void matched(Expected expected, Arrival arrival) {
+    if (!expected.time.contains(arrival.timeNs)) {
+      misstated++;
+      note("the time of " + arrival + " is outside " + expected.time);
+    }
+    long latencyUs = Math.max(0, arrival.arrivedNs - expected.plannedNs) / 1000;
+    recent.recordValue(latencyUs);
+    if (expected.plannedNs >= warmupNs) {
+      latencies.computeIfAbsent(expected.kind, _ -> Tally.newHistogram()).recordValue(latencyUs);
+    }
+  }
+
+  private void note(String oddity) {
+    if (oddities.size() < EXAMPLES) {
+      oddities.add(oddity);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.slicewatch.bench;
+
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EmitterBuilder;
+import io.slicewatch.emitter.EventType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * One player's emitters. A four-hundredth of them carry half of its events, and a fifth emit less
+ * than one a second. Each declares only the types of its own service.
+ */
+final class Fleet {
+  private static final double QUIET_EVENTS_PER_SECOND = 0.5;
+  private static final int SOURCES_PER_SERVICE = 13;
+
+  final Pool holding;
+  final Pool settling;
+  final Pool closing;
+  private final List<Emitter> emitters = new ArrayList<>();
+
+  Fleet(
+      Workload workload, List<Team> teams, int player, Function<String, EmitterBuilder> builders) {
+    int count = workload.sourcesOf(player);
+    List<EventType> forHolding = workload.has(Profile.TIMERS) ? List.of(Team.LEASE) : List.of();
+    List<EventType> forClosing = workload.hasAudit() ? List.of(Team.AUDIT) : List.of();
+    List<Role> roles =
+        List.of(
+            new Role(team -> List.of(team.hold()), forHolding),
+            new Role(team -> List.of(team.capture(), team.release()), List.of()),
+            new Role(team -> List.of(team.close(), team.reopen()), forClosing));
+    double rate = workload.ratePerPlayer() / 2;
+    if (count < roles.size()) {
+      // Too few for a service each, so every source plays every part.
+      holding = new Pool(start(count, "all", player, roles, teams, builders), teams.size(), rate);
+      settling = holding;
+      closing = holding;
+      return;
+    }
+    int closers = Math.max(1, count / 100);
+    int holders = (count - closers) / 2;
+    holding =
+        new Pool(
+            start(holders, "auth", player, roles.subList(0, 1), teams, builders),
+            teams.size(),
+            rate);
+    settling =
+        new Pool(
+            start(count - closers - holders, "pay", player, roles.subList(1, 2), teams, builders),
+            teams.size(),
+            rate);
+    closing =
+        new Pool(
+            start(closers, "accounts", player, roles.subList(2, 3), teams, builders),
+            teams.size(),
+            0);
+  }
+
+  List<Emitter> emitters() {
+    return emitters;
+  }
+
+  private record Role(Function<Team, List<EventType>> types, List<EventType> more) {}
+
+  private Emitter[] start(
+      int count,
+      String service,
+      int player,
+      List<Role> roles,
+      List<Team> teams,
+      Function<String, EmitterBuilder> builders) {
+    Emitter[] started = new Emitter[count];
+    int classes = Math.min(count, teams.size());
+    for (int i = 0; i < count; i++) {
+      List<EventType> types = new ArrayList<>();
+      for (Role role : roles) {
+        for (int team = i % classes; team < teams.size(); team += classes) {
+          types.addAll(role.types.apply(teams.get(team)));
+        }
+        types.addAll(role.more);
+      }
+      String name =
+          "%s-%d-%d.host-%d"
+              .formatted(service, player, i / SOURCES_PER_SERVICE, i % SOURCES_PER_SERVICE);
+      started[i] = builders.apply(name).declare(types.toArray(EventType[]::new)).start();
+      emitters.add(started[i]);
+    }
+    return started;
+  }
+
+  /** The sources of one kind of service: first the busy ones, and last the quiet ones. */
+  static final class Pool {
+    private final Emitter[] sources;
+    private final int classes;
+    private final int busy;
+    private final int quiet;
+    private final double quietShare;
+
+    private Pool(Emitter[] sources, int teams, double eventsPerSecond) {
+      this.sources = sources;
+      this.classes = Math.min(sources.length, teams);
+      this.busy = Math.max(1, Math.round(sources.length / 400f));
+      this.quiet = sources.length / 5;
+      this.quietShare =
+          Math.min(0.1, quiet * QUIET_EVENTS_PER_SECOND / Math.max(1, eventsPerSecond));
+    }
+
+    /** A source that declares this team's types. */
+    Emitter draw(RandomGenerator random, int team) {
+      double draw = random.nextDouble();
+      int ordinary = sources.length - busy - quiet;
+      int index;
+      if (draw < quietShare) {
+        index = sources.length - 1 - random.nextInt(quiet);
+      } else if (draw < 0.5 && ordinary > 0) {
+        index = busy + random.nextInt(ordinary);
+      } else {
+        index = random.nextInt(busy);
+      }
+      index += team % classes - index % classes;
+      return sources[index < sources.length ? index : index - classes];
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.slicewatch.bench;
+
+import io.slicewatch.emitter.EmitStatus;
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.Event;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Emits Tallyfin's events for one player. Each method returns a causal tag for its event. */
+final class Payments {
+  private final Fleet fleet;
+  private final List<Team> teams;
+  private final Ids ids;
+  private final RandomGenerator random;
+  private final boolean settlesByAccount;
+  private final long[] hotTotals;
+  private long nextNumber;
+  private long emitted;
+  private long dropped;
+  private long latestNs;
+
+  Payments(
+      Workload workload,
+      Fleet fleet,
+      List<Team> teams,
+      Ids ids,
+      RandomGenerator random,
+      int player) {
+    this.fleet = fleet;
+    this.teams = teams;
+    this.ids = ids;
+    this.random = random;
+    this.settlesByAccount = !workload.has(Profile.HOLD_ONLY);
+    this.hotTotals = new long[new Accounts(workload).hotBy(workload.endNs()) + 1];
+    this.nextNumber = (player + 1L) << 40;
+  }
+
+  /** What the hold with this number is for. */
+  static long amountOf(long hold) {
+    return 100 + (Ids.mix(hold) >>> 48);
+  }
+
+  /** The first of some consecutive numbers that no other hold, lease or account has. */
+  long fresh(int count) {
+    nextNumber += count;
+    return nextNumber - count;
+  }
+
+  int anyTeam() {
+    return teams.size() == 1 ? 0 : random.nextInt(teams.size());
+  }
+
+  String suffixOf(int team) {
+    return teams.get(team).suffix();
+  }
+
+  Ids ids() {
+    return ids;
+  }
+
+  long clusterTimeNs() {
+    return fleet.emitters().getFirst().clusterTimeNs();
+  }
+
+  long emitted() {
+    return emitted;
+  }
+
+  long dropped() {
+    return dropped;
+  }
+
+  long hold(int team, long account, long hold, long amount, long afterNs) {
+    Emitter source = fleet.holding.draw(random, team);
+    Event event = source.event(teams.get(team).hold()).set("account", ids.account(account));
+    count(account, amount);
+    return emit(source, event.set("hold", ids.uuid(hold)).set("amount", amount), afterNs);
+  }
+
+  long capture(int team, long account, long hold, long amount, long afterNs) {
+    Emitter source = fleet.settling.draw(random, team);
+    count(account, -amount);
+    return emit(
+        source,
+        settling(source.event(teams.get(team).capture()), account, hold).set("amount", amount),
+        afterNs);
+  }
+
+  long release(int team, long account, long hold, long afterNs) {
+    Emitter source = fleet.settling.draw(random, team);
+    return emit(source, settling(source.event(teams.get(team).release()), account, hold), afterNs);
+  }
+
+  long close(int team, long account, long afterNs) {
+    Emitter source = fleet.closing.draw(random, team);
+    return emit(
+        source,
+        source.event(teams.get(team).close()).set("account", ids.account(account)),
+        afterNs);
+  }
+
+  long reopen(int team, long account, long afterNs) {
+    Emitter source = fleet.closing.draw(random, team);
+    return emit(
+        source,
+        source.event(teams.get(team).reopen()).set("account", ids.account(account)),
+        afterNs);
+  }
+
+  void lease(long lease, long dueNs, boolean planted) {
+    Emitter source = fleet.holding.draw(random, 0);
+    emit(
+        source,
+        source
+            .event(Team.LEASE)
+            .set("lease", ids.uuid(lease))
+            .set("due", dueNs)
+            .set("planted", planted),
+        0);
+  }
+
+  /** Tells the rules what this player has added to each hot account's total. */
+  void audit(int players) {
+    for (int hot = 1; hot <= hotTotals.length; hot++) {
+      Emitter source = fleet.closing.draw(random, 0);
+      Event event = source.event(Team.AUDIT).set("account", ids.account(-hot));
+      emit(source, event.set("amount", hotTotals[hot - 1]).set("players", players), latestNs);
+    }
+  }
+
+  private Event settling(Event event, long account, long hold) {
+    return (settlesByAccount ? event.set("account", ids.account(account)) : event)
+        .set("hold", ids.uuid(hold));
+  }
+
+  private void count(long account, long amount) {
+    if (account < 0) {
+      hotTotals[(int) (-account - 1)] += amount;
+    }
+  }
+
+  private long emit(Emitter source, Event event, long afterNs) {
+    emitted++;
+    if ((afterNs == 0 ? event : event.after(afterNs)).emit() != EmitStatus.BUFFERED) {
+      dropped++;
+    }
+    long timeNs = source.tag();
+    latestNs = Math.max(latestNs, timeNs);
+    return timeNs;
+  }
+}

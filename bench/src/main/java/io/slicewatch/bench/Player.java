@@ -1,0 +1,113 @@
+package io.slicewatch.bench;
+
+import static io.slicewatch.bench.Workload.MILLISECOND_NS;
+import static io.slicewatch.bench.Workload.SECOND_NS;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread's share of the load, in an open loop.
+ *
+ * <p>Time is cut into equal slots, and each takes one event: a step of the script if one is due,
+ * else a settlement if one is due, else a new hold. Towards the end, open holds are settled early
+ * in place of new ones. So the rate is the same from the first second to the last, and nothing is
+ * left open to time out.
+ */
+final class Player {
+  private static final double CAPTURED_SHARE = 0.85;
+
+  private final Workload workload;
+  private final int index;
+  private final Payments payments;
+  private final RandomGenerator random;
+  private final Accounts accounts;
+  private final Script script = new Script();
+  private final OpenHolds open = new OpenHolds();
+  private final Planter planter;
+  private final Crowds crowds;
+  private volatile long maxLagNs;
+
+  Player(
+      Workload workload,
+      int index,
+      Fleet fleet,
+      List<Team> teams,
+      Ids ids,
+      Expectations expectations) {
+    this.workload = workload;
+    this.index = index;
+    this.random = new SplittableRandom(Ids.mix(workload.seed()) + index).split();
+    this.payments = new Payments(workload, fleet, teams, ids, random, index);
+    this.accounts = new Accounts(workload);
+    this.planter = new Planter(workload, script, payments, expectations, random);
+    this.crowds = new Crowds(workload, script, payments, expectations);
+  }
+
+  /** The furthest that it has been behind its plan. */
+  long maxLagNs() {
+    return maxLagNs;
+  }
+
+  long emitted() {
+    return payments.emitted();
+  }
+
+  /** Plays the whole run, which starts at these readings of the host's and the cluster's clocks. */
+  void play(long startNanos, long clusterStartNs) {
+    if (workload.has(Profile.FANOUT) && index == 0) {
+      crowds.fanOut();
+    }
+    if (workload.has(Profile.TIMERS)) {
+      crowds.leases(clusterStartNs, random);
+    }
+    long endNs = workload.endNs();
+    double slotNs = 0;
+    while (slotNs < endNs || open.size() + script.stepsLeft() > 0) {
+      long nowNs = System.nanoTime() - startNanos;
+      if (nowNs < slotNs) {
+        LockSupport.parkNanos(Math.max(MILLISECOND_NS / 2, (long) slotNs - nowNs));
+        continue;
+      }
+      maxLagNs = Math.max(maxLagNs, nowNs - (long) slotNs);
+      double periodNs = workload.periodNs((long) slotNs);
+      double untilNs = Math.min((double) nowNs, slotNs + MILLISECOND_NS);
+      double slotsAtEnd = 1 / workload.periodNs(endNs);
+      planter.plantUntil((long) untilNs);
+      for (; slotNs <= untilNs; slotNs += periodNs) {
+        fill((long) slotNs, (endNs - slotNs) * slotsAtEnd);
+      }
+    }
+    if (workload.hasAudit()) {
+      payments.audit(workload.players());
+    }
+  }
+
+  private void fill(long slotNs, double slotsLeft) {
+    if (script.playDue(slotNs)) {
+      return;
+    }
+    boolean ending = slotsLeft < open.size() + script.stepsLeft() + 2;
+    if (open.take(ending ? Long.MAX_VALUE : slotNs)) {
+      if (random.nextDouble() < CAPTURED_SHARE) {
+        payments.capture(
+            open.team, open.account, open.hold, Payments.amountOf(open.hold), open.heldAtNs);
+      } else {
+        payments.release(open.team, open.account, open.hold, open.heldAtNs);
+      }
+    } else if (!ending) {
+      long hold = payments.fresh(1);
+      int team = payments.anyTeam();
+      int account = accounts.draw(random, slotNs);
+      long timeNs = payments.hold(team, account, hold, Payments.amountOf(hold), 0);
+      open.add(
+          slotNs + random.nextLong(50 * MILLISECOND_NS, 20 * SECOND_NS),
+          hold,
+          timeNs,
+          account,
+          team);
+    }
+  }
+}

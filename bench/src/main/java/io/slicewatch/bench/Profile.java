@@ -1,0 +1,31 @@
+package io.slicewatch.bench;
+
+import java.util.Locale;
+
+/** A change to the standard workload. Several may be combined. */
+public enum Profile {
+  /** Once a minute, an account with very many open holds closes. The first time, all violate. */
+  FANOUT,
+  /** Fifteen pending timers for each event a second, a third of them due from 60 s to 70 s. */
+  TIMERS,
+  /** The hot account has 60% of the events, and is another one every 30 s. */
+  MOVING_HOT,
+  /** 3,000 rules over 1,500 event types, with the same steps for an event. */
+  MANY_RULES,
+  /** The rate doubles for the middle third of the run, for at most 60 s. */
+  OVERLOAD,
+  /** Every account is equally likely. */
+  EVEN,
+  /** There is no running total. */
+  NO_TOTAL,
+  /** There is no running total, and captures and releases name only the hold. */
+  HOLD_ONLY,
+  /** Settled holds are remembered for ever. */
+  PILE_UP;
+
+  /** The name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,118 @@
+package io.slicewatch.bench;
+
+import io.slicewatch.bench.Tally.Count;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.HdrHistogram.Histogram;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The figures of a whole run. */
+public record Result(Workload workload, Tally tally) {
+  /** Why the run failed. It passed if there is no reason. */
+  public List<String> failures() {
+    List<String> failures = new ArrayList<>();
+    boolean lossAllowed = workload.has(Profile.OVERLOAD);
+    check(failures, workload.parts() - tally.get(Count.PARTS), "parts did not report");
+    check(failures, tally.get(Count.FALSE_ALERTS), "alerts were false");
+    check(failures, tally.get(Count.MISSING_ALERTS), "alerts never came");
+    check(
+        failures,
+        tally.get(Count.EMITTED) - tally.get(Count.ACCEPTED) - tally.get(Count.REFUSED),
+        "events were never answered for");
+    check(failures, lossAllowed ? 0 : tally.get(Count.REFUSED), "events were dropped or refused");
+    check(
+        failures,
+        tally.get(Count.REFUSED) > 0 ? 0 : tally.get(Count.INCONCLUSIVE),
+        "verdicts were inconclusive though nothing was lost");
+    return failures;
+  }
+
+  /** One line of JSON. */
+  public String toLine() {
+    long measured = tally.get(Count.MEASURED_EVENTS);
+    long alerts = tally.get(Count.ALERTS);
+    ObjectNode json = JsonMapper.shared().createObjectNode();
+    json.put("passed", failures().isEmpty());
+    json.put("accepted", tally.get(Count.ACCEPTED));
+    json.put(
+        "events_per_s",
+        Math.round(ratio(tally.get(Count.ACCEPTED) * 1000, tally.get(Count.MAX_PLAYED_MS))));
+    json.put("refused", tally.get(Count.REFUSED));
+    json.put("alerts", alerts);
+    json.put("false_alerts", tally.get(Count.FALSE_ALERTS));
+    json.put("missing_alerts", tally.get(Count.MISSING_ALERTS));
+    json.put("inconclusive", tally.get(Count.INCONCLUSIVE));
+    json.put(
+        "conclusive_share",
+        alerts == 0 ? 1 : rounded(ratio(alerts, alerts + tally.get(Count.HELD_BACK_ALERTS))));
+    putLatencies(json);
+    json.put("accept_max_ms", tally.get(Count.MAX_ACCEPT_MS));
+    json.put("live_instances", tally.get(Count.LIVE_INSTANCES));
+    json.put(
+        "bytes_per_instance",
+        rounded(ratio(tally.get(Count.INSTANCE_BYTES), tally.get(Count.INSTANCE_COPIES))));
+    json.put(
+        "server_cpu_s_per_million",
+        rounded(ratio(tally.get(Count.SERVER_CPU_MS) * 1000, measured)));
+    json.put(
+        "events_per_s_per_server_core",
+        Math.round(ratio(measured * 1000, tally.get(Count.SERVER_CPU_MS))));
+    json.put("busiest_node_over_mean", tally.get(Count.MAX_BUSIEST_NODE_PERMILLE) / 1e3);
+    json.put(
+        "load_cpu_s_per_million", rounded(ratio(tally.get(Count.EMITTER_CPU_MS) * 1000, measured)));
+    json.put("load_memory_bytes", tally.get(Count.EMITTER_MEMORY_BYTES));
+    json.put("load_lag_max_ms", tally.get(Count.MAX_PLAYER_LAG_MS));
+    json.put("clock_error_max_us", tally.get(Count.MAX_CLOCK_ERROR_US));
+    json.put("rate", workload.rate())
+        .put("sources", workload.sources())
+        .put("seconds", workload.seconds());
+    json.put("warmup", workload.warmupSeconds())
+        .put("seed", workload.seed())
+        .put("parts", workload.parts());
+    workload.profiles().stream()
+        .sorted()
+        .map(Profile::toString)
+        .forEach(json.putArray("profiles")::add);
+    if (workload.has(Profile.FANOUT)) {
+      json.put("fanout_holds", Crowds.fanoutHolds(workload));
+    }
+    return json.toString();
+  }
+
+  private void putLatencies(ObjectNode json) {
+    Histogram all = Tally.newHistogram();
+    Arrays.stream(Alert.values()).map(tally::latency).forEach(all::add);
+    json.put("alert_p50_ms", millis(all, 50));
+    json.put("alert_p99_ms", millis(all, 99));
+    json.put("alert_p999_ms", millis(all, 99.9));
+    json.put("alert_max_ms", millis(all, 100));
+    for (Alert kind : Alert.values()) {
+      if (tally.latency(kind).getTotalCount() > 0) {
+        json.put(
+            kind.name().toLowerCase(Locale.ROOT) + "_alert_p99_ms",
+            millis(tally.latency(kind), 99));
+      }
+    }
+  }
+
+  static long millis(Histogram latenciesUs, double percentile) {
+    return Math.ceilDiv(latenciesUs.getValueAtPercentile(percentile), 1000);
+  }
+
+  private static void check(List<String> failures, long count, String what) {
+    if (count != 0) {
+      failures.add(count + " " + what);
+    }
+  }
+
+  private static double ratio(long part, long whole) {
+    return whole == 0 ? 0 : (double) part / whole;
+  }
+
+  private static double rounded(double value) {
+    return Math.round(value * 1000) / 1000.0;
+  }
+}

@@ -1,0 +1,101 @@
+package io.slicewatch.bench;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What one part of a run has measured, in a form that adds up over parts. */
+public final class Tally {
+  /** A figure that is a sum over parts, or their greatest. */
+  enum Count {
+    PARTS,
+    EMITTED,
+    ACCEPTED,
+    /** Dropped by an emitter, or refused for good by the cluster. */
+    REFUSED,
+    ALERTS,
+    FALSE_ALERTS,
+    MISSING_ALERTS,
+    /** Planted, but reported as inconclusive, or spoilt by a drop. */
+    HELD_BACK_ALERTS,
+    INCONCLUSIVE,
+    EMITTER_CPU_MS,
+    EMITTER_MEMORY_BYTES,
+    MEASURED_EVENTS,
+    // Only the first part measures the cluster.
+    SERVER_CPU_MS,
+    LIVE_INSTANCES,
+    INSTANCE_COPIES,
+    INSTANCE_BYTES,
+    MAX_BUSIEST_NODE_PERMILLE,
+    MAX_PLAYER_LAG_MS,
+    MAX_PLAYED_MS,
+    MAX_ACCEPT_MS,
+    MAX_CLOCK_ERROR_US;
+
+    boolean isGreatest() {
+      return name().startsWith("MAX_");
+    }
+  }
+
+  private final Map<Count, Long> counts = new EnumMap<>(Count.class);
+  private final Map<Alert, Histogram> latencies = new EnumMap<>(Alert.class);
+
+  static Histogram newHistogram() {
+    return new Histogram(3);
+  }
+
+  /** Adds a line that {@link #toLine} wrote. */
+  public void addLine(String line) {
+    JsonNode part = JsonMapper.shared().readTree(line);
+    part.required("counts")
+        .properties()
+        .forEach(count -> add(Count.valueOf(count.getKey()), count.getValue().asLong()));
+    for (Map.Entry<String, JsonNode> each : part.required("latencies").properties()) {
+      ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(each.getValue().asString()));
+      try {
+        add(Alert.valueOf(each.getKey()), Histogram.decodeFromCompressedByteBuffer(bytes, 0));
+      } catch (DataFormatException damaged) {
+        throw new IllegalArgumentException("a part's latencies are damaged", damaged);
+      }
+    }
+  }
+
+  /** One line of JSON. */
+  public String toLine() {
+    ObjectNode line = JsonMapper.shared().createObjectNode();
+    ObjectNode numbers = line.putObject("counts");
+    counts.forEach((count, value) -> numbers.put(count.name(), value));
+    ObjectNode histograms = line.putObject("latencies");
+    latencies.forEach((kind, histogram) -> {
+      ByteBuffer bytes = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+      int length = histogram.encodeIntoCompressedByteBuffer(bytes);
+      histograms.put(
+          kind.name(), Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), length)));
+    });
+    return line.toString();
+  }
+
+  synchronized void add(Count count, long value) {
+    counts.merge(count, value, count.isGreatest() ? Math::max : Long::sum);
+  }
+
+  void add(Alert kind, Histogram latenciesUs) {
+    latency(kind).add(latenciesUs);
+  }
+
+  synchronized long get(Count count) {
+    return counts.getOrDefault(count, 0L);
+  }
+
+  Histogram latency(Alert kind) {
+    return latencies.computeIfAbsent(kind, _ -> newHistogram());
+  }
+}

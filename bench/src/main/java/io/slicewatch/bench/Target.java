@@ -1,0 +1,27 @@
+package io.slicewatch.bench;
+
+import io.slicewatch.emitter.EmitterBuilder;
+import tools.jackson.databind.JsonNode;
+
+/** The cluster under test, as any client sees it. */
+public interface Target {
+  /**
+   * Some verdicts, as lines of JSON.
+   *
+   * @param next the cursor after them
+   */
+  record Page(byte[] lines, long next) {}
+
+  EmitterBuilder emitter(String source);
+
+  /** Makes this file the cluster's rules, with no past. */
+  void applyRules(String text);
+
+  JsonNode status();
+
+  /** The cursor after the newest stored verdict. */
+  long verdictsEnd();
+
+  /** The verdicts from a cursor on, after a short wait if there are none yet. */
+  Page verdicts(long from);
+}

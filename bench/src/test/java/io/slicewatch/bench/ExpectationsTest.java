@@ -1,0 +1,61 @@
+package io.slicewatch.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.bench.Expectations.Identity;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ExpectationsTest {
+  private static final Identity PLANTED = new Identity("rule", "hold=a", "broken");
+
+  private final Expectations expectations = new Expectations(0);
+
+  private List<String> failures() {
+    Tally part = new Tally();
+    part.add(Tally.Count.PARTS, 1);
+    expectations.addTo(part);
+    Tally merged = new Tally();
+    merged.addLine(part.toLine());
+    return new Result(new Workload(1, 1, 1, 0, 0, Set.of(), 1), merged).failures();
+  }
+
+  @BeforeEach
+  void plant() {
+    expectations.expect(PLANTED, new Moment(10, 20), Alert.EVENT, 0);
+  }
+
+  @Test
+  void repeatUnderTheSameIdIsRight() {
+    expectations.violation("1", PLANTED, 15, 100);
+    expectations.violation("1", PLANTED, 15, 200);
+    assertThat(failures()).isEmpty();
+  }
+
+  @Test
+  void repeatUnderAnotherIdIsFalse() {
+    expectations.violation("1", PLANTED, 15, 100);
+    expectations.violation("2", PLANTED, 15, 200);
+    assertThat(failures()).containsExactly("1 alerts were false");
+  }
+
+  @Test
+  void rightCountWithTheWrongKeyIsFalseAndMissing() {
+    expectations.violation("1", new Identity("rule", "hold=b", "broken"), 15, 100);
+    assertThat(failures()).containsExactly("1 alerts were false", "1 alerts never came");
+  }
+
+  @Test
+  void wrongTimeIsFalse() {
+    expectations.violation("1", PLANTED, 21, 100);
+    assertThat(failures()).containsExactly("1 alerts were false");
+  }
+
+  @Test
+  void inconclusiveFailsARunThatLostNothing() {
+    expectations.inconclusive("rule", "hold=a", "a gap");
+    assertThat(failures()).containsExactly("1 verdicts were inconclusive though nothing was lost");
+  }
+}

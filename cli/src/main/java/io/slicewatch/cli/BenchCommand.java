@@ -1,0 +1,215 @@
+package io.slicewatch.cli;
+
+import io.slicewatch.bench.Part;
+import io.slicewatch.bench.Profile;
+import io.slicewatch.bench.Result;
+import io.slicewatch.bench.Tally;
+import io.slicewatch.bench.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** {@code slicewatch bench}. */
+@Command(
+    name = "bench",
+    description = {
+      "Drive synthetic Tallyfin load, and check every verdict.",
+      "It replaces the cluster's rules with its own, and with no --cluster starts a local one. The"
+          + " last line is the result as JSON. Exit status 1 means a wrong verdict or a lost event."
+    },
+    sortOptions = false)
+final class BenchCommand implements Callable<Integer> {
+  private static final Duration START_DELAY = Duration.ofMillis(700);
+
+  @Mixin ClusterOption cluster;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      description = "Events a second. Default: ${DEFAULT-VALUE}.")
+  long rate = 100_000;
+
+  @Option(
+      names = "--sources",
+      paramLabel = "N",
+      description = "Emitters, each with its own connection. Default: ${DEFAULT-VALUE}.")
+  int sources = 1000;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "S",
+      description = "How long to measure. Default: ${DEFAULT-VALUE}.")
+  int seconds = 40;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "S",
+      description = "Seconds to play first. Their verdicts are checked, but not timed.")
+  int warmup;
+
+  @Option(names = "--seed", paramLabel = "K", description = "Default: ${DEFAULT-VALUE}.")
+  long seed = 1;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "P",
+      split = ",",
+      converter = ProfileName.class,
+      description = "Any of: ${COMPLETION-CANDIDATES}.")
+  Set<Profile> profiles = EnumSet.noneOf(Profile.class);
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "The size of the local cluster. Default: ${DEFAULT-VALUE}.")
+  int nodes = 3;
+
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description = "Load processes. Default: one for each 8,000 sources.")
+  @Nullable Integer parts;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I",
+      description =
+          "Play only this part, from 0, and print a line for --merge. For load from several machines.")
+  @Nullable Integer part;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "When every part starts, such as 2027-01-04T10:00:00Z.")
+  @Nullable Instant startAt;
+
+  @Option(
+      names = "--merge",
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "Play nothing, and add up the parts' lines. Give the same workload options.")
+  List<Path> merge = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    Workload workload = workload();
+    if (part != null) {
+      Part playing = connect(workload, part, cluster.endpoints());
+      System.out.println(
+          play(playing, startAt == null ? BenchParts.awaitStart() : startAt).toLine());
+      return 0;
+    }
+    Result result = new Result(workload, merge.isEmpty() ? playAll(workload) : merged());
+    result.failures().forEach(failure -> System.err.println("FAILED: " + failure));
+    System.out.println(result.toLine());
+    return result.failures().isEmpty() ? 0 : 1;
+  }
+
+  private Workload workload() {
+    try {
+      Workload workload =
+          new Workload(
+              rate,
+              sources,
+              seconds,
+              warmup,
+              seed,
+              profiles,
+              parts == null ? Workload.partsFor(sources) : parts);
+      if (part != null && (part < 0 || part >= workload.parts())) {
+        throw new IllegalArgumentException("--part must be below --parts");
+      }
+      return workload;
+    } catch (IllegalArgumentException wrong) {
+      throw CommandFailure.badInput(String.valueOf(wrong.getMessage()));
+    }
+  }
+
+  private Tally playAll(Workload workload) throws IOException {
+    if (cluster.given()) {
+      return playAll(workload, cluster.endpoints());
+    }
+    try (ScratchCluster local = new ScratchCluster(nodes, LocalCluster.freePorts(nodes))) {
+      return playAll(workload, local.cluster().endpoints());
+    }
+  }
+
+  private Tally playAll(Workload workload, List<String> endpoints) throws IOException {
+    Supplier<Instant> start = () -> startAt == null ? Instant.now().plus(START_DELAY) : startAt;
+    if (workload.parts() == 1) {
+      return play(connect(workload, 0, endpoints), start.get());
+    }
+    List<String> arguments =
+        new ArrayList<>(List.of("bench", "--cluster=" + String.join(",", endpoints)));
+    arguments.addAll(List.of("--rate=" + rate, "--sources=" + sources, "--seconds=" + seconds));
+    arguments.addAll(
+        List.of("--warmup=" + warmup, "--seed=" + seed, "--parts=" + workload.parts()));
+    profiles.forEach(profile -> arguments.add("--profile=" + profile));
+    Optional.ofNullable(cluster.credentials())
+        .ifPresent(file -> arguments.add("--credentials=" + file));
+    try (BenchParts children = new BenchParts(workload.parts(), arguments)) {
+      return children.play(start);
+    }
+  }
+
+  private Part connect(Workload workload, int index, List<String> endpoints) {
+    String prefix = workload.parts() == 1 ? "" : "part " + index + ": ";
+    try {
+      return new Part(
+          workload,
+          index,
+          new BenchTarget(endpoints, cluster.credentials()),
+          line -> System.err.println(prefix + Terminal.safe(line)));
+    } catch (Part.CannotStart cause) {
+      throw CommandFailure.unfinished(String.valueOf(cause.getMessage()));
+    }
+  }
+
+  private static Tally play(Part playing, Instant start) {
+    if (start.isBefore(Instant.now())) {
+      throw CommandFailure.unfinished("the start had passed before all sources were connected");
+    }
+    return playing.play(start);
+  }
+
+  private Tally merged() throws IOException {
+    Tally tally = new Tally();
+    for (Path file : merge) {
+      try {
+        Files.readAllLines(file).stream()
+            .filter(line -> line.startsWith("{"))
+            .forEach(tally::addLine);
+      } catch (tools.jackson.core.JacksonException | IllegalArgumentException wrong) {
+        throw CommandFailure.badInput(file + " is not what 'bench --part' prints");
+      }
+    }
+    return tally;
+  }
+
+  static final class ProfileName implements ITypeConverter<Profile> {
+    @Override
+    public Profile convert(String name) {
+      return Arrays.stream(Profile.values())
+          .filter(profile -> profile.toString().equals(name))
+          .findFirst()
+          .orElseThrow(
+              () -> new TypeConversionException("expected one of " + List.of(Profile.values())));
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.slicewatch.cli;
+
+import io.slicewatch.bench.Target;
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EmitterBuilder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A running cluster, as the load generator sees it. */
+final class BenchTarget implements Target {
+  private static final int WAIT_MS = 500;
+
+  private final List<String> endpoints;
+  private final @Nullable Path credentials;
+  private final ClusterClient control;
+  private final ClusterClient following;
+
+  BenchTarget(List<String> endpoints, @Nullable Path credentials) {
+    this.endpoints = endpoints;
+    this.credentials = credentials;
+    this.control = new ClusterClient(endpoints, credentials);
+    this.following = new ClusterClient(endpoints, credentials);
+  }
+
+  @Override
+  public EmitterBuilder emitter(String source) {
+    return Emitter.builder(source).cluster(String.join(",", endpoints)).credentials(credentials);
+  }
+
+  @Override
+  public void applyRules(String text) {
+    control.applyRules(Map.of("bench.rules", text), true, false);
+  }
+
+  @Override
+  public JsonNode status() {
+    return control.status();
+  }
+
+  @Override
+  public long verdictsEnd() {
+    return following.verdicts(ClusterClient.END, 0).next();
+  }
+
+  @Override
+  public Page verdicts(long from) {
+    ClusterClient.VerdictPage page = following.verdicts(from, WAIT_MS);
+    return new Page(page.lines(), page.next());
+  }
+}
