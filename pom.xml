@@ -29,6 +29,7 @@
     <module>simulator</module>
     <module>bench</module>
     <module>cli</module>
+    <module>microbench</module>
   </modules>
 
   <properties>

@@ -1,0 +1,106 @@
+package io.slicewatch.microbench;
+
+/** The kinds of traffic that {@link StepBenchmark} measures. Each varies the standard one. */
+public enum Traffic {
+  /** Tallyfin's five rules at a twentieth of its rate, which is what one core's shards get. */
+  STANDARD,
+  /** Captures and releases name only the hold, and there is no running total. */
+  HOLD_ONLY,
+  /** Keys of about 120 bytes that are not ASCII. */
+  LONG_KEYS,
+  /** Amounts are decimals. */
+  DECIMALS,
+  /** 600 copies of the five rules, each with its own event types. */
+  MANY_RULES,
+  /** One rule per organisation, account and hold. One event in 50 flips a parent's children. */
+  THREE_LEVELS,
+  /** Only the running total, and only one account. */
+  ONE_SLICE;
+
+  private static final String DECLARATIONS =
+      """
+      event hold#(account: key, hold: key, amount: NUMBER)
+      event capture#(ACCOUNT hold: key, amount: NUMBER)
+      event release#(ACCOUNT hold: key)
+      event close#(account: key)
+      event reopen#(account: key)
+      """;
+
+  private static final String FOUR_RULES =
+      """
+      rule hold_settled_once# per hold {
+        state start    { on hold# -> open }
+        state open     { on capture# -> captured  on release# -> released
+                         after 30s fail "neither captured nor released" -> done }
+        state captured { on release# fail "released after capture" -> done  after 3m -> done }
+        state released { on capture# fail "captured after release" -> done  after 3m -> done }
+      }
+      rule no_hold_on_closed_account# per account {
+        state start  { on close# -> closed }
+        state closed { on hold# fail "new hold on a closed account"  on reopen# -> done }
+      }
+      rule holds_end_with_account# per account, hold {
+        state start   { on hold# -> open }
+        state open    { on capture# or release# -> done  on close# -> closing  after 7d -> done }
+        state closing { on release# -> done
+                        on capture# fail "captured after the account closed" -> done
+                        after 10s fail "still open after the account closed" -> done }
+      }
+      rule capture_within_hold# per hold {
+        var held: NUMBER = 0
+        state start { on hold# set held = amount -> open }
+        state open  { on capture# if amount > held fail "captured more than was held" -> done
+                      on capture# or release# -> done  after 30s -> done }
+      }
+      """;
+
+  private static final String RUNNING_TOTAL =
+      """
+      rule running_total# per account {
+        var total: NUMBER = 0
+        state start { on hold# set total = total + amount
+                      on capture# if amount > total fail "captured more than was ever held"
+                      on capture# set total = total - amount }
+      }
+      """;
+
+  private static final String THREE_LEVEL_RULE =
+      """
+      event hold0(org: key, account: key, hold: key, amount: int)
+      event capture0(org: key, account: key, hold: key, amount: int)
+      event release0(org: key, account: key, hold: key)
+      event close0(org: key, account: key)
+      event reopen0(org: key, account: key)
+      event join0(org: key)
+      rule frozen_holds per org, account, hold {
+        state start  { on join0 -> active  on close0 -> frozen  on hold0 -> open }
+        state active { on close0 -> frozen  on hold0 -> open }
+        state frozen { on reopen0 -> active  on hold0 -> paused }
+        state open   { on capture0 or release0 -> done  on close0 -> paused
+                       after 1m fail "never settled" -> done }
+        state paused { on capture0 or release0 -> done  on reopen0 -> open  after 1m -> done }
+      }
+      """;
+
+  int copies() {
+    return this == MANY_RULES ? 600 : 1;
+  }
+
+  /** Returns the rules. The names of event types end in the number of their copy. */
+  String rules() {
+    if (this == THREE_LEVELS) {
+      return THREE_LEVEL_RULE;
+    }
+    String one =
+        (DECLARATIONS
+                + (this == ONE_SLICE ? "" : FOUR_RULES)
+                + (this == HOLD_ONLY ? "" : RUNNING_TOTAL))
+            .replace("NUMBER", this == DECIMALS ? "decimal" : "int")
+            .replace("ACCOUNT", this == HOLD_ONLY ? "" : "account: key,");
+    StringBuilder all = new StringBuilder();
+    for (int copy = 0; copy < copies(); copy++) {
+      all.append(one.replace("#", Integer.toString(copy)));
+    }
+    return all.toString();
+  }
+}
