@@ -44,6 +44,13 @@
         <directory>src/main/dist/conf</directory>
         <targetPath>io/slicewatch/cli</targetPath>
       </resource>
+      <resource>
+        <directory>../examples</directory>
+        <targetPath>io/slicewatch/cli</targetPath>
+        <includes>
+          <include>tallyfin.rules</include>
+        </includes>
+      </resource>
     </resources>
     <plugins>
       <plugin>

@@ -27,6 +27,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // Trying rules.
+          DemoCommand.class,
 
           // Running a cluster.
           UpCommand.class,

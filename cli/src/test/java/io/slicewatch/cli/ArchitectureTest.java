@@ -1,0 +1,114 @@
+package io.slicewatch.cli;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** Keeps the modules' directions, and keeps the engine and the actors deterministic. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.slicewatch");
+
+  /** Each module, with those that it may use. */
+  private static final Map<String, Set<String>> MAY_USE =
+      Map.of(
+          "wire", Set.of(),
+          "emitter", Set.of("wire"),
+          "rules", Set.of("wire"),
+          "engine", Set.of("wire", "rules"),
+          "traces", Set.of("wire", "rules", "engine", "emitter"),
+          "cluster", Set.of("wire", "rules", "engine"),
+          "server", Set.of("wire", "rules", "engine", "emitter", "traces", "cluster"),
+          "bench", Set.of("wire", "emitter"));
+
+  private static final String[] DETERMINISTIC = {
+    "io.slicewatch.rules..", "io.slicewatch.engine..", "io.slicewatch.cluster.."
+  };
+
+  private static final Pattern OUTSIDE_TYPE =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.net\\.(?!URI).*",
+              "javax\\.net\\..*",
+              "io\\.netty\\..*",
+              "java\\.nio\\.(file|channels)\\..*",
+              "java\\.io\\.(File.*|RandomAccessFile)",
+              "java\\.lang\\.(Thread|ThreadGroup|Process.*)",
+              "java\\.util\\.Timer",
+              "java\\.util\\.concurrent\\.(Executors|.*ExecutorService|.*PoolExecutor|ForkJoin.*|ThreadLocalRandom)",
+              "java\\.util\\.concurrent\\.locks\\.LockSupport",
+              "java\\.security\\.SecureRandom"));
+
+  private static final Pattern OUTSIDE_CALL =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode)\\(.*",
+              "java\\.time\\..*\\.(now|system.*)\\(.*",
+              "java\\.lang\\.Math\\.random\\(\\)",
+              "java\\.util\\.UUID\\.randomUUID\\(\\)",
+              "java\\.util\\.(Random|SplittableRandom|Date)\\.<init>\\(\\)",
+              ".*\\.(parallel|parallelStream|parallelSort)\\(.*"));
+
+  @Test
+  void modulesDependInOneDirection() {
+    MAY_USE.forEach((module, allowed) ->
+        noClasses()
+            .that()
+            .resideInAPackage("io.slicewatch." + module + "..")
+            .should()
+            .dependOnClassesThat(
+                describe(
+                    "are in a module other than " + allowed,
+                    used -> isOutside(used, module, allowed)))
+            .allowEmptyShould(true)
+            .check(CLASSES));
+  }
+
+  @Test
+  void engineAndActorsUseNoThreadsSocketsOrFiles() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC)
+        .should()
+        .dependOnClassesThat(
+            describe(
+                "reach outside",
+                (JavaClass used) -> OUTSIDE_TYPE.matcher(used.getName()).matches()))
+        .check(CLASSES);
+  }
+
+  @Test
+  void engineAndActorsReadNoClockAndNoUnseededRandomness() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC)
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it differs from run to run",
+                access ->
+                    access instanceof JavaCodeUnitAccess
+                        && OUTSIDE_CALL.matcher(access.getTarget().getFullName()).matches()))
+        .check(CLASSES);
+  }
+
+  private static boolean isOutside(JavaClass used, String module, Set<String> allowed) {
+    String[] parts = used.getPackageName().split("\\.", -1);
+    return used.getName().startsWith("io.slicewatch.")
+        && !parts[2].equals(module)
+        && !allowed.contains(parts[2]);
+  }
+}
