@@ -1,6 +1,5 @@
 package io.slicewatch.bench;
 
-import io.slicewatch.emitter.Emitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,13 +9,13 @@ import java.util.concurrent.atomic.AtomicLong;
 final class AcceptProbe {
   private static final int SOURCES = 32;
 
-  private final List<Emitter> sources;
+  private final List<Source> sources;
   private final List<CompletableFuture<?>> flushes = new ArrayList<>();
   private final AtomicLong recentNs = new AtomicLong();
 
   /** The first sources of a fleet are its busy ones, which always have something to flush. */
-  AcceptProbe(List<Emitter> emitters) {
-    sources = List.copyOf(emitters.subList(0, Math.min(SOURCES, emitters.size())));
+  AcceptProbe(List<Source> all) {
+    sources = List.copyOf(all.subList(0, Math.min(SOURCES, all.size())));
     sources.forEach(_ -> flushes.add(CompletableFuture.completedFuture(true)));
   }
 

@@ -1,7 +1,5 @@
 package io.slicewatch.bench;
 
-import io.slicewatch.emitter.Emitter;
-import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.EventType;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +7,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
- * One player's emitters. A four-hundredth of them carry half of its events, and a fifth emit less
+ * One player's sources. A four-hundredth of them carry half of its events, and a fifth emit less
  * than one a second. Each declares only the types of its own service.
  */
 final class Fleet {
@@ -19,10 +17,9 @@ final class Fleet {
   final Pool holding;
   final Pool settling;
   final Pool closing;
-  private final List<Emitter> emitters = new ArrayList<>();
+  private final List<Source> all = new ArrayList<>();
 
-  Fleet(
-      Workload workload, List<Team> teams, int player, Function<String, EmitterBuilder> builders) {
+  Fleet(Workload workload, List<Team> teams, int player, Target target) {
     int count = workload.sourcesOf(player);
     List<EventType> forHolding = workload.has(Profile.TIMERS) ? List.of(Team.LEASE) : List.of();
     List<EventType> forClosing = workload.hasAudit() ? List.of(Team.AUDIT) : List.of();
@@ -34,7 +31,7 @@ final class Fleet {
     double rate = workload.ratePerPlayer() / 2;
     if (count < roles.size()) {
       // Too few for a service each, so every source plays every part.
-      holding = new Pool(start(count, "all", player, roles, teams, builders), teams.size(), rate);
+      holding = new Pool(start(count, "all", player, roles, teams, target), teams.size(), rate);
       settling = holding;
       closing = holding;
       return;
@@ -43,35 +40,28 @@ final class Fleet {
     int holders = (count - closers) / 2;
     holding =
         new Pool(
-            start(holders, "auth", player, roles.subList(0, 1), teams, builders),
-            teams.size(),
-            rate);
+            start(holders, "auth", player, roles.subList(0, 1), teams, target), teams.size(), rate);
     settling =
         new Pool(
-            start(count - closers - holders, "pay", player, roles.subList(1, 2), teams, builders),
+            start(count - closers - holders, "pay", player, roles.subList(1, 2), teams, target),
             teams.size(),
             rate);
     closing =
         new Pool(
-            start(closers, "accounts", player, roles.subList(2, 3), teams, builders),
+            start(closers, "accounts", player, roles.subList(2, 3), teams, target),
             teams.size(),
             0);
   }
 
-  List<Emitter> emitters() {
-    return emitters;
+  List<Source> sources() {
+    return all;
   }
 
   private record Role(Function<Team, List<EventType>> types, List<EventType> more) {}
 
-  private Emitter[] start(
-      int count,
-      String service,
-      int player,
-      List<Role> roles,
-      List<Team> teams,
-      Function<String, EmitterBuilder> builders) {
-    Emitter[] started = new Emitter[count];
+  private Source[] start(
+      int count, String service, int player, List<Role> roles, List<Team> teams, Target target) {
+    Source[] started = new Source[count];
     int classes = Math.min(count, teams.size());
     for (int i = 0; i < count; i++) {
       List<EventType> types = new ArrayList<>();
@@ -84,21 +74,21 @@ final class Fleet {
       String name =
           "%s-%d-%d.host-%d"
               .formatted(service, player, i / SOURCES_PER_SERVICE, i % SOURCES_PER_SERVICE);
-      started[i] = builders.apply(name).declare(types.toArray(EventType[]::new)).start();
-      emitters.add(started[i]);
+      started[i] = target.source(name, types);
+      all.add(started[i]);
     }
     return started;
   }
 
   /** The sources of one kind of service: first the busy ones, and last the quiet ones. */
   static final class Pool {
-    private final Emitter[] sources;
+    private final Source[] sources;
     private final int classes;
     private final int busy;
     private final int quiet;
     private final double quietShare;
 
-    private Pool(Emitter[] sources, int teams, double eventsPerSecond) {
+    private Pool(Source[] sources, int teams, double eventsPerSecond) {
       this.sources = sources;
       this.classes = Math.min(sources.length, teams);
       this.busy = Math.max(1, Math.round(sources.length / 400f));
@@ -108,7 +98,7 @@ final class Fleet {
     }
 
     /** A source that declares this team's types. */
-    Emitter draw(RandomGenerator random, int team) {
+    Source draw(RandomGenerator random, int team) {
       double draw = random.nextDouble();
       int ordinary = sources.length - busy - quiet;
       int index;

@@ -4,7 +4,6 @@ import static io.slicewatch.bench.Workload.MILLISECOND_NS;
 import static io.slicewatch.bench.Workload.SECOND_NS;
 
 import io.slicewatch.bench.Tally.Count;
-import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterStats;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,7 +38,7 @@ public final class Part {
   private final Consumer<String> log;
   private final List<Team> teams;
   private final List<Fleet> fleets = new ArrayList<>();
-  private final List<Emitter> emitters = new ArrayList<>();
+  private final List<Source> sources = new ArrayList<>();
   private final Expectations expectations;
   private final Tally tally = new Tally();
   private long startNanos;
@@ -56,10 +55,10 @@ public final class Part {
       target.applyRules(Team.rules(workload));
     }
     for (int i = 0; i < workload.playersPerPart(); i++) {
-      fleets.add(new Fleet(workload, teams, playerNumber(i), target::emitter));
-      emitters.addAll(fleets.getLast().emitters());
+      fleets.add(new Fleet(workload, teams, playerNumber(i), target));
+      sources.addAll(fleets.getLast().sources());
     }
-    if (!awaitAll(emitters.stream().map(Emitter::connected).toList())) {
+    if (!awaitAll(sources.stream().map(Source::connected).toList())) {
       throw new CannotStart("not every source could connect: " + problem());
     }
   }
@@ -68,7 +67,7 @@ public final class Part {
   public Tally play(Instant start) {
     Duration untilStart = Duration.between(Instant.now(), start);
     startNanos = System.nanoTime() + untilStart.toNanos();
-    long clusterStartNs = emitters.getFirst().clusterTimeNs() + untilStart.toNanos();
+    long clusterStartNs = sources.getFirst().clusterTimeNs() + untilStart.toNanos();
     List<Player> players = new ArrayList<>();
     List<CompletableFuture<Void>> playing = new ArrayList<>();
     try (Subscriber subscriber = new Subscriber(target, expectations, index, workload.parts())) {
@@ -98,7 +97,7 @@ public final class Part {
   }
 
   private void probeUntilDone(List<CompletableFuture<Void>> playing) {
-    AcceptProbe probe = new AcceptProbe(emitters);
+    AcceptProbe probe = new AcceptProbe(sources);
     long reportAtNs = REPORT_NS;
     long longestMs = 0;
     while (!playing.stream().allMatch(CompletableFuture::isDone)) {
@@ -148,7 +147,7 @@ public final class Part {
     tally.add(Count.MEASURED_EVENTS, players.stream().mapToLong(Player::emitted).sum() - emitted);
     tally.add(Count.EMITTER_CPU_MS, ownCpuMs() - cpuMs);
     tally.add(Count.EMITTER_MEMORY_BYTES, Runtime.getRuntime().totalMemory());
-    tally.add(Count.MAX_CLOCK_ERROR_US, emitters.getFirst().stats().clockErrorNs() / 1000);
+    tally.add(Count.MAX_CLOCK_ERROR_US, sources.getFirst().stats().clockErrorNs() / 1000);
     server.addTo(tally);
   }
 
@@ -169,11 +168,11 @@ public final class Part {
   }
 
   private void closeSources() {
-    if (!awaitAll(emitters.stream().map(Emitter::closeAsync).toList())) {
+    if (!awaitAll(sources.stream().map(Source::closeAsync).toList())) {
       log.accept("not every source could close: " + problem());
     }
-    for (Emitter emitter : emitters) {
-      EmitterStats stats = emitter.stats();
+    for (Source source : sources) {
+      EmitterStats stats = source.stats();
       tally.add(Count.ACCEPTED, stats.accepted());
       tally.add(Count.REFUSED, stats.dropped() + stats.refused());
     }
@@ -210,7 +209,7 @@ public final class Part {
   }
 
   private String problem() {
-    return emitters.stream()
+    return sources.stream()
         .map(each -> each.stats().problem())
         .filter(text -> !text.isEmpty())
         .findFirst()

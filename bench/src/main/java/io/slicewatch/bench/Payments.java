@@ -1,8 +1,5 @@
 package io.slicewatch.bench;
 
-import io.slicewatch.emitter.EmitStatus;
-import io.slicewatch.emitter.Emitter;
-import io.slicewatch.emitter.Event;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -59,7 +56,7 @@ final class Payments {
   }
 
   long clusterTimeNs() {
-    return fleet.emitters().getFirst().clusterTimeNs();
+    return fleet.sources().getFirst().clusterTimeNs();
   }
 
   long emitted() {
@@ -71,46 +68,40 @@ final class Payments {
   }
 
   long hold(int team, long account, long hold, long amount, long afterNs) {
-    Emitter source = fleet.holding.draw(random, team);
-    Event event = source.event(teams.get(team).hold()).set("account", ids.account(account));
+    Source source = fleet.holding.draw(random, team);
+    Source event = source.event(teams.get(team).hold()).set("account", ids.account(account));
     count(account, amount);
-    return emit(source, event.set("hold", ids.uuid(hold)).set("amount", amount), afterNs);
+    return emit(event.set("hold", ids.uuid(hold)).set("amount", amount), afterNs);
   }
 
   long capture(int team, long account, long hold, long amount, long afterNs) {
-    Emitter source = fleet.settling.draw(random, team);
+    Source source = fleet.settling.draw(random, team);
     count(account, -amount);
     return emit(
-        source,
         settling(source.event(teams.get(team).capture()), account, hold).set("amount", amount),
         afterNs);
   }
 
   long release(int team, long account, long hold, long afterNs) {
-    Emitter source = fleet.settling.draw(random, team);
-    return emit(source, settling(source.event(teams.get(team).release()), account, hold), afterNs);
+    Source source = fleet.settling.draw(random, team);
+    return emit(settling(source.event(teams.get(team).release()), account, hold), afterNs);
   }
 
   long close(int team, long account, long afterNs) {
-    Emitter source = fleet.closing.draw(random, team);
+    Source source = fleet.closing.draw(random, team);
     return emit(
-        source,
-        source.event(teams.get(team).close()).set("account", ids.account(account)),
-        afterNs);
+        source.event(teams.get(team).close()).set("account", ids.account(account)), afterNs);
   }
 
   long reopen(int team, long account, long afterNs) {
-    Emitter source = fleet.closing.draw(random, team);
+    Source source = fleet.closing.draw(random, team);
     return emit(
-        source,
-        source.event(teams.get(team).reopen()).set("account", ids.account(account)),
-        afterNs);
+        source.event(teams.get(team).reopen()).set("account", ids.account(account)), afterNs);
   }
 
   void lease(long lease, long dueNs, boolean planted) {
-    Emitter source = fleet.holding.draw(random, 0);
+    Source source = fleet.holding.draw(random, 0);
     emit(
-        source,
         source
             .event(Team.LEASE)
             .set("lease", ids.uuid(lease))
@@ -122,13 +113,13 @@ final class Payments {
   /** Tells the rules what this player has added to each hot account's total. */
   void audit(int players) {
     for (int hot = 1; hot <= hotTotals.length; hot++) {
-      Emitter source = fleet.closing.draw(random, 0);
-      Event event = source.event(Team.AUDIT).set("account", ids.account(-hot));
-      emit(source, event.set("amount", hotTotals[hot - 1]).set("players", players), latestNs);
+      Source source = fleet.closing.draw(random, 0);
+      Source event = source.event(Team.AUDIT).set("account", ids.account(-hot));
+      emit(event.set("amount", hotTotals[hot - 1]).set("players", players), latestNs);
     }
   }
 
-  private Event settling(Event event, long account, long hold) {
+  private Source settling(Source event, long account, long hold) {
     return (settlesByAccount ? event.set("account", ids.account(account)) : event)
         .set("hold", ids.uuid(hold));
   }
@@ -139,12 +130,12 @@ final class Payments {
     }
   }
 
-  private long emit(Emitter source, Event event, long afterNs) {
+  private long emit(Source event, long afterNs) {
     emitted++;
-    if ((afterNs == 0 ? event : event.after(afterNs)).emit() != EmitStatus.BUFFERED) {
+    if (!event.emit(afterNs)) {
       dropped++;
     }
-    long timeNs = source.tag();
+    long timeNs = event.tag();
     latestNs = Math.max(latestNs, timeNs);
     return timeNs;
   }

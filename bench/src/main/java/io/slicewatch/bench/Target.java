@@ -1,6 +1,7 @@
 package io.slicewatch.bench;
 
-import io.slicewatch.emitter.EmitterBuilder;
+import io.slicewatch.emitter.EventType;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** The cluster under test, as any client sees it. */
@@ -12,7 +13,8 @@ public interface Target {
    */
   record Page(byte[] lines, long next) {}
 
-  EmitterBuilder emitter(String source);
+  /** Starts to connect a source that emits these types. */
+  Source source(String name, List<EventType> types);
 
   /** Makes this file the cluster's rules, with no past. */
   void applyRules(String text);

@@ -1,8 +1,11 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.bench.EmitterSource;
+import io.slicewatch.bench.Source;
 import io.slicewatch.bench.Target;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
+import io.slicewatch.emitter.EventType;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +29,9 @@ final class BenchTarget implements Target {
   }
 
   @Override
-  public EmitterBuilder emitter(String source) {
-    return Emitter.builder(source).cluster(String.join(",", endpoints)).credentials(credentials);
+  public Source source(String name, List<EventType> types) {
+    EmitterBuilder builder = Emitter.builder(name).declare(types).credentials(credentials);
+    return new EmitterSource(builder.cluster(String.join(",", endpoints)).start());
   }
 
   @Override
