@@ -1,0 +1,130 @@
+package io.slicewatch.simulator;
+
+import io.slicewatch.simulator.faults.Fault;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code simulator/run}. */
+@Command(
+    name = "simulator/run",
+    mixinStandardHelpOptions = true,
+    description = "Runs whole clusters under faults, one for each seed. Exits 1 if any seed fails.")
+public final class Simulate implements Callable<Integer> {
+  private static final int DETAIL_CHARS = 900;
+
+  @Option(names = "--seed", description = "Replay this seed, and print what happens in it.")
+  private @Nullable Long seed;
+
+  @Option(names = "--seeds", description = "How many seeds to run. Default: ${DEFAULT-VALUE}.")
+  private int count = 100;
+
+  @Option(names = "--from", description = "The first seed. Default: ${DEFAULT-VALUE}.")
+  private long from;
+
+  @Option(names = "--threads", description = "Seeds at a time. Default: one for each core.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--max-failures",
+      description = "Stop after this many. Default: ${DEFAULT-VALUE}.")
+  private int maxFailures = 20;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      description = "Draw only from these: ${COMPLETION-CANDIDATES}.")
+  private Set<Fault> faults = EnumSet.allOf(Fault.class);
+
+  @Option(names = "--no-faults", description = "Strike nothing.")
+  private boolean noFaults;
+
+  @Option(
+      names = "--show",
+      split = ",",
+      description =
+          "With --seed, also print: rules, events, verdicts, maps, or messages by class name.")
+  private List<String> shown = List.of();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Simulate()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Set<Fault> allowed = noFaults ? Set.of() : faults;
+    if (seed != null) {
+      return new Replay(seed, allowed, shown).run().passed() ? 0 : 1;
+    }
+    List<Outcome> outcomes = Collections.synchronizedList(new ArrayList<>());
+    AtomicLong next = new AtomicLong(from);
+    AtomicInteger failures = new AtomicInteger();
+    Runnable worker =
+        () -> {
+          for (long one = next.getAndIncrement();
+              one < from + count && failures.get() < maxFailures;
+              one = next.getAndIncrement()) {
+            Outcome outcome = new Simulation(one, allowed, _ -> {}).run();
+            outcomes.add(outcome);
+            if (!outcome.passed()) {
+              failures.incrementAndGet();
+              System.out.println(shortened(outcome.report()));
+            }
+          }
+        };
+    long startNs = System.nanoTime();
+    List<Thread> workers =
+        IntStream.range(0, threads).mapToObj(_ -> Thread.ofPlatform().start(worker)).toList();
+    for (Thread thread : workers) {
+      thread.join();
+    }
+    summarize(outcomes, System.nanoTime() - startNs);
+    return failures.get() == 0 && outcomes.size() == count ? 0 : 1;
+  }
+
+  private static String shortened(String report) {
+    int replayAt = report.lastIndexOf('\n');
+    return replayAt <= DETAIL_CHARS
+        ? report
+        : report.substring(0, DETAIL_CHARS) + "..." + report.substring(replayAt);
+  }
+
+  private static void summarize(List<Outcome> outcomes, long tookNs) {
+    System.out.printf(
+        Locale.ROOT,
+        "%d of %d seeds passed in %.0f s: %.1f simulated hours, %d faults, %d events, %d exact verdicts%n",
+        outcomes.stream().filter(Outcome::passed).count(),
+        outcomes.size(),
+        tookNs / 1e9,
+        outcomes.stream().mapToLong(Outcome::virtualNs).sum() / 3600e9,
+        outcomes.stream()
+            .flatMap(outcome -> outcome.faults().values().stream())
+            .mapToLong(n -> n)
+            .sum(),
+        outcomes.stream().mapToLong(Outcome::events).sum(),
+        outcomes.stream().mapToLong(Outcome::exactVerdicts).sum());
+    Map<String, List<Long>> failed = new TreeMap<>();
+    outcomes.stream()
+        .filter(outcome -> !outcome.passed())
+        .sorted(Comparator.comparingLong(Outcome::seed))
+        .forEach(outcome ->
+            failed
+                .computeIfAbsent(String.valueOf(outcome.broken()), _ -> new ArrayList<>())
+                .add(outcome.seed()));
+    failed.forEach((invariant, seeds) -> System.out.println(invariant + " " + seeds));
+  }
+}

@@ -1,0 +1,217 @@
+package io.slicewatch.simulator;
+
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.faults.Fault;
+import io.slicewatch.simulator.faults.Nemesis;
+import io.slicewatch.simulator.invariants.DecisionsStand;
+import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.simulator.invariants.Recovery;
+import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
+import io.slicewatch.simulator.invariants.SyncedOnTwoDisks;
+import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
+import io.slicewatch.simulator.invariants.VerdictsMatchReference;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.world.Network;
+import io.slicewatch.simulator.world.World;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed: a random cluster, rules and traffic, a time of faults, and then a time without, in
+ * which the cluster must recover by itself and reach the reference interpreter's verdicts.
+ */
+public final class Simulation {
+  private static final Duration READY_WITHIN = Duration.ofSeconds(5);
+  private static final Duration RECOVERY_WITHIN = Duration.ofMinutes(3);
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+
+  /** Most deadlines of the last events fall within this. */
+  private static final Duration AFTERMATH = Duration.ofSeconds(2);
+
+  /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
+  private static final int TRIM_ONE_IN = 10;
+
+  private final long seed;
+  private final World world;
+  private final RandomGenerator random;
+  private final Consumer<String> history;
+  private final List<Tenant> tenants;
+  private final SimulatedCluster cluster;
+  private final Subscriber subscriber;
+  private final Nemesis nemesis;
+  private final Recovery recovery;
+  private final SameVerdictEverywhere sameVerdicts = new SameVerdictEverywhere();
+  private long fingerprint;
+  private int exactVerdicts;
+
+  /**
+   * @param history takes a line for each fault and each phase
+   */
+  public Simulation(long seed, Set<Fault> faults, Consumer<String> history) {
+    this.seed = seed;
+    this.world = new World(seed);
+    this.random = world.newRandom();
+    this.history =
+        line ->
+            history.accept(String.format(Locale.ROOT, "%8.3f %s", world.elapsedNs() / 1e9, line));
+    this.tenants =
+        Stream.of(Tenant.Fate.values()).map(fate -> new Tenant(fate, world.newRandom())).toList();
+    this.cluster = new SimulatedCluster(world, Shape.random(random), Nemesis.ruleFiles(tenants));
+    this.subscriber = new Subscriber(cluster);
+    Operator operator = new Operator(cluster);
+    this.nemesis = new Nemesis(cluster, operator, tenants, faults, this.history);
+    this.recovery = new Recovery(cluster, operator);
+    Stream.<Network.Observer>of(
+            new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
+            new DecisionsStand(),
+            new TrimmedBelowCheckpoints(cluster),
+            sameVerdicts,
+            this::fingerprint)
+        .forEach(world.network()::addObserver);
+  }
+
+  public SimulatedCluster cluster() {
+    return cluster;
+  }
+
+  public List<Tenant> tenants() {
+    return tenants;
+  }
+
+  public Subscriber subscriber() {
+    return subscriber;
+  }
+
+  /** Runs the seed to its end. Call it once. */
+  public Outcome run() {
+    try {
+      strike();
+      recover();
+      return outcome(null, "");
+    } catch (Invariant.Broken broken) {
+      return outcome(broken.invariant(), String.valueOf(broken.getMessage()));
+    } catch (RuntimeException | AssertionError crash) {
+      StringWriter trace = new StringWriter();
+      crash.printStackTrace(new PrintWriter(trace));
+      return outcome(
+          Invariant.NO_CRASH, trace.toString().lines().limit(14).collect(Collectors.joining("\n")));
+    } finally {
+      world.shutDown();
+    }
+  }
+
+  private void strike() {
+    history.accept(cluster.shape().toString());
+    Invariant.PROGRESS.require(
+        world.runUntil(cluster::isReady, READY_WITHIN), () -> "not ready: " + cluster.map().logs());
+    tenants.forEach(tenant -> tenant.start(cluster));
+    world.runFor(Duration.ofMillis(random.nextInt(2_000)));
+    nemesis.start();
+    world.runFor(Duration.ofSeconds(random.nextInt(8) == 0 ? 45 : random.nextInt(5, 20)));
+    history.accept("the faults stop");
+    nemesis.stop();
+  }
+
+  private void recover() {
+    List<Application> applications =
+        tenants.stream().flatMap(tenant -> tenant.applications().stream()).toList();
+    await(
+        Invariant.PROGRESS,
+        () -> lacking(applications, Application::isWatched, " is not connected"));
+    world.runFor(LOOK_EVERY);
+    tenants.forEach(Tenant::stop);
+    applications.forEach(Application::close);
+    history.accept("the sources close");
+    await(
+        Invariant.PROGRESS,
+        () -> lacking(applications, Application::isFinished, " has events unaccepted"));
+
+    long lastNs =
+        applications.stream()
+            .flatMap(application -> application.emitted().stream())
+            .mapToLong(TraceEvent::timeNs)
+            .max()
+            .orElseThrow();
+    long untilNs = lastNs + AFTERMATH.toNanos();
+    await(Invariant.PROGRESS, () -> recovery.shortfalls(untilNs + 1));
+    world.runFor(LOOK_EVERY.multipliedBy(2));
+    history.accept("all is judged up to " + untilNs);
+    List<Verdict> verdicts = subscriber.verdicts();
+    sameVerdicts.checkStoredOnce(verdicts);
+    for (Tenant tenant : tenants) {
+      exactVerdicts +=
+          new VerdictsMatchReference(tenant, cluster.map().changes(), untilNs).check(verdicts);
+    }
+
+    Map<Integer, Long> trimTo = new TreeMap<>();
+    if (random.nextInt(TRIM_ONE_IN) == 0) {
+      cluster.map().lanes().forEach(lane -> trimTo.put(lane.id(), lane.open().firstOffset() + 1));
+    }
+    await(Invariant.BOUNDED, () -> recovery.leftovers(trimTo));
+  }
+
+  private List<String> lacking(
+      List<Application> applications, Predicate<Application> fine, String otherwise) {
+    return applications.stream()
+        .filter(fine.negate())
+        .map(application -> application.name() + otherwise)
+        .toList();
+  }
+
+  private void await(Invariant invariant, Supplier<List<String>> shortfalls) {
+    long deadlineNs = world.elapsedNs() + RECOVERY_WITHIN.toNanos();
+    for (List<String> left = shortfalls.get(); !left.isEmpty(); left = shortfalls.get()) {
+      if (world.elapsedNs() > deadlineNs) {
+        String all =
+            Stream.concat(recovery.shortfalls(0).stream(), left.stream())
+                .distinct()
+                .collect(Collectors.joining("\n    "));
+        invariant.require(false, () -> all);
+      }
+      nemesis.actAsOperator();
+      world.runFor(LOOK_EVERY);
+    }
+  }
+
+  private void fingerprint(Address from, Address to, Message message) {
+    long ends = 31L * from.node() + to.node();
+    fingerprint =
+        31 * (31 * fingerprint + world.elapsedNs())
+            + ends
+            + message.getClass().getName().hashCode();
+  }
+
+  private Outcome outcome(@Nullable Invariant broken, String detail) {
+    int events = tenants.stream().mapToInt(tenant -> tenant.trace().size()).sum();
+    return new Outcome(
+        seed,
+        broken,
+        detail,
+        world.elapsedNs(),
+        events,
+        exactVerdicts,
+        nemesis.struck(),
+        fingerprint);
+  }
+}

@@ -1,0 +1,29 @@
+package io.slicewatch.simulator.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The size of a simulated cluster.
+ *
+ * @param machines nodes are dealt round these
+ * @param memoryBytes each node's. Little memory makes shards spill
+ */
+public record Shape(
+    int nodes, int machines, int lanes, int shards, long memoryBytes, Duration sourceWait) {
+  /** Four nodes on four machines, with the product's usual wait for a silent source. */
+  public static final Shape PLAIN = new Shape(4, 4, 2, 2, 1L << 30, Duration.ofSeconds(30));
+
+  /** Picks a small shape, since those meet most faults for each second of CPU. */
+  public static Shape random(RandomGenerator random) {
+    int nodes = List.of(2, 3, 3, 3, 4, 4, 5, 6).get(random.nextInt(8));
+    return new Shape(
+        nodes,
+        random.nextInt(4) == 0 ? random.nextInt(1, nodes + 1) : nodes,
+        random.nextInt(1, 4),
+        random.nextInt(1, 4),
+        random.nextInt(3) == 0 ? 1L << 30 : 1L << random.nextInt(14, 24),
+        Duration.ofSeconds(random.nextInt(3) == 0 ? 30 : 6));
+  }
+}

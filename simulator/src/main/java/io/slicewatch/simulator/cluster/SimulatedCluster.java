@@ -1,0 +1,127 @@
+package io.slicewatch.simulator.cluster;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.node.NodeConfig;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of one cluster. Each runs a real {@link NodeAgent}, which starts all the rest. */
+public final class SimulatedCluster {
+  private final World world;
+  private final Shape shape;
+  private final long clusterId;
+  private final Map<Integer, Member> members = new TreeMap<>();
+  private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
+  private ClusterMap map;
+
+  /** Founds a cluster. */
+  public SimulatedCluster(World world, Shape shape, Map<String, String> ruleFiles) {
+    this.world = world;
+    this.shape = shape;
+    this.clusterId = world.newRandom().nextLong();
+    long retentionNs = Settings.defaults(clusterId).verdictRetentionNs();
+    Settings settings =
+        new Settings(clusterId, shape.sourceWait().toNanos(), retentionNs, Map.of());
+    this.map = ClusterMap.empty(settings).withVersion(-1);
+    world.network().addObserver(this::observe);
+    for (int node = 0; node < shape.nodes(); node++) {
+      addMember(world.addHost(node));
+    }
+    NodeConfig.Founding founding =
+        new NodeConfig.Founding(
+            settings, List.copyOf(members.values()), ruleFiles, shape.lanes(), shape.shards());
+    members.keySet().forEach(node -> startAgent(node, founding));
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Shape shape() {
+    return shape;
+  }
+
+  /** The newest map that any node has acted on. */
+  public ClusterMap map() {
+    return map;
+  }
+
+  public void onNewMap(Consumer<ClusterMap> listener) {
+    mapListeners.add(listener);
+  }
+
+  /** The hosts of the nodes that have not been given up for good. */
+  public List<Host> hosts() {
+    return members.keySet().stream().map(world::host).toList();
+  }
+
+  public List<String> endpoints() {
+    return members.values().stream().map(Member::endpoint).toList();
+  }
+
+  /** Whether every log has been opened. */
+  public boolean isReady() {
+    return !map.logs().isEmpty()
+        && map.logs().stream().allMatch(log -> log.open().epoch() != Segment.FOUNDING);
+  }
+
+  /** Starts a node again on its disk, unless it runs or has been given up. */
+  public void boot(Host host) {
+    if (!host.running() && members.containsKey(host.id())) {
+      host.boot();
+      startAgent(host.id(), null);
+    }
+  }
+
+  /** Starts a node that the controller has admitted, on a fresh host. */
+  public void start(int node, String endpoint) {
+    addMember(world.addHost(node, endpoint));
+    startAgent(node, null);
+  }
+
+  /** Ends a node for good. */
+  public void giveUp(Host host) {
+    host.losePower();
+    members.remove(host.id());
+  }
+
+  /** The machine of a node, which depends on its endpoint alone. */
+  public String machineOf(String endpoint) {
+    return "machine-" + Integer.parseInt(endpoint.replaceAll("host-|:.*", "")) % shape.machines();
+  }
+
+  private void addMember(Host host) {
+    String endpoint = host.endpoint();
+    members.put(
+        host.id(), Member.of(host.id(), endpoint, machineOf(endpoint), 2, shape.memoryBytes()));
+  }
+
+  private void startAgent(int node, NodeConfig.@Nullable Founding founding) {
+    Map<Integer, String> seeds = new TreeMap<>();
+    members.forEach((id, member) -> seeds.put(id, member.endpoint()));
+    Member self = Objects.requireNonNull(members.get(node));
+    NodeConfig config = new NodeConfig(clusterId, self, seeds, founding);
+    world.host(node).spawn(Address.agent(node), context -> new NodeAgent(context, config));
+  }
+
+  private void observe(Address from, Address to, Message message) {
+    if (message instanceof MapUpdate update && update.map().version() > map.version()) {
+      map = update.map();
+      mapListeners.forEach(listener -> listener.accept(map));
+    }
+  }
+}

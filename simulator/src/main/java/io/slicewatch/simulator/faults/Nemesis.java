@@ -1,0 +1,195 @@
+package io.slicewatch.simulator.faults;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.log.LogActor;
+import io.slicewatch.cluster.log.LogStatus;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.load.Tenant;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Strikes at random until it is told to stop, and then undoes everything.
+ *
+ * <p>Each run draws its own subset of the faults. With all of them at once the cluster would be
+ * down most of the time, and bugs that need a few faults of one kind would hide behind the others.
+ */
+public final class Nemesis {
+  private static final int MOST_JOINS = 2;
+
+  private final SimulatedCluster cluster;
+  private final Operator operator;
+  private final List<Tenant> tenants;
+  private final Schedule schedule;
+  private final RandomGenerator random;
+  private final NodeFaults nodes;
+  private final SourceFaults sources;
+  private final List<Fault> faults;
+  private final long meanPauseNs;
+  private final Map<Fault, Integer> struck = new EnumMap<>(Fault.class);
+  private boolean stopped;
+  private boolean lostNode;
+  private boolean drained;
+
+  /**
+   * @param allowed the faults to draw this run's from
+   */
+  public Nemesis(
+      SimulatedCluster cluster,
+      Operator operator,
+      List<Tenant> tenants,
+      Set<Fault> allowed,
+      Consumer<String> history) {
+    this.cluster = cluster;
+    this.operator = operator;
+    this.tenants = tenants;
+    this.schedule = new Schedule(cluster.world(), history);
+    this.random = schedule.random();
+    this.nodes = new NodeFaults(cluster, schedule);
+    this.sources = new SourceFaults(cluster, operator, schedule, tenants);
+    double share = Math.max(random.nextDouble(0.1, 0.7), 4.0 / allowed.size());
+    this.faults = allowed.stream().sorted().filter(_ -> random.nextDouble() < share).toList();
+    this.meanPauseNs = MILLISECONDS.toNanos(random.nextInt(300, 2_500));
+  }
+
+  /** The cluster's rules as the tenants have them now, by file name. */
+  public static Map<String, String> ruleFiles(List<Tenant> tenants) {
+    Map<String, String> files = new TreeMap<>();
+    tenants.forEach(tenant -> files.put(tenant.name(), tenant.rules().text()));
+    return files;
+  }
+
+  public void start() {
+    if (!stopped && !faults.isEmpty()) {
+      if (faults.contains(Fault.OLD_DISK)) {
+        nodes.rememberDisk();
+      }
+      cluster.world().schedule(random.nextLong(2 * meanPauseNs), this::strike);
+    }
+  }
+
+  public void stop() {
+    stopped = true;
+    schedule.undoAll();
+  }
+
+  /** How often each fault was tried. */
+  public Map<Fault, Integer> struck() {
+    return struck;
+  }
+
+  public boolean hasBadDisk(int node) {
+    return nodes.hasBadDisk(node);
+  }
+
+  /** Does what only an operator can: retires dead sources, and gives up on a node that is lost. */
+  public void actAsOperator() {
+    sources.retireDead();
+    int lost = nodes.fragile().id();
+    if (lostNode && cluster.map().member(lost) != null) {
+      operator.request(new Request.Drain(lost, false), _ -> {});
+      operator.request(new Request.GetStatus(), this::followAdvice);
+    }
+  }
+
+  private void followAdvice(Message reply) {
+    if (reply instanceof ControllerStatus status
+        && status.leader() == ControllerStatus.NO_LEADER
+        && status.waits().stream().anyMatch(wait -> !wait.command().isEmpty())) {
+      schedule.note("the operator overrides the voters");
+      operator.request(new Request.OverrideVoters(), _ -> {});
+    }
+    for (LogChain log : cluster.map().logs()) {
+      for (int node : log.open().holders()) {
+        if (cluster.world().host(node).actor(Address.log(node, log.id())) instanceof LogActor actor
+            && actor.status().role() == LogStatus.Role.WAITING
+            && actor.status().waitingFor() == nodes.fragile().id()) {
+          schedule.note("the operator vouches for node " + node);
+          operator.request(new Request.Vouch(node), _ -> {});
+        }
+      }
+    }
+  }
+
+  private void strike() {
+    if (stopped) {
+      return;
+    }
+    Fault fault = schedule.pick(faults);
+    struck.merge(fault, 1, Integer::sum);
+    switch (fault) {
+      case NODE_LOSS -> loseNode();
+      case JOIN -> join();
+      case DRAIN -> drain();
+      case SPLIT_SHARD, MERGE_SHARDS, MOVE_SHARD, MOVE_LOG, ADD_LANE ->
+          request(
+              fault,
+              new Request.Shuffle(Request.Shuffle.Move.valueOf(fault.name()), random.nextLong()));
+      case RULE_CHANGE -> changeRules();
+      case SOURCE_RESTART,
+          SOURCE_CRASH,
+          SOURCE_STRAGGLES,
+          SOURCE_CUT_OFF,
+          SOURCE_HOST_LOSS,
+          SOURCE_OVERFLOW ->
+          sources.strike(fault);
+      default -> nodes.strike(fault);
+    }
+    start();
+  }
+
+  private void join() {
+    if (struck.getOrDefault(Fault.JOIN, 0) <= MOST_JOINS) {
+      schedule.note("JOIN");
+      operator.join();
+    }
+  }
+
+  private void loseNode() {
+    if (canSpareANode()) {
+      lostNode = true;
+      schedule.note("NODE_LOSS of node " + nodes.fragile().id());
+      cluster.giveUp(nodes.fragile());
+    }
+  }
+
+  private void drain() {
+    if (canSpareANode()) {
+      drained = true;
+      int node = schedule.pick(cluster.hosts()).id();
+      request("DRAIN of node " + node, new Request.Drain(node, false));
+    }
+  }
+
+  /** One node may go, if that leaves two machines. */
+  private boolean canSpareANode() {
+    return !lostNode && !drained && cluster.shape().machines() >= 3;
+  }
+
+  private void changeRules() {
+    tenants.stream()
+        .filter(tenant -> tenant.fate() == Tenant.Fate.EDITED)
+        .forEach(tenant -> tenant.rules().edit());
+    boolean fresh = random.nextInt(3) > 0;
+    request(
+        "RULE_CHANGE" + (fresh ? ", fresh" : ""),
+        new Request.ApplyRules(ruleFiles(tenants), fresh, false));
+  }
+
+  private void request(Object what, Request request) {
+    schedule.note(what.toString());
+    operator.request(request, reply -> schedule.note("  " + what + ": " + reply));
+  }
+}

@@ -1,0 +1,168 @@
+package io.slicewatch.simulator.faults;
+
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Faults of nodes, their disks and the network between them.
+ *
+ * <p>Any number may overlap, but only one node in a run has a disk that loses what it has synced.
+ * Two such disks can hold both copies of an entry, and nothing survives that.
+ */
+final class NodeFaults {
+  private static final Duration LONGEST = Duration.ofSeconds(6);
+  private static final Duration USUAL_SYNC = Duration.ofMillis(1);
+  private static final long USUAL_CAPACITY_BYTES = 100L << 30;
+
+  private final SimulatedCluster cluster;
+  private final Network network;
+  private final Schedule schedule;
+  private final RandomGenerator random;
+  private final Host fragile;
+  private final List<FakeDisk.Image> images = new ArrayList<>();
+  private boolean damaged;
+
+  NodeFaults(SimulatedCluster cluster, Schedule schedule) {
+    this.cluster = cluster;
+    this.network = cluster.world().network();
+    this.schedule = schedule;
+    this.random = schedule.random();
+    this.fragile = schedule.pick(cluster.hosts());
+  }
+
+  /** The one node whose disk may be damaged or lost. */
+  Host fragile() {
+    return fragile;
+  }
+
+  boolean hasBadDisk(int node) {
+    return damaged && node == fragile.id();
+  }
+
+  void rememberDisk() {
+    images.add(fragile.disk().image());
+  }
+
+  void strike(Fault fault) {
+    Host host = schedule.pick(cluster.hosts());
+    String what = fault + " of node " + host.id();
+    switch (fault) {
+      case KILL -> stop(what, host, Host::kill);
+      case POWER_LOSS -> stop(what, host, Host::losePower);
+      case MACHINE_POWER_LOSS -> {
+        String machine = cluster.machineOf(host.endpoint());
+        losePower(fault, other -> cluster.machineOf(other.endpoint()).equals(machine));
+      }
+      case CLUSTER_POWER_LOSS -> losePower(fault, _ -> true);
+      case PAUSE -> {
+        host.pause();
+        schedule.undoWithin(LONGEST, what, host::resume);
+      }
+      case ISOLATION ->
+          cut(
+              what,
+              List.copyOf(cluster.world().hosts()),
+              (a, b) -> a == host.id() || b == host.id());
+      case PARTITION -> {
+        List<Integer> side =
+            cluster.hosts().stream().map(Host::id).filter(_ -> random.nextBoolean()).toList();
+        cut(
+            fault + " around " + side,
+            cluster.hosts(),
+            (a, b) -> side.contains(a) != side.contains(b));
+      }
+      case PARTIAL_PARTITION ->
+          cut(fault.toString(), cluster.hosts(), (_, _) -> random.nextInt(4) == 0);
+      case DELAY -> delay(Duration.ofMillis(random.nextInt(2, 150)));
+      case LOST_MESSAGES -> loseMessages(random.nextInt(1, 20));
+      case BROKEN_CONNECTIONS -> {
+        schedule.note(what);
+        network.resetConnectionsOf(host);
+      }
+      case CLOCK_JUMP -> {
+        Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
+        host.setWallError(error);
+        schedule.undoWithin(LONGEST, what + " by " + error, () -> host.setWallError(Duration.ZERO));
+      }
+      case SLOW_DISK -> {
+        host.disk().setSyncTime(Duration.ofMillis(random.nextInt(10, 1_500)));
+        schedule.undoWithin(LONGEST, what, () -> host.disk().setSyncTime(USUAL_SYNC));
+      }
+      case FULL_DISK -> {
+        host.disk().setCapacity(host.disk().usedBytes());
+        schedule.undoWithin(LONGEST, what, () -> host.disk().setCapacity(USUAL_CAPACITY_BYTES));
+      }
+      case OLD_DISK -> swapDisk(fault, schedule.pick(images));
+      case EMPTY_DISK -> swapDisk(fault, FakeDisk.Image.EMPTY);
+      case FLIPPED_BITS -> {
+        damaged = true;
+        for (int i = random.nextInt(1, 6); i > 0; i--) {
+          fragile
+              .disk()
+              .flipBit(_ -> true)
+              .ifPresent(path -> schedule.note(fault + " of node " + fragile.id() + " in " + path));
+        }
+      }
+      default -> throw new IllegalArgumentException(fault + " is not a fault of nodes");
+    }
+  }
+
+  private void stop(String what, Host host, Consumer<Host> how) {
+    if (host.running()) {
+      how.accept(host);
+      schedule.undoWithin(LONGEST, what, () -> cluster.boot(host));
+    }
+  }
+
+  private void losePower(Fault fault, Predicate<Host> chosen) {
+    cluster.hosts().stream()
+        .filter(chosen)
+        .forEach(host -> stop(fault + " of node " + host.id(), host, Host::losePower));
+  }
+
+  private void swapDisk(Fault fault, FakeDisk.Image image) {
+    damaged = true;
+    fragile.losePower();
+    fragile.disk().restore(image);
+    schedule.undoWithin(LONGEST, fault + " of node " + fragile.id(), () -> cluster.boot(fragile));
+  }
+
+  private void cut(String what, List<Host> among, BiPredicate<Integer, Integer> chosen) {
+    List<Runnable> heals = new ArrayList<>();
+    StringBuilder links = new StringBuilder();
+    for (Host from : among) {
+      for (Host to : among) {
+        if (from.id() != to.id() && chosen.test(from.id(), to.id())) {
+          network.cut(from.id(), to.id());
+          heals.add(() -> network.heal(from.id(), to.id()));
+          links.append(' ').append(from.id()).append('>').append(to.id());
+        }
+      }
+    }
+    schedule.undoWithin(
+        LONGEST, heals.size() > 10 ? what : what + ":" + links, () -> heals.forEach(Runnable::run));
+  }
+
+  private void delay(Duration most) {
+    network.setDelay(Duration.ofMillis(1), most);
+    schedule.undoWithin(
+        LONGEST,
+        "DELAY of up to " + most,
+        () -> network.setDelay(Duration.ofNanos(100_000), Duration.ofNanos(500_000)));
+  }
+
+  private void loseMessages(int percent) {
+    network.setFilter((_, _, _) -> random.nextInt(100) < percent);
+    schedule.undoWithin(
+        LONGEST, "LOST_MESSAGES, " + percent + "%", () -> network.setFilter((_, _, _) -> false));
+  }
+}

@@ -1,0 +1,67 @@
+package io.slicewatch.simulator.faults;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** What every kind of fault needs: chance, a way to be undone later, and a record. */
+final class Schedule {
+  private final World world;
+  private final RandomGenerator random;
+  private final Consumer<String> history;
+  private final Set<Runnable> undos = new LinkedHashSet<>();
+
+  Schedule(World world, Consumer<String> history) {
+    this.world = world;
+    this.random = world.newRandom();
+    this.history = history;
+  }
+
+  RandomGenerator random() {
+    return random;
+  }
+
+  <T> T pick(List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+
+  void note(String what) {
+    history.accept(what);
+  }
+
+  /** Lengths are spread evenly over their orders of magnitude, from 10 ms on. */
+  void undoWithin(Duration longest, String what, Runnable undo) {
+    double exponent =
+        random.nextDouble(StrictMath.log(10), StrictMath.log((double) longest.toMillis()));
+    long millis =
+        random.nextBoolean()
+            ? (long) StrictMath.exp(exponent)
+            : random.nextLong(longest.toMillis());
+    note(what + " for " + millis + " ms");
+    Runnable noted =
+        () -> {
+          note("  over: " + what);
+          undo.run();
+        };
+    undos.add(noted);
+    world.schedule(
+        MILLISECONDS.toNanos(millis),
+        () -> {
+          if (undos.remove(noted)) {
+            noted.run();
+          }
+        });
+  }
+
+  void undoAll() {
+    List<Runnable> due = List.copyOf(undos);
+    undos.clear();
+    due.forEach(Runnable::run);
+  }
+}

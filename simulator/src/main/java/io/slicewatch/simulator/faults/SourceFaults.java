@@ -1,0 +1,109 @@
+package io.slicewatch.simulator.faults;
+
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.Network;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Faults of applications. Those that may make a gap fall only on the lossy tenant. */
+final class SourceFaults {
+  /** Well inside the shortest wait for a silent source, even twice in a row. */
+  private static final Duration BRIEF = Duration.ofMillis(1_500);
+
+  private static final Duration LONG = Duration.ofSeconds(12);
+  private static final int BURST_EVENTS = 1_500;
+
+  private final SimulatedCluster cluster;
+  private final Operator operator;
+  private final Schedule schedule;
+  private final List<Tenant> tenants;
+  private final Tenant lossy;
+  private final Set<String> dead = new TreeSet<>();
+  private boolean overflowed;
+
+  SourceFaults(
+      SimulatedCluster cluster, Operator operator, Schedule schedule, List<Tenant> tenants) {
+    this.cluster = cluster;
+    this.operator = operator;
+    this.schedule = schedule;
+    this.tenants = tenants;
+    this.lossy =
+        tenants.stream()
+            .filter(tenant -> tenant.fate() == Tenant.Fate.LOSSY)
+            .findAny()
+            .orElseThrow();
+  }
+
+  void strike(Fault fault) {
+    boolean harmless = EnumSet.range(Fault.SOURCE_RESTART, Fault.SOURCE_STRAGGLES).contains(fault);
+    Application application =
+        schedule.pick((harmless ? schedule.pick(tenants) : lossy).applications());
+    if (!application.isWatched()) {
+      return;
+    }
+    Host host = application.host();
+    String what = fault + " of " + application.name();
+    switch (fault) {
+      case SOURCE_RESTART -> {
+        schedule.note(what);
+        application.reopen();
+      }
+      case SOURCE_CRASH -> {
+        application.kill();
+        schedule.undoWithin(BRIEF, what, application::boot);
+      }
+      case SOURCE_STRAGGLES -> {
+        host.pause();
+        schedule.undoWithin(BRIEF, what, host::resume);
+      }
+      case SOURCE_CUT_OFF -> cutOff(what, host);
+      case SOURCE_HOST_LOSS -> {
+        lossy.allowGaps();
+        application.losePower(schedule.random().nextBoolean());
+        dead.add(application.name());
+        schedule.undoWithin(LONG, what, application::boot);
+      }
+      case SOURCE_OVERFLOW -> {
+        schedule.note(what);
+        lossy.emit(application, overflowed ? BURST_EVENTS / 10 : BURST_EVENTS);
+        overflowed = true;
+      }
+      default -> throw new IllegalArgumentException(fault + " is not a fault of sources");
+    }
+  }
+
+  /** Retires the sources whose hosts have died. A lane leaves alone those that it still hears. */
+  void retireDead() {
+    if (!dead.isEmpty()) {
+      Message retire = new LaneMessage.Retire(new TreeSet<>(dead), null);
+      cluster.map().lanes().forEach(lane -> operator.ask(lane.primary(), retire, _ -> {}));
+    }
+  }
+
+  private void cutOff(String what, Host host) {
+    Network network = cluster.world().network();
+    lossy.allowGaps();
+    network.isolate(host.id());
+    if (schedule.random().nextBoolean()) {
+      network.resetConnectionsOf(host);
+    }
+    schedule.undoWithin(
+        LONG,
+        what,
+        () ->
+            List.copyOf(cluster.world().hosts())
+                .forEach(other -> {
+                  network.heal(host.id(), other.id());
+                  network.heal(other.id(), host.id());
+                }));
+  }
+}

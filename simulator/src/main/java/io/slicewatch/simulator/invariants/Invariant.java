@@ -1,0 +1,53 @@
+package io.slicewatch.simulator.invariants;
+
+import java.util.function.Supplier;
+
+/** What every run is checked for. The first six are the design's invariants, in its order. */
+public enum Invariant {
+  /** Nothing counts as committed before it is synced on two disks, on two machines. */
+  SYNCED_ON_TWO_DISKS,
+  /** Each rule sees its events once and in the contract's order: verdicts equal the reference's. */
+  CONTRACT_ORDER,
+  /** An ID means one verdict, whichever copy or replay reaches it, and is stored once. */
+  SAME_VERDICT_EVERYWHERE,
+  /** A lane is trimmed only below what every live copy of a shard has checkpointed. */
+  TRIMMED_BELOW_CHECKPOINTS,
+  /**
+   * Neither a log nor the controller goes back on a decision, whatever disk a node returns with.
+   */
+  RESTARTED_NODE_VOUCHES_FOR_NOTHING,
+  /** Once the faults are over, logs are trimmed and what is no longer needed is deleted. */
+  BOUNDED,
+  /** No violation is reported on a binding that the whole trace does not violate. */
+  NO_FALSE_VIOLATION,
+  /** A rule that misses a violation says that it is in doubt. */
+  NO_SILENT_MISS,
+  /** Only a fault of a source makes a gap. */
+  NO_NEEDLESS_DOUBT,
+  /** Once the faults are over, every event is accepted and all has two copies again. */
+  PROGRESS,
+  /** No actor throws. */
+  NO_CRASH;
+
+  /** A run has broken an invariant. */
+  public static final class Broken extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final Invariant invariant;
+
+    private Broken(Invariant invariant, String detail) {
+      super(detail);
+      this.invariant = invariant;
+    }
+
+    public Invariant invariant() {
+      return invariant;
+    }
+  }
+
+  public void require(boolean holds, Supplier<String> otherwise) {
+    if (!holds) {
+      throw new Broken(this, otherwise.get());
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.slicewatch.simulator.invariants;
+
+import io.slicewatch.cluster.log.LogMessage;
+import io.slicewatch.cluster.log.RecordFormat;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LogPlacement;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.simulator.world.Network;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/** Looks on both disks for the newest entry that a primary calls committed. */
+public final class SyncedOnTwoDisks implements Network.Observer {
+  private static final int SAMPLE_ONE_IN = 8;
+
+  private final SimulatedCluster cluster;
+  private final IntPredicate hasBadDisk;
+  private long beats;
+
+  /**
+   * @param hasBadDisk the nodes whose disks have been damaged, and so prove nothing
+   */
+  public SyncedOnTwoDisks(SimulatedCluster cluster, IntPredicate hasBadDisk) {
+    this.cluster = cluster;
+    this.hasBadDisk = hasBadDisk;
+  }
+
+  @Override
+  public void sent(Address from, Address to, Message message) {
+    if (message instanceof LogMessage.Beat beat && beats++ % SAMPLE_ONE_IN == 0) {
+      LogChain chain = cluster.map().findLog((int) from.id());
+      long newest = beat.committed() - 1;
+      if (chain != null
+          && chain.open().epoch() == beat.epoch()
+          && newest >= Math.max(chain.trimOffset(), chain.open().firstOffset())) {
+        Invariant.SYNCED_ON_TWO_DISKS.require(
+            new LogPlacement(cluster.map().members()).canPair(from.node(), to.node()),
+            () -> "both copies of " + chain + " are on one machine");
+        chain.open().holders().forEach(node -> check(chain, node, newest));
+      }
+    }
+  }
+
+  private void check(LogChain chain, int node, long offset) {
+    FakeDisk disk = cluster.world().host(node).disk();
+    long epoch = chain.open().epoch();
+    String folder = "log/" + chain.id() + "/" + HexFormat.of().toHexDigits(epoch) + "/";
+    String upTo = folder + String.format(Locale.ROOT, "%018d.entries", offset);
+    boolean synced =
+        disk.paths().stream()
+            .filter(path -> path.startsWith(folder) && path.compareTo(upTo) <= 0)
+            .max(Comparator.naturalOrder())
+            .flatMap(path -> Optional.ofNullable(disk.durableBytes(path)))
+            .map(new RecordFormat(epoch)::salvage)
+            .orElse(List.of())
+            .stream()
+            .anyMatch(header -> header.offset() == offset);
+    Invariant.SYNCED_ON_TWO_DISKS.require(
+        synced || hasBadDisk.test(node),
+        () ->
+            "entry %d of log %d is committed, but not synced on node %d"
+                .formatted(offset, chain.id(), node));
+  }
+}

@@ -1,0 +1,148 @@
+package io.slicewatch.simulator.load;
+
+import io.slicewatch.emitter.EmitStatus;
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EventType;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.world.EmitterHost;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.wire.EventSchema;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A process on a host of its own that emits through the real emitter. */
+public final class Application {
+  private static final int FIRST_HOST = 1_000;
+
+  private final SimulatedCluster cluster;
+  private final String name;
+  private final Host host;
+  private final Map<String, EventType> types = new LinkedHashMap<>();
+  private final int bufferBytes;
+  private final int knownDrops;
+  private final List<TraceEvent> emitted = new ArrayList<>();
+  private EmitterHost process;
+  private Emitter emitter;
+  private boolean closing;
+  private int dropped;
+
+  public Application(
+      SimulatedCluster cluster,
+      String name,
+      List<EventSchema> schemas,
+      int bufferBytes,
+      int knownDrops) {
+    this.cluster = cluster;
+    this.name = name;
+    this.host = cluster.world().addHost(FIRST_HOST + cluster.world().hosts().size());
+    this.bufferBytes = bufferBytes;
+    this.knownDrops = knownDrops;
+    schemas.forEach(schema -> types.put(schema.name(), EventType.of(schema)));
+    this.process = new EmitterHost(cluster.world(), host, cluster.endpoints());
+    this.emitter = open();
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public List<EventSchema> schemas() {
+    return types.values().stream().map(EventType::schema).toList();
+  }
+
+  /** What it emitted while watched, kept or not, with the effective times. */
+  public List<TraceEvent> emitted() {
+    return emitted;
+  }
+
+  /** How many events {@code emit} did not keep. */
+  public int dropped() {
+    return dropped;
+  }
+
+  /** Whether it can emit now, and the cluster has made first contact with its source. */
+  public boolean isWatched() {
+    return host.running() && !host.paused() && !closing && emitter.connected().isDone();
+  }
+
+  /** Whether the cluster has closed every source that this host has had. */
+  public boolean isFinished() {
+    return process.openSpools() == 0;
+  }
+
+  public long tag() {
+    return emitter.tag();
+  }
+
+  public void emit(String type, Map<String, Object> fields) {
+    emit(type, fields, 0);
+  }
+
+  /** Emits an event after a causal tag, or after none if that is 0. */
+  public void emit(String type, Map<String, Object> fields, long tag) {
+    EventType declared = Objects.requireNonNull(types.get(type), type);
+    byte[] values = TraceEvent.of(type, name, 0, fields).encode(declared.schema(), false);
+    if (emitter.event(declared).values(values, 0, values.length).after(tag).emit()
+        != EmitStatus.BUFFERED) {
+      dropped++;
+    }
+    // No time passes within a turn, so the tag is that event's effective time.
+    emitted.add(TraceEvent.of(type, name, emitter.tag(), fields));
+  }
+
+  /** Closes the source. The sender goes on until the cluster has answered for all of it. */
+  public void close() {
+    closing = true;
+    var _ = emitter.closeAsync();
+  }
+
+  /** Closes the source, and opens a new one under the same name. */
+  public void reopen() {
+    if (isWatched()) {
+      var _ = emitter.closeAsync();
+      emitter = open();
+    }
+  }
+
+  /** Ends the process, and leaves its spools. */
+  public void kill() {
+    host.kill();
+  }
+
+  /** Ends the host. Its spools then close with a gap if it keeps them, and otherwise never. */
+  public void losePower(boolean keepsSpools) {
+    host.losePower();
+    process.distrustSpools();
+    if (!keepsSpools) {
+      process = new EmitterHost(cluster.world(), host, cluster.endpoints());
+    }
+  }
+
+  /** Starts a new process, which adopts the spools that it finds. */
+  public void boot() {
+    if (!host.running()) {
+      host.boot();
+      var _ = process.adoptSpools();
+      if (!closing) {
+        emitter = open();
+      }
+    }
+  }
+
+  private Emitter open() {
+    return process.start(
+        EmitterHost.small(name)
+            .declare(types.values())
+            .bufferBytes(bufferBytes)
+            .knownDrops(knownDrops)
+            .maxEventBytes(1_000));
+  }
+}

@@ -1,0 +1,118 @@
+package io.slicewatch.simulator.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.slicewatch.reference.RandomRules;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one tenant's rule file. All its names start with the tenant's, so tenants never meet. */
+public final class TenantRules {
+  private static final long TICK_NS = MILLISECONDS.toNanos(250);
+
+  /** One lost, repeated or misplaced event changes every later message of this rule. */
+  private static final String COUNTING =
+      """
+      event @_tick(account: key, n: int)
+      rule @_counts per account {
+        var total: int = 0
+        state start {
+          on @_tick if n == 0 fail f"total {total}"
+          on @_tick if total > 100000 set total = total - 99991 + n
+          on @_tick set total = 3 * total + n + 2
+        }
+      }
+      """;
+
+  private static final String PAYMENT_EVENTS =
+      """
+      event @_hold(account: key, hold: key)
+      event @_capture(hold: key)
+      event @_release(account: key, hold: key)
+      event @_close(account: key)
+      event @_reopen(account: key)
+      """;
+
+  private static final List<String> PAYMENT_RULES =
+      List.of(
+          """
+          rule # per hold {
+            state start    { on @_hold -> open }
+            state open     { on @_capture -> captured
+                             on @_release -> done
+                             after ~ms fail "unsettled" -> done }
+            state captured { on @_release fail "released after capture" -> done
+                             after 2s -> done }
+          }
+          """,
+          """
+          rule # per account {
+            state start  { on @_close -> closed }
+            state closed { on @_hold fail "hold on a closed account"
+                           on @_reopen -> done
+                           after ~0ms -> done }
+          }
+          """,
+          """
+          rule # per account, hold {
+            state start   { on @_hold -> open }
+            state open    { on @_capture or @_release -> done
+                            on @_close -> closing
+                            after 7d -> done }
+            state closing { on @_release -> done
+                            on @_capture fail "captured after the close" -> done
+                            after ~ms fail "open after the close" -> done }
+          }
+          """);
+
+  private final String tenant;
+  private final RandomGenerator random;
+  private final @Nullable RandomRules generator;
+  private final Map<String, String> rules = new TreeMap<>();
+  private int named;
+
+  TenantRules(String tenant, RandomGenerator random) {
+    this.tenant = tenant;
+    this.random = random;
+    this.generator = random.nextBoolean() ? new RandomRules(random, TICK_NS) : null;
+    for (int i = generator == null ? PAYMENT_RULES.size() : random.nextInt(1, 4); i > 0; i--) {
+      write(newName());
+    }
+  }
+
+  public String text() {
+    String events = generator == null ? PAYMENT_EVENTS : generator.declarations();
+    return (COUNTING + events + String.join("", rules.values()))
+        .replaceAll("\\be(\\d)\\b", "@_e$1")
+        .replace("@", tenant);
+  }
+
+  /** Adds a rule, rewrites one or removes one. */
+  public void edit() {
+    List<String> names = List.copyOf(rules.keySet());
+    int choice = names.isEmpty() ? 0 : random.nextInt(3);
+    String name = choice == 0 ? newName() : names.get(random.nextInt(names.size()));
+    if (choice == 2) {
+      rules.remove(name);
+    } else {
+      write(name);
+    }
+  }
+
+  private String newName() {
+    return tenant + "_r" + named++;
+  }
+
+  private void write(String name) {
+    String template = PAYMENT_RULES.get(name.charAt(name.length() - 1) % PAYMENT_RULES.size());
+    String duration = Integer.toString(random.nextInt(300, 4_000));
+    rules.put(
+        name,
+        generator == null
+            ? template.replace("#", name).replace("~", duration)
+            : generator.rule(name));
+  }
+}
