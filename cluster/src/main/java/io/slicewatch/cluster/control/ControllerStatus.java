@@ -29,5 +29,18 @@ public record ControllerStatus(
   public record Wait(List<Integer> nodes, String reason, String command) {}
 
   /** The measured work of one node's lanes and shards. */
-  public record NodeLoad(int node, double cpuCores, long rows, long memoryBytes, int connections) {}
+  public record NodeLoad(int node, double cpuCores, long rows, long memoryBytes, int connections) {
+    NodeLoad plus(NodeLoad more) {
+      return new NodeLoad(
+          node,
+          cpuCores + more.cpuCores,
+          rows + more.rows,
+          memoryBytes + more.memoryBytes,
+          connections + more.connections);
+    }
+  }
+
+  public ControllerStatus withClockError(long errorNs) {
+    return new ControllerStatus(leader, term, waits, nodes, moves, errorNs);
+  }
 }

@@ -1,10 +1,13 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. */
@@ -33,7 +36,23 @@ public interface Reply extends Message {
       implements Reply {}
 
   /** What a joining node needs for its {@code NodeConfig}. */
-  record Joined(long clusterId, int node, Map<Integer, String> seeds) implements Reply {}
+  record Joined(long clusterId, int node, Map<Integer, String> seeds) implements Reply {
+    private static final int SEEDS_BESIDE_VOTERS = 16;
+
+    /** The member that has this endpoint, or null if there is none. */
+    public static @Nullable Joined at(String endpoint, ClusterMap map) {
+      List<Integer> voters = map.voters();
+      Map<Integer, String> seeds = new TreeMap<>();
+      Member found = null;
+      for (Member member : map.members()) {
+        found = member.endpoint().equals(endpoint) ? member : found;
+        if (seeds.size() < SEEDS_BESIDE_VOTERS || voters.contains(member.id())) {
+          seeds.put(member.id(), member.endpoint());
+        }
+      }
+      return found == null ? null : new Joined(map.settings().clusterId(), found.id(), seeds);
+    }
+  }
 
   /**
    * The rules are in force, or on a dry run would be.
@@ -41,6 +60,13 @@ public interface Reply extends Message {
    * @param effectiveNs when they took effect; 0 on a dry run
    */
   record Applied(int change, long effectiveNs, List<RuleOutcome> rules) implements Reply {}
+
+  /**
+   * A change of rules is in force.
+   *
+   * @param typesBefore the event types that have a past for new and changed rules
+   */
+  record InForce(int change, long effectiveNs, Set<String> typesBefore) implements Reply {}
 
   /**
    * What a change does to one rule.

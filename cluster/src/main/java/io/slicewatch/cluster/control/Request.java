@@ -38,6 +38,12 @@ public sealed interface Request extends Message {
       implements Request {}
 
   /**
+   * The part of {@link ApplyRules} that the leader does, once the files are known to compile.
+   * Answered with {@link Reply.InForce}.
+   */
+  record ChangeRules(Map<String, String> ruleFiles, boolean fresh) implements Request {}
+
+  /**
    * Starts to empty a node, which may be dead, or with {@code cancel} stops that. Answered with
    * {@link Reply.Done}. The node leaves the map once it holds nothing.
    */

@@ -1,7 +1,9 @@
 package io.slicewatch.cluster.map;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What holds for the whole cluster.
@@ -17,5 +19,10 @@ public record Settings(
   public static Settings defaults(long clusterId) {
     return new Settings(
         clusterId, Duration.ofSeconds(30).toNanos(), Duration.ofDays(30).toNanos(), Map.of());
+  }
+
+  public Settings withValues(Map<String, String> newValues) {
+    Map<String, String> sorted = Collections.unmodifiableMap(new TreeMap<>(newValues));
+    return new Settings(clusterId, sourceWaitNs, verdictRetentionNs, sorted);
   }
 }

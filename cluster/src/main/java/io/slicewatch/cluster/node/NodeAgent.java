@@ -1,31 +1,344 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.clock.ClockFollower;
+import io.slicewatch.cluster.clock.ClockMemory;
+import io.slicewatch.cluster.clock.SlewedClock;
+import io.slicewatch.cluster.control.ControlMessage.Answer;
+import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
+import io.slicewatch.cluster.control.ControlMessage.Leadership;
+import io.slicewatch.cluster.control.ControlMessage.Learned;
+import io.slicewatch.cluster.control.ControlMessage.Pulse;
+import io.slicewatch.cluster.control.ControlMessage.Push;
+import io.slicewatch.cluster.control.ControlMessage.Redirect;
+import io.slicewatch.cluster.control.ControlMessage.Stored;
+import io.slicewatch.cluster.control.Controller;
+import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.consensus.Consensus;
+import io.slicewatch.cluster.lane.Directory;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Command;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.MapDelta;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.CopyCheckpointed;
+import io.slicewatch.cluster.shard.ShardLoad;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Follows the cluster map, and starts and stops the node's other actors. */
+/**
+ * Follows the cluster map and the cluster's time, and makes the node do what the map says. It is
+ * the first actor of a node, and starts all the others.
+ *
+ * <p>A node that has just started does nothing until it has the time and a map that names its
+ * process. From then on it needs no controller: without one it keeps its last map and its clock,
+ * and events keep flowing.
+ */
 public final class NodeAgent implements Actor {
+  private static final long STATUS_PATIENCE_NS = Duration.ofMillis(500).toNanos();
+  private static final long FIRST_MAP_RETRY_NS = Duration.ofMillis(100).toNanos();
+  private static final int MOST_STATUS_CALLERS = 1_024;
+
   private final Context context;
   private final NodeConfig config;
+  private final Member self;
+  private final SlewedClock clock;
+  private final ClockFollower follower;
+  private final ClockMemory memory;
+  private final NodeServices services;
+  private final Peers peers;
+  private final LeaderLink link;
+  private final Errands errands;
+  private final Supervisor supervisor;
+  private final Map<Long, CopyCheckpointed> checkpoints = new TreeMap<>();
+  private final Map<Long, ShardLoad> shardLoads = new TreeMap<>();
+  private final Map<Integer, LaneLoad> laneLoads = new TreeMap<>();
+  private final List<Address> statusCallers = new ArrayList<>();
+  private final List<Address> overrideCallers = new ArrayList<>();
+  private @Nullable ClusterMap map;
+  private @Nullable Change prepared;
+  private boolean preparing;
+  private boolean admitted;
+  private boolean clockLoaded;
 
   public NodeAgent(Context context, NodeConfig config) {
+    long bootId = context.random().nextLong(1, Long.MAX_VALUE);
     this.context = context;
     this.config = config;
+    this.self = config.self().withBoot(bootId);
+    this.clock = new SlewedClock(context::monotonicNs);
+    this.follower = new ClockFollower(clock);
+    this.memory = new ClockMemory(context, clock);
+    this.services =
+        new NodeServices(bootId, clock, self.cores(), self.memoryBytes(), new Programs());
+    this.peers = new Peers(context, config);
+    this.link = new LeaderLink(context, peers, this::heartbeat);
+    this.errands = new Errands(context, link);
+    this.supervisor = new Supervisor(context, services);
   }
 
   @Override
   public void start() {
-    context.setPeers(config.seeds());
+    context.listen(ClientListener.DIRECTORY, new Directory(this::served, clock, context.random()));
+    context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services.programs()));
+    NodeConfig.Founding founding = config.founding();
+    ClusterMap first = founding == null ? null : founding.firstMapFor(self.id());
+    context.spawn(controller(), own -> new Controller(own, self.bootId(), clock, first));
+    memory.load(() -> {
+      clockLoaded = true;
+      link.hurry();
+    });
+  }
+
+  /** The map that this node's actors have, or null if they have none yet. */
+  public @Nullable ClusterMap map() {
+    return supervisor.map();
+  }
+
+  public NodeServices services() {
+    return services;
   }
 
   @Override
   public void receive(Address from, Message message) {
-    if (message instanceof Request) {
-      context.send(from, new Reply.Refused("this node has no map yet", true));
+    switch (message) {
+      case Pulse pulse -> takePulse(pulse);
+      case Push push -> takePush(push);
+      case Redirect redirect -> link.redirected(from.node(), redirect);
+      case Answer answer -> errands.answered(answer);
+      case Stored stored -> peers.learn(stored.map());
+      case RuleDesk.Prepare done -> {
+        preparing = false;
+        prepared = done.map().changes().getLast();
+        run(done.map());
+        runNewestMap();
+      }
+      case CopyCheckpointed report -> takeCheckpoint(report);
+      case ShardLoad load -> shardLoads.put(load.copy(), load);
+      case LaneLoad load -> laneLoads.put(load.lane(), load);
+      case Command command -> link.send(command);
+      case Request request -> takeRequest(from, request, context.monotonicNs());
+      case ControllerStatus leaderless -> answerAll(statusCallers, withClockError(leaderless));
+      case Reply overridden -> answerAll(overrideCallers, overridden);
+      default -> {}
     }
+  }
+
+  private Heartbeat heartbeat() {
+    memory.refresh();
+    Heartbeat heartbeat =
+        new Heartbeat(
+            self,
+            map == null ? -1 : map.version(),
+            context.monotonicNs(),
+            memory.vote(),
+            List.copyOf(checkpoints.values()),
+            List.copyOf(shardLoads.values()),
+            List.copyOf(laneLoads.values()));
+    checkpoints.clear();
+    shardLoads.clear();
+    laneLoads.clear();
+    return heartbeat;
+  }
+
+  private void takeCheckpoint(CopyCheckpointed report) {
+    checkpoints.put(report.copy(), report);
+    ShardCopy copy = map == null ? null : map.shard(report.copy());
+    if (copy != null && !copy.live() && report.caughtUp()) {
+      link.hurry();
+    }
+  }
+
+  private void takePulse(Pulse pulse) {
+    if (pulse.bootId() != self.bootId()) {
+      return;
+    }
+    heardOf(pulse.leadership());
+    if (pulse.leadership().equals(link.leadership())) {
+      link.answered();
+      if (pulse.leadership().node() == self.id()) {
+        follower.forget();
+      } else if (pulse.clusterNs() != 0) {
+        follower.read(pulse.sentNs(), pulse.clusterNs(), context.monotonicNs());
+      }
+    }
+    boolean newer =
+        pulse.whole() != null && (map == null || pulse.whole().version() > map.version());
+    learn(newer && pulse.whole() != null ? pulse.whole().unpack() : map, pulse.deltas());
+    if (!clock.isSet()) {
+      link.hurry();
+    }
+  }
+
+  private void takePush(Push push) {
+    Push relayed = new Push(push.leadership(), push.version(), push.delta(), List.of());
+    push.relayTo().forEach(node -> context.send(Address.agent(node), relayed));
+    heardOf(push.leadership());
+    learn(map, push.delta() == null ? List.of() : List.of(push.delta()));
+    if (clockLoaded && (map == null || map.version() < push.version())) {
+      link.hurry();
+    }
+  }
+
+  private void heardOf(Leadership leadership) {
+    if (clockLoaded && link.heardOf(leadership)) {
+      errands.sendAll();
+    }
+  }
+
+  private void learn(@Nullable ClusterMap base, List<MapDelta> deltas) {
+    if (base == null) {
+      return;
+    }
+    ClusterMap next = base;
+    for (MapDelta delta : deltas) {
+      next = delta.applyTo(next);
+    }
+    if (map == null || next.version() > map.version()) {
+      map = next;
+      peers.learn(next);
+      context.send(controller(), new Learned(next));
+      Member listed = next.member(self.id());
+      admitted |= listed != null && listed.bootId() == self.bootId();
+    }
+    runNewestMap();
+  }
+
+  private void runNewestMap() {
+    ClusterMap running = supervisor.map();
+    if (map == null || !admitted || !clock.isSet() || preparing) {
+      return;
+    }
+    if (!map.changes().getLast().equals(prepared)) {
+      preparing = true;
+      context.send(RuleDesk.address(self.id()), new RuleDesk.Prepare(map));
+    } else if (running == null || running.version() < map.version()) {
+      run(map);
+    }
+  }
+
+  private void run(ClusterMap next) {
+    supervisor.follow(next);
+    errands.reached(next.version());
+  }
+
+  private void takeRequest(Address caller, Request request, long sinceNs) {
+    switch (request) {
+      case Request.GetView _ -> context.send(caller, view());
+      case Request.Follow _ -> {
+        context.send(caller, view());
+        supervisor.addFollower(caller);
+      }
+      case Request.GetStatus _ ->
+          errands.run(request, STATUS_PATIENCE_NS, reply -> answerStatus(caller, reply));
+      case Request.OverrideVoters _ -> askOwnController(overrideCallers, caller, request);
+      case Request.ApplyRules apply when map != null ->
+          context.send(RuleDesk.address(self.id()), new RuleDesk.Apply(caller, apply, map));
+      case Request.ApplyRules _ when context.monotonicNs() - sinceNs < Errands.PATIENCE_NS ->
+          context.schedule(FIRST_MAP_RETRY_NS, () -> takeRequest(caller, request, sinceNs));
+      case Request.ApplyRules _ ->
+          context.send(caller, new Reply.Refused("this node has not found the controller", true));
+      case Request.Join join -> join(caller, join);
+      case Request.Vouch vouch -> {
+        context.send(Consensus.address(vouch.node()), vouch);
+        forward(caller, request);
+      }
+      default -> forward(caller, request);
+    }
+  }
+
+  /**
+   * A voter on an empty folder may be what the controller is waiting for, so it needs no leader.
+   */
+  private void join(Address caller, Request.Join join) {
+    ClusterMap known = peers.newest();
+    Reply.Joined member = known == null ? null : Reply.Joined.at(join.endpoint(), known);
+    errands.run(
+        join,
+        member == null ? Errands.PATIENCE_NS : STATUS_PATIENCE_NS,
+        reply ->
+            context.send(
+                caller, member != null && reply instanceof Reply.Refused ? member : reply));
+  }
+
+  private void forward(Address caller, Request request) {
+    errands.run(request, Errands.PATIENCE_NS, reply -> context.send(caller, reply));
+  }
+
+  private void answerStatus(Address caller, Reply reply) {
+    if (reply instanceof ControllerStatus status) {
+      context.send(caller, withClockError(status));
+    } else {
+      askOwnController(statusCallers, caller, new Request.GetStatus());
+    }
+  }
+
+  private void askOwnController(List<Address> callers, Address caller, Request request) {
+    if (callers.size() >= MOST_STATUS_CALLERS) {
+      context.send(caller, new Reply.Refused("this node has too many requests open", true));
+      return;
+    }
+    if (callers.isEmpty()) {
+      context.send(controller(), request);
+    }
+    callers.add(caller);
+  }
+
+  private void answerAll(List<Address> callers, Reply reply) {
+    callers.forEach(caller -> context.send(caller, reply));
+    callers.clear();
+  }
+
+  private ControllerStatus withClockError(ControllerStatus status) {
+    return status.withClockError(follower.errorNs(context.monotonicNs()));
+  }
+
+  private Reply.NodeView view() {
+    ClusterMap running = supervisor.map();
+    return running == null
+        ? new Reply.NodeView(map == null ? peers.newest() : map, null, whyNotReady())
+        : new Reply.NodeView(running, services, whyNotReady());
+  }
+
+  private @Nullable String whyNotReady() {
+    ClusterMap running = supervisor.map();
+    if (map != null && map.member(self.id()) == null) {
+      return "this node has been drained, and is no longer a member";
+    }
+    if (running == null) {
+      return link.hasLeader()
+          ? "this node is catching up"
+          : "this node is waiting for the controller";
+    }
+    if (running.logs().isEmpty()) {
+      return "the cluster needs a second node";
+    }
+    boolean opening =
+        running.logs().stream()
+            .anyMatch(log -> log.fromNs() == 0 && log.open().epoch() == Segment.FOUNDING);
+    return opening ? "the logs are opening" : null;
+  }
+
+  /** What emitters are told. A node that has left would tell them of an ever older cluster. */
+  private @Nullable ClusterMap served() {
+    ClusterMap running = supervisor.map();
+    return running == null || running.member(self.id()) == null ? null : running;
+  }
+
+  private Address controller() {
+    return Consensus.address(self.id());
   }
 }

@@ -1,9 +1,17 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.control.Voters;
+import io.slicewatch.cluster.control.balance.Sizing;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Seat;
 import io.slicewatch.cluster.map.Settings;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,5 +37,27 @@ public record NodeConfig(
       List<Member> members,
       Map<String, String> ruleFiles,
       int lanes,
-      int shards) {}
+      int shards) {
+
+    /** The cluster's first map, or null for a node that is not among its first voters. */
+    @Nullable ClusterMap firstMapFor(int node) {
+      List<Member> sorted = members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
+      List<Seat> seats = Voters.choose(sorted, List.of());
+      if (seats.stream().noneMatch(seat -> seat.node() == node)) {
+        return null;
+      }
+      Map<String, String> values = new TreeMap<>(settings.values());
+      if (lanes > 0) {
+        values.put(Sizing.LANES, Integer.toString(lanes));
+      }
+      if (shards > 0) {
+        values.put(Sizing.SHARDS, Integer.toString(shards));
+      }
+      ClusterMap map = ClusterMap.empty(settings.withValues(values)).withSeats(seats);
+      for (Member member : sorted) {
+        map = map.with(member);
+      }
+      return Sizing.layOut(map.with(new Change(0, ruleFiles, true, 0, Set.of(), true)));
+    }
+  }
 }

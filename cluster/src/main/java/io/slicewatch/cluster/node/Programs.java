@@ -53,7 +53,7 @@ public final class Programs {
    *
    * @throws io.slicewatch.rules.RuleException with every error found
    */
-  synchronized RuleSet compile(ClusterMap map, Map<String, String> files) {
+  public synchronized RuleSet compile(ClusterMap map, Map<String, String> files) {
     if (ruleSets.size() > map.changes().size() + CHANGES_KEPT) {
       ruleSets
           .keySet()

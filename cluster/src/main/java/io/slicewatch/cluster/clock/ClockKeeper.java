@@ -1,0 +1,92 @@
+package io.slicewatch.cluster.clock;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The leader's care of cluster time, for which its own clock is the reference. A leader that was a
+ * follower just runs on. One that has only now started asks the others what time it is.
+ *
+ * <p>No one wall clock is ever believed. After a whole-cluster outage the time is the median of
+ * what the nodes work out, and while the cluster runs, it leans towards their median wall clock so
+ * slowly that even a wrong majority does no harm.
+ */
+public final class ClockKeeper {
+  private static final long VOTING_NS = Duration.ofSeconds(2).toNanos();
+  private static final long AGREEMENT_NS = Duration.ofSeconds(1).toNanos();
+  private static final long CLOSE_TO_WALL_NS = Duration.ofMillis(50).toNanos();
+
+  /** The lean is one part in this many: about two seconds a day. */
+  private static final int LEAN_DIVISOR = 40_000;
+
+  /** A vote as offsets from this node's monotonic clock. Its time in transit makes both too low. */
+  private record Counted(ClockVote vote, long offsetNs, long wallOffsetNs) {}
+
+  private final SlewedClock clock;
+  private final int self;
+  private final long startedNs;
+  private final Map<Integer, Counted> votes = new TreeMap<>();
+  private long leanedNs;
+
+  public ClockKeeper(SlewedClock clock, int self, long nowNs) {
+    this.clock = clock;
+    this.self = self;
+    this.startedNs = nowNs;
+    this.leanedNs = nowNs;
+  }
+
+  /** Counts a vote, and sets the clock once every voter has been heard or waited for. */
+  public void count(int node, ClockVote vote, long nowNs, Collection<Integer> voters) {
+    votes.put(node, new Counted(vote, vote.nowNs() - nowNs, vote.wallNs() - nowNs));
+    if (!clock.isSet() && (votes.keySet().containsAll(voters) || nowNs - startedNs > VOTING_NS)) {
+      clock.aimAt(decide(nowNs));
+    }
+  }
+
+  public void lean(long nowNs) {
+    long reachNs = (nowNs - leanedNs) / LEAN_DIVISOR;
+    leanedNs = nowNs;
+    if (clock.isSet() && !votes.isEmpty()) {
+      long wallNs = median(votes.values().stream().map(Counted::wallOffsetNs).toList());
+      long errorNs = wallNs - clock.targetOffsetNs();
+      if (Math.abs(errorNs) > CLOSE_TO_WALL_NS) {
+        clock.aimAt(clock.targetOffsetNs() + Math.clamp(errorNs, -reachNs, reachNs));
+      }
+    }
+  }
+
+  private long decide(long nowNs) {
+    ClockVote.Basis basis =
+        votes.values().stream()
+            .map(c -> c.vote.basis())
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    long floorNs = votes.values().stream().mapToLong(c -> c.vote.floorNs()).max().orElseThrow();
+    List<Long> offsets =
+        votes.values().stream()
+            .filter(c -> c.vote.basis() == basis)
+            .map(Counted::offsetNs)
+            .toList();
+    if (basis == ClockVote.Basis.RUNNING) {
+      return offsets.stream().max(Comparator.naturalOrder()).orElseThrow();
+    }
+    List<Long> possible = offsets.stream().filter(offset -> nowNs + offset >= floorNs).toList();
+    if (possible.isEmpty()) {
+      return floorNs + 2 * ClockMemory.SAVE_PERIOD_NS - nowNs;
+    }
+    long chosenNs = median(possible);
+    // This node's own vote did not cross the network, so it is the most exact of those that agree.
+    Counted own = votes.get(self);
+    boolean ownAgrees = own != null && Math.abs(own.offsetNs - chosenNs) < AGREEMENT_NS;
+    return own != null && ownAgrees ? Math.max(own.offsetNs, chosenNs) : chosenNs;
+  }
+
+  /** The lower of two middle values: a clock that is behind can catch up, but cannot go back. */
+  private static long median(List<Long> values) {
+    return values.stream().sorted().toList().get((values.size() - 1) / 2);
+  }
+}

@@ -1,0 +1,106 @@
+package io.slicewatch.cluster.control;
+
+import io.slicewatch.cluster.clock.ClockVote;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.MapDelta;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.PackedMap;
+import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.CopyCheckpointed;
+import io.slicewatch.cluster.shard.ShardLoad;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What agents and controllers say to each other. */
+public sealed interface ControlMessage extends Message {
+  /** The time between a node's heartbeats. The leader gets at most some 330 a second. */
+  static long heartbeatPeriodNs(int members) {
+    return Duration.ofMillis(Math.max(1_000, 3L * members)).toNanos();
+  }
+
+  /**
+   * Who leads.
+   *
+   * @param token names this stretch of leading, so that a request that was long on its way, and may
+   *     have been carried out since, means nothing to a later leader
+   */
+  record Leadership(int node, long generation, int term, long token) {
+    public boolean isAfter(Leadership other) {
+      return generation != other.generation ? generation > other.generation : term > other.term;
+    }
+  }
+
+  /**
+   * A node is alive, with what its actors have reported since the last one.
+   *
+   * @param sentNs on the sender's monotonic clock
+   */
+  record Heartbeat(
+      Member node,
+      long mapVersion,
+      long sentNs,
+      ClockVote clock,
+      List<CopyCheckpointed> checkpoints,
+      List<ShardLoad> shards,
+      List<LaneLoad> lanes)
+      implements ControlMessage {}
+
+  /**
+   * The leader's answer to a heartbeat, with what the node lacks of the map.
+   *
+   * @param bootId the heartbeat's, since its time means nothing to a later process
+   * @param clusterNs 0 if the leader does not know the time yet
+   */
+  record Pulse(
+      Leadership leadership,
+      long bootId,
+      long sentNs,
+      long clusterNs,
+      List<MapDelta> deltas,
+      @Nullable PackedMap whole)
+      implements ControlMessage {}
+
+  /** Anyone else's answer to a heartbeat: where the voters are, and perhaps which of them leads. */
+  record Redirect(int leader, Map<Integer, String> voters) implements ControlMessage {}
+
+  /**
+   * The map has a new version, or the controller a new leader.
+   *
+   * @param relayTo the nodes to which the receiver passes this on
+   */
+  record Push(Leadership leadership, long version, @Nullable MapDelta delta, List<Integer> relayTo)
+      implements ControlMessage {}
+
+  /** A request that an agent passes to the leader, perhaps more than once. */
+  record Forward(long id, long token, Parcel request) implements ControlMessage {}
+
+  /**
+   * The reply to a {@link Forward}.
+   *
+   * @param version the map that shows the request's effect, or -1 if it had none
+   */
+  record Answer(long id, long version, Parcel reply) implements ControlMessage {}
+
+  /** A message inside another. */
+  record Parcel(String type, byte[] bytes) {
+    public static Parcel of(Message message) {
+      return new Parcel(Codec.typeName(message), Codec.encode(message));
+    }
+
+    /** Null if this release does not know the type. */
+    public @Nullable Message open() {
+      Class<? extends Message> known = Codec.messageType(type);
+      return known == null ? null : Codec.decode(bytes, known);
+    }
+  }
+
+  /** From a controller to its own agent: a map from its disk, good only for finding other nodes. */
+  record Stored(ClusterMap map) implements ControlMessage {}
+
+  /** From an agent to its own controller: the newest committed map that it has. */
+  record Learned(ClusterMap map) implements ControlMessage {}
+}

@@ -1,0 +1,162 @@
+package io.slicewatch.cluster.control;
+
+import io.slicewatch.cluster.clock.ClockKeeper;
+import io.slicewatch.cluster.clock.SlewedClock;
+import io.slicewatch.cluster.control.ControlMessage.Forward;
+import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
+import io.slicewatch.cluster.control.ControlMessage.Leadership;
+import io.slicewatch.cluster.control.balance.LoadHistory;
+import io.slicewatch.cluster.control.consensus.Consensus;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Command;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LogCommand;
+import io.slicewatch.cluster.map.MapDelta;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.CopyCheckpointed;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the controller's decisions. Only their outcome, the map, is replicated. All that it is told
+ * (heartbeats, loads, checkpoints, markers) is repeated by the teller, so a new leader starts with
+ * nothing and knows it all again within seconds.
+ */
+final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final long TICK_NS = Duration.ofSeconds(1).toNanos();
+
+  private final Context context;
+  private final Consensus consensus;
+  private final SlewedClock clock;
+  private final long token;
+  private final Draft draft;
+  private final MapFeed feed;
+  private final ClockKeeper keeper;
+  private final Liveness liveness;
+  private final Checkpoints checkpoints = new Checkpoints();
+  private final LoadHistory history = new LoadHistory();
+  private final Changes changes = new Changes();
+  private final Upkeep upkeep;
+  private final Requests requests;
+  private Context.@Nullable Timer ticks;
+
+  Leader(Context context, Consensus consensus, SlewedClock clock, ClusterMap map) {
+    int self = context.self().node();
+    this.context = context;
+    this.consensus = consensus;
+    this.clock = clock;
+    this.token = context.random().nextLong();
+    this.draft = new Draft(consensus, map);
+    this.feed = new MapFeed(context, map);
+    this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
+    this.liveness = new Liveness(map, context.monotonicNs());
+    this.upkeep = new Upkeep(self, liveness, checkpoints, history);
+    this.requests = new Requests(context, draft, liveness, history, changes, upkeep);
+    LOG.info("node {} leads the controller, at map {}", self, map.version());
+  }
+
+  boolean isActive() {
+    return ticks != null;
+  }
+
+  /** Whether nothing has been committed since this leader stopped, as between two generations. */
+  boolean canResume(ClusterMap map) {
+    return map.version() == feed.map().version();
+  }
+
+  void resume() {
+    ticks = context.every(TICK_NS, this::tick);
+    draft.resume();
+    feed.push(leadership(), null);
+    draft.propose();
+  }
+
+  void suspend() {
+    if (ticks != null) {
+      ticks.cancel();
+      ticks = null;
+    }
+  }
+
+  void committed(ClusterMap map, MapDelta delta) {
+    feed.committed(map, delta, leadership());
+    draft.committed(map);
+  }
+
+  void receive(Address from, Message message) {
+    ClusterMap map = draft.map();
+    switch (message) {
+      case Heartbeat heartbeat -> hear(from, heartbeat);
+      case Forward forward when forward.token() == token ->
+          requests.take(from, forward, consensus.term());
+      case Command.LaneMarked mark -> draft.set(changes.record(map, mark));
+      case Command.LanePast past -> draft.set(changes.record(map, past, history.loads()));
+      case LogCommand command -> apply(command);
+      default -> {
+        return;
+      }
+    }
+    requests.retryWaiting();
+    draft.propose();
+  }
+
+  private void apply(LogCommand command) {
+    ClusterMap map = draft.map();
+    LogChain log = map.findLog(command.log());
+    LogChain next = log == null ? null : command.applyTo(log);
+    // A seal that was long on its way may name a node that has been drained since.
+    if (next != null
+        && !next.equals(log)
+        && next.nodes().stream().allMatch(node -> map.member(node) != null)) {
+      draft.set(map.with(upkeep.tend(map, next)));
+    }
+  }
+
+  private void hear(Address from, Heartbeat heartbeat) {
+    long nowNs = context.monotonicNs();
+    Member member = draft.map().member(from.node());
+    if (member != null) {
+      liveness.heard(member.id(), nowNs);
+      keeper.count(member.id(), heartbeat.clock(), nowNs, feed.map().voters());
+      admit(member, heartbeat.node().withState(true, member.draining()));
+      for (CopyCheckpointed report : heartbeat.checkpoints()) {
+        draft.set(checkpoints.record(draft.map(), report));
+      }
+      heartbeat.shards().forEach(load -> history.record(draft.map(), load));
+      heartbeat.lanes().forEach(history::record);
+    }
+    long clusterNs = clock.isSet() ? clock.nowNs() : 0;
+    context.send(from, feed.pulse(leadership(), heartbeat, clusterNs));
+  }
+
+  private void admit(Member known, Member now) {
+    if (now.equals(known)) {
+      return;
+    }
+    draft.set(draft.map().with(now));
+    if (now.bootId() != known.bootId()) {
+      checkpoints.forget(draft.map(), now.id());
+      if (draft.map().voters().contains(now.id())) {
+        draft.set(upkeep.seatVoters(draft.map()));
+      }
+    }
+  }
+
+  private void tick() {
+    long nowNs = context.monotonicNs();
+    keeper.lean(nowNs);
+    draft.set(upkeep.run(liveness.review(draft.map(), nowNs, TICK_NS)));
+    requests.retryWaiting();
+    draft.propose();
+  }
+
+  private Leadership leadership() {
+    return new Leadership(context.self().node(), consensus.generation(), consensus.term(), token);
+  }
+}

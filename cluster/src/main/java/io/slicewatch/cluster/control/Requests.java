@@ -1,0 +1,254 @@
+package io.slicewatch.cluster.control;
+
+import io.slicewatch.cluster.control.ControlMessage.Answer;
+import io.slicewatch.cluster.control.ControlMessage.Forward;
+import io.slicewatch.cluster.control.ControlMessage.Parcel;
+import io.slicewatch.cluster.control.ControllerStatus.NodeLoad;
+import io.slicewatch.cluster.control.balance.LoadHistory;
+import io.slicewatch.cluster.control.balance.Plan;
+import io.slicewatch.cluster.control.balance.Shuffler;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LogCommand;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.shard.ShardLoad;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out operators' requests at the leader, each once, and answers when that is committed. */
+final class Requests {
+  private static final int REMEMBERED = 1_024;
+  private static final int MOST_MEMBERS = 10_000;
+  private static final int MOST_VALUE_CHARS = 4 << 20;
+  private static final long PATIENCE_NS = Duration.ofSeconds(Request.PATIENCE_SECONDS).toNanos();
+
+  private record Waiting(Address from, long id, Request request, long sinceNs) {}
+
+  private final Context context;
+  private final Draft draft;
+  private final Liveness liveness;
+  private final LoadHistory history;
+  private final Changes changes;
+  private final Upkeep upkeep;
+  private final List<Waiting> waiting = new ArrayList<>();
+
+  /** By request ID, oldest first. The answer is null until there is one. */
+  private final LinkedHashMap<Long, @Nullable Answer> taken = new LinkedHashMap<>();
+
+  Requests(
+      Context context,
+      Draft draft,
+      Liveness liveness,
+      LoadHistory history,
+      Changes changes,
+      Upkeep upkeep) {
+    this.context = context;
+    this.draft = draft;
+    this.liveness = liveness;
+    this.history = history;
+    this.changes = changes;
+    this.upkeep = upkeep;
+  }
+
+  void take(Address from, Forward forward, int term) {
+    if (taken.containsKey(forward.id())) {
+      Answer answer = taken.get(forward.id());
+      if (answer != null) {
+        context.send(from, answer);
+      }
+    } else if (forward.request().open() instanceof Request request) {
+      if (request instanceof Request.GetStatus) {
+        context.send(from, new Answer(forward.id(), -1, Parcel.of(status(term))));
+      } else if (waiting.size() < REMEMBERED) {
+        taken.put(forward.id(), null);
+        if (taken.size() > REMEMBERED) {
+          taken.pollFirstEntry();
+        }
+        waiting.add(new Waiting(from, forward.id(), request, context.monotonicNs()));
+      }
+    }
+  }
+
+  /** Carries out, in order, the requests that need not wait any longer. */
+  void retryWaiting() {
+    waiting.removeIf(each -> context.monotonicNs() - each.sinceNs > PATIENCE_NS || finish(each));
+  }
+
+  private boolean finish(Waiting each) {
+    Reply reply = carryOut(each.request, draft.map());
+    if (reply == null) {
+      return false;
+    }
+    draft.whenCommitted(() -> {
+      Answer answer = new Answer(each.id, draft.committedVersion(), Parcel.of(reply));
+      taken.replace(each.id, answer);
+      context.send(each.from, answer);
+    });
+    return true;
+  }
+
+  /** Gives null if the request has to wait. */
+  private @Nullable Reply carryOut(Request request, ClusterMap map) {
+    return switch (request) {
+      case Request.Join join -> join(map, join);
+      case Request.ChangeRules rules -> changeRules(map, rules);
+      case Request.Drain drain -> drain(map, drain);
+      case Request.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch.node()) : null;
+      case Request.SetValue set -> setValue(map, set);
+      case Request.Shuffle shuffle -> shuffle(map, shuffle);
+      default -> refuse("the leader does not take this request");
+    };
+  }
+
+  private Reply join(ClusterMap map, Request.Join join) {
+    Reply.Joined known = Reply.Joined.at(join.endpoint(), map);
+    if (known != null) {
+      return known;
+    }
+    if (join.cores() < 1 || join.memoryBytes() < 1 || join.endpoint().isBlank()) {
+      return refuse("a node needs an address, a core and some memory");
+    }
+    if (map.members().size() >= MOST_MEMBERS) {
+      return refuse("a cluster can have at most " + MOST_MEMBERS + " nodes");
+    }
+    int id = map.control().nextNode();
+    Member member =
+        Member.of(id, join.endpoint(), join.machine(), join.cores(), join.memoryBytes());
+    draft.set(map.with(member.withState(false, false)));
+    return join(draft.map(), join);
+  }
+
+  private @Nullable Reply changeRules(ClusterMap map, Request.ChangeRules rules) {
+    if (Changes.isPending(map)) {
+      return null;
+    }
+    Change change = map.inForce();
+    if (change.ruleFiles().equals(rules.ruleFiles())) {
+      Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
+      return new Reply.InForce(change.number(), change.effectiveNs(), past);
+    }
+    Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(rules.ruleFiles()));
+    draft.set(Changes.begin(map, files, rules.fresh(), 0));
+    return changeRules(draft.map(), rules);
+  }
+
+  private Reply drain(ClusterMap map, Request.Drain drain) {
+    Member member = map.member(drain.node());
+    if (member == null) {
+      boolean left =
+          !drain.cancel() && drain.node() >= 0 && drain.node() < map.control().nextNode();
+      return left ? new Reply.Done("node " + drain.node() + " has left") : noSuchNode(drain.node());
+    }
+    long others = Upkeep.staying(map).stream().filter(m -> m.up() && m.id() != member.id()).count();
+    if (!drain.cancel() && others < 2) {
+      return refuse("draining node " + member.id() + " would leave fewer than two running nodes");
+    }
+    draft.set(map.with(member.withState(member.up(), !drain.cancel())));
+    return new Reply.Done("node " + member.id() + (drain.cancel() ? " stays" : " is draining"));
+  }
+
+  /**
+   * A word that outlasted its occasion would cover a later restart, so only waiting logs get it.
+   */
+  private Reply vouch(ClusterMap before, int node) {
+    if (before.member(node) == null) {
+      return noSuchNode(node);
+    }
+    ClusterMap map = before;
+    for (LogChain log : before.logs()) {
+      if (log.open().holders().stream().anyMatch(h -> h != node && !liveness.heardLately(h))) {
+        map = map.with(new LogCommand.Vouch(log.id(), log.open().epoch(), node).applyTo(log));
+      }
+    }
+    draft.set(map);
+    return new Reply.Done("whatever waited for a missing node now trusts the disk of node " + node);
+  }
+
+  private Reply setValue(ClusterMap map, Request.SetValue set) {
+    Settings old = map.settings();
+    Map<String, String> values = new TreeMap<>(old.values());
+    values.compute(set.key(), (_, _) -> set.value());
+    long chars =
+        values.entrySet().stream()
+            .mapToLong(e -> e.getKey().length() + e.getValue().length())
+            .sum();
+    if (chars > MOST_VALUE_CHARS) {
+      return refuse("the cluster's settings may hold " + MOST_VALUE_CHARS + " characters in all");
+    }
+    draft.set(map.with(old.withValues(values)));
+    return new Reply.Done(set.key() + (set.value() == null ? " is removed" : " is set"));
+  }
+
+  private Reply shuffle(ClusterMap map, Request.Shuffle shuffle) {
+    if (map.logs().isEmpty()) {
+      return refuse("the cluster has nothing to move yet");
+    }
+    Plan plan = new Plan(map, history.loads());
+    Shuffler shuffler = new Shuffler(plan, shuffle.choice());
+    switch (shuffle.move()) {
+      case SPLIT_SHARD -> shuffler.split();
+      case MERGE_SHARDS -> shuffler.merge();
+      case MOVE_SHARD -> shuffler.moveShard();
+      case MOVE_LOG -> shuffler.moveLog();
+      case ADD_LANE -> {
+        if (!Changes.isPending(map)) {
+          draft.set(Changes.begin(map, map.inForce().ruleFiles(), false, 1));
+          return new Reply.Done("add a lane, as asked");
+        }
+      }
+    }
+    draft.set(upkeep.accept(plan));
+    return plan.notes().isEmpty()
+        ? new Reply.Refused("no such move is possible now", true)
+        : new Reply.Done(plan.notes().getFirst());
+  }
+
+  private ControllerStatus status(int term) {
+    ClusterMap map = draft.map();
+    Map<Integer, NodeLoad> nodes = new TreeMap<>();
+    map.members().forEach(member -> nodes.put(member.id(), new NodeLoad(member.id(), 0, 0, 0, 0)));
+    for (ShardCopy copy : map.shards()) {
+      ShardLoad load = history.latest(copy.id());
+      if (load != null) {
+        NodeLoad part = new NodeLoad(copy.node(), load.cores(), load.rows(), load.bytes(), 0);
+        nodes.merge(copy.node(), part, NodeLoad::plus);
+      }
+    }
+    for (LogChain lane : map.lanes()) {
+      LaneLoad load = history.loads().lanes().get(lane.id());
+      int node = lane.primary().node();
+      if (load != null) {
+        nodes.merge(
+            node, new NodeLoad(node, load.cpuCores(), 0, 0, load.connections()), NodeLoad::plus);
+      }
+    }
+    return new ControllerStatus(
+        context.self().node(),
+        term,
+        Waits.of(map, changes.awaited(map)),
+        List.copyOf(nodes.values()),
+        upkeep.notes(),
+        0);
+  }
+
+  private static Reply noSuchNode(int node) {
+    return refuse("the cluster has no node " + node);
+  }
+
+  private static Reply refuse(String why) {
+    return new Reply.Refused(why, false);
+  }
+}

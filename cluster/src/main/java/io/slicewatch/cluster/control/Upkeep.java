@@ -1,0 +1,159 @@
+package io.slicewatch.cluster.control;
+
+import io.slicewatch.cluster.control.balance.Balancer;
+import io.slicewatch.cluster.control.balance.LoadHistory;
+import io.slicewatch.cluster.control.balance.Plan;
+import io.slicewatch.cluster.control.balance.Repair;
+import io.slicewatch.cluster.control.balance.Sizing;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LogPlacement;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Seat;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the leader does unasked, once a second: repair, balance, trim, and keep its voters. */
+final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final int ROUNDS_BETWEEN_TRIMS = 3;
+  private static final int ROUNDS_BEFORE_ADDING_LANES = 10;
+  private static final int NOTES_KEPT = 20;
+
+  private final int self;
+  private final Liveness liveness;
+  private final Checkpoints checkpoints;
+  private final LoadHistory history;
+  private final ArrayDeque<String> notes = new ArrayDeque<>();
+  private List<Member> tendedFor = List.of();
+  private int tendedLogs;
+  private int roundsShortOfLanes;
+  private long round;
+
+  Upkeep(int self, Liveness liveness, Checkpoints checkpoints, LoadHistory history) {
+    this.self = self;
+    this.liveness = liveness;
+    this.checkpoints = checkpoints;
+    this.history = history;
+  }
+
+  /** The members that are not draining. */
+  static List<Member> staying(ClusterMap map) {
+    return map.members().stream().filter(member -> !member.draining()).toList();
+  }
+
+  ClusterMap run(ClusterMap before) {
+    round++;
+    ClusterMap map = before.logs().isEmpty() ? Sizing.layOut(before) : before;
+    if (!map.logs().isEmpty()) {
+      history.advance(map);
+      map = addLanes(placeShards(tendLogs(map)));
+      map = round % ROUNDS_BETWEEN_TRIMS == 0 ? checkpoints.trim(map) : map;
+    }
+    return seatVoters(removeDrained(map));
+  }
+
+  List<String> notes() {
+    return List.copyOf(notes);
+  }
+
+  ClusterMap accept(Plan plan) {
+    plan.notes().forEach(this::note);
+    return plan.map();
+  }
+
+  LogChain tend(ClusterMap map, LogChain log) {
+    return LogPlacement.tend(log, usable(map), staying(map));
+  }
+
+  /**
+   * Gives a seat to each voter's newest process, and replaces lost and draining voters. A change is
+   * put off unless most of the new voters have just been heard, or it could stop the controller.
+   */
+  ClusterMap seatVoters(ClusterMap map) {
+    List<Integer> present = Stream.concat(Stream.of(self), map.voters().stream()).toList();
+    List<Member> eligible =
+        usable(map).stream()
+            .filter(node -> present.contains(node.id()) || liveness.heardLately(node.id()))
+            .toList();
+    List<Seat> seats = Voters.choose(eligible, present);
+    long heard = seats.stream().filter(seat -> liveness.heardLately(seat.node())).count();
+    boolean same = Set.copyOf(seats).equals(Set.copyOf(map.control().seats()));
+    boolean shrinksUnheard = seats.size() < map.voters().size() && !liveness.hasListened();
+    return same || seats.size() < 2 || heard <= seats.size() / 2 || shrinksUnheard
+        ? map
+        : map.withSeats(seats);
+  }
+
+  private List<Member> usable(ClusterMap map) {
+    return staying(map).stream().filter(node -> !liveness.isLost(map, node.id())).toList();
+  }
+
+  private ClusterMap tendLogs(ClusterMap before) {
+    List<Member> usable = usable(before);
+    List<Member> staying = staying(before);
+    List<Member> basis = new ArrayList<>(usable);
+    basis.addAll(staying);
+    if (basis.equals(tendedFor) && before.logs().size() == tendedLogs) {
+      return before;
+    }
+    tendedFor = basis;
+    tendedLogs = before.logs().size();
+    ClusterMap map = before;
+    for (LogChain log : before.logs()) {
+      map = map.with(LogPlacement.tend(log, usable, staying));
+    }
+    return map;
+  }
+
+  private ClusterMap placeShards(ClusterMap map) {
+    Plan plan = new Plan(map, history.loads());
+    Repair.finishMoves(plan, checkpoints::isProven);
+    boolean repairsLeft = Repair.replaceCopies(plan, node -> liveness.isLost(map, node));
+    if (!repairsLeft && round > Balancer.SECONDS_TO_JUDGE && liveness.hasListened()) {
+      Balancer.balance(plan);
+    }
+    return accept(plan);
+  }
+
+  /** Lanes are never removed, so a passing burst must not add any. */
+  private ClusterMap addLanes(ClusterMap map) {
+    int missing = Sizing.missingLanes(map, history.loads());
+    roundsShortOfLanes = missing > 0 ? roundsShortOfLanes + 1 : 0;
+    if (roundsShortOfLanes < ROUNDS_BEFORE_ADDING_LANES || Changes.isPending(map)) {
+      return map;
+    }
+    roundsShortOfLanes = 0;
+    note("add " + missing + " lanes");
+    return Changes.begin(map, map.inForce().ruleFiles(), false, missing);
+  }
+
+  private ClusterMap removeDrained(ClusterMap before) {
+    ClusterMap map = before;
+    for (Member member : before.members()) {
+      int node = member.id();
+      if (member.draining()
+          && node != self
+          && !before.voters().contains(node)
+          && before.shards().stream().noneMatch(copy -> copy.node() == node)
+          && before.logs().stream().noneMatch(log -> log.nodes().contains(node))) {
+        note("node " + node + " is drained, and has left the cluster");
+        map = map.withoutMember(node);
+      }
+    }
+    return map;
+  }
+
+  private void note(String text) {
+    LOG.info("{}", text);
+    notes.add(text);
+    if (notes.size() > NOTES_KEPT) {
+      notes.remove();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.slicewatch.cluster.control;
+
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Seat;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Chooses the controller's voters: five where there are five machines, and otherwise three. */
+public final class Voters {
+  private static final int MANY = 5;
+  private static final int FEW = 3;
+
+  private Voters() {}
+
+  /**
+   * Spreads the seats over as many machines as possible, and within that keeps the present voters.
+   *
+   * @param present the present voters, with the one that should stay first at their head
+   */
+  public static List<Seat> choose(List<Member> eligible, List<Integer> present) {
+    long machines = eligible.stream().map(Member::machine).distinct().count();
+    int wanted = Math.min(machines >= MANY ? MANY : FEW, eligible.size());
+    List<Member> chosen = new ArrayList<>();
+    Comparator<Member> best =
+        Comparator.<Member>comparingLong(
+                node -> chosen.stream().filter(c -> c.machine().equals(node.machine())).count())
+            .thenComparingInt(
+                node -> present.contains(node.id()) ? present.indexOf(node.id()) : present.size());
+    while (chosen.size() < wanted) {
+      chosen.add(eligible.stream().filter(n -> !chosen.contains(n)).min(best).orElseThrow());
+    }
+    return chosen.stream().map(node -> new Seat(node.id(), node.bootId())).toList();
+  }
+}

@@ -1,0 +1,149 @@
+package io.slicewatch.cluster.control.balance;
+
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+import io.slicewatch.cluster.map.Member;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides which shards to split and merge, and then has {@link Leveller} even out the nodes.
+ *
+ * <p>It knows nothing of keys. A shard reports where a split would halve its work, and if one
+ * account has most of that work, that position is inside the account. If one slice has, the halving
+ * cuts away its neighbours until it is alone on its thread, and the shard then reports that no
+ * split would help.
+ *
+ * <p>A merged shard is far below every limit at which it would split, so the two cannot alternate.
+ */
+public final class Balancer {
+  static final long MOST_ROWS = 2_000_000;
+
+  /** A shard has one thread, and needs room to catch up after a stall. */
+  static final double MOST_CORES = 0.55;
+
+  /** How long a load is watched before anything is done about it. */
+  public static final int SECONDS_TO_JUDGE = 4;
+
+  static final int SECONDS_COLD_TO_MERGE = 60;
+
+  private static final long MOST_ROWS_MERGED = MOST_ROWS * 2 / 5;
+  private static final double LEAST_CORES_TO_SPLIT = 0.15;
+  private static final double TOO_BUSY = 1.2;
+
+  private final Plan plan;
+  private final List<Range> ranges;
+  private final int leastRanges;
+  private int count;
+
+  private Balancer(Plan plan) {
+    this.plan = plan;
+    this.ranges = Range.of(plan.map());
+    this.leastRanges = Sizing.leastRanges(plan.map());
+    this.count = ranges.size();
+  }
+
+  /** Adds to a plan what can be started now. */
+  public static void balance(Plan plan) {
+    if (plan.nodes.size() < 2) {
+      return;
+    }
+    Balancer balancer = new Balancer(plan);
+    balancer.splitHot();
+    balancer.splitLarge();
+    balancer.splitToFillNodes();
+    List<Member> stuck = new Leveller(plan, balancer.ranges).level();
+    stuck.forEach(balancer::splitToRelieve);
+    balancer.mergeCold();
+  }
+
+  /** More threads help only while there are cores for them. */
+  private void splitHot() {
+    int cores = plan.nodes.stream().mapToInt(Member::cores).sum();
+    long busyThreads = 2 * ranges.stream().filter(r -> load(r).cores() > MOST_CORES / 2).count();
+    for (Range range : descending(Comparator.comparingDouble(RangeLoad::cores))) {
+      if (load(range).cores() > MOST_CORES && busyThreads < cores && splitByLoad(range)) {
+        busyThreads += 2;
+      }
+    }
+  }
+
+  private void splitLarge() {
+    for (Range range : descending(Comparator.comparingLong(RangeLoad::rows))) {
+      RangeLoad load = load(range);
+      if (load.rows() > MOST_ROWS && load.measuredSeconds() > 0 && split(range, load.rowSplit())) {
+        plan.note("split shard %s, which has %d rows".formatted(range.name(), load.rows()));
+      }
+    }
+  }
+
+  /** A cluster that has grown needs more shards before its new nodes can have any. */
+  private void splitToFillNodes() {
+    if (count >= leastRanges) {
+      return;
+    }
+    Comparator<Range> byWidth =
+        Comparator.comparing(
+            r -> r.positions().last() - r.positions().first(), Long::compareUnsigned);
+    List<Range> widest = ranges.stream().sorted(byWidth.reversed()).toList();
+    for (Range range : widest.subList(0, Math.min(count, leastRanges - count))) {
+      if (split(range, range.middle())) {
+        plan.note("split shard %s, because the cluster has grown".formatted(range.name()));
+      }
+    }
+  }
+
+  /** If a busy node has nothing small enough to give away, its largest piece is cut in two. */
+  private void splitToRelieve(Member node) {
+    if (plan.pressure.cpu(node) <= TOO_BUSY || count >= 4 * leastRanges) {
+      return;
+    }
+    for (Range range : descending(Comparator.comparingDouble(RangeLoad::cores))) {
+      boolean here = range.copies().stream().anyMatch(copy -> copy.node() == node.id());
+      if (here && load(range).cores() > LEAST_CORES_TO_SPLIT && splitByLoad(range)) {
+        return;
+      }
+    }
+  }
+
+  private void mergeCold() {
+    for (int i = 1; i < ranges.size() && count > leastRanges; i++) {
+      Range lower = ranges.get(i - 1);
+      Range upper = ranges.get(i);
+      if (isCold(lower)
+          && isCold(upper)
+          && load(lower).rows() + load(upper).rows() < MOST_ROWS_MERGED
+          && plan.merge(lower, upper)) {
+        count--;
+        plan.note("merge shards %s and %s, which are cold".formatted(lower.name(), upper.name()));
+      }
+    }
+  }
+
+  private boolean isCold(Range range) {
+    return load(range).coldSeconds() >= SECONDS_COLD_TO_MERGE && plan.isFree(range);
+  }
+
+  private boolean splitByLoad(Range range) {
+    RangeLoad load = load(range);
+    boolean done = load.measuredSeconds() >= SECONDS_TO_JUDGE && split(range, load.loadSplit());
+    if (done) {
+      plan.note("split shard %s, which takes %.2f of a core".formatted(range.name(), load.cores()));
+    }
+    return done;
+  }
+
+  private boolean split(Range range, long position) {
+    boolean done =
+        range.canSplitAfter(position) && plan.isFree(range) && plan.split(range, position);
+    count += done ? 1 : 0;
+    return done;
+  }
+
+  private List<Range> descending(Comparator<RangeLoad> order) {
+    return ranges.stream().sorted(Comparator.comparing(this::load, order.reversed())).toList();
+  }
+
+  private RangeLoad load(Range range) {
+    return plan.loads.of(range.positions());
+  }
+}

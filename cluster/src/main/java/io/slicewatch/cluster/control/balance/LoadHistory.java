@@ -1,0 +1,116 @@
+package io.slicewatch.cluster.control.balance;
+
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.shard.ShardLoad;
+import io.slicewatch.engine.PositionRange;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Smooths what copies and lanes report into {@link Loads}.
+ *
+ * <p>Twins do the same work, so the lower of their two figures counts: the other may be writing a
+ * checkpoint or catching up. A new range is taken to cost its share of those that it came from
+ * until it reports, or a node that has just been given work would look idle and be given more.
+ */
+public final class LoadHistory {
+  private static final double NEWEST_WEIGHT = 0.3;
+  private static final double COLD_CORES = 0.04;
+
+  private final Map<Long, ShardLoad> reports = new HashMap<>();
+  private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
+  private Map<PositionRange, RangeLoad> ranges = Map.of();
+
+  public void record(ClusterMap map, ShardLoad report) {
+    ShardCopy copy = map.shard(report.copy());
+    if (copy != null && copy.live()) {
+      reports.put(report.copy(), report);
+    }
+  }
+
+  public void record(LaneLoad report) {
+    lanes.merge(
+        report.lane(),
+        report,
+        (old, now) ->
+            new LaneLoad(
+                now.lane(),
+                smooth(old.cpuCores(), now.cpuCores()),
+                now.eventsPerSecond(),
+                now.connections()));
+  }
+
+  /** Moves on by a second. */
+  public void advance(ClusterMap map) {
+    reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
+    List<Range> current = Range.of(map);
+    Map<PositionRange, RangeLoad> next = new LinkedHashMap<>();
+    for (Range range : current) {
+      RangeLoad old = ranges.get(range.positions());
+      RangeLoad known = old != null ? old : inherit(range.positions(), current);
+      next.put(range.positions(), cheapest(range).map(now -> update(known, now)).orElse(known));
+    }
+    ranges = next;
+  }
+
+  public Loads loads() {
+    return new Loads(ranges, lanes);
+  }
+
+  /** The latest report of a copy that runs. */
+  public @Nullable ShardLoad latest(long copy) {
+    return reports.get(copy);
+  }
+
+  private static boolean isRunning(ClusterMap map, @Nullable ShardCopy copy) {
+    return copy != null && map.isUp(copy.node());
+  }
+
+  private Optional<ShardLoad> cheapest(Range range) {
+    return range.copies().stream()
+        .map(copy -> reports.get(copy.id()))
+        .filter(Objects::nonNull)
+        .min(Comparator.comparingDouble(ShardLoad::cores));
+  }
+
+  private RangeLoad inherit(PositionRange positions, List<Range> current) {
+    double cores = 0;
+    long rows = 0;
+    long bytes = 0;
+    for (Map.Entry<PositionRange, RangeLoad> old : ranges.entrySet()) {
+      if (old.getKey().overlaps(positions)) {
+        long heirs = current.stream().filter(r -> r.positions().overlaps(old.getKey())).count();
+        cores += old.getValue().cores() / (double) heirs;
+        rows += old.getValue().rows() / heirs;
+        bytes += old.getValue().bytes() / heirs;
+      }
+    }
+    return RangeLoad.guess(cores, rows, bytes);
+  }
+
+  private static RangeLoad update(RangeLoad old, ShardLoad now) {
+    double cores = smooth(old.cores(), now.cores());
+    return new RangeLoad(
+        cores,
+        now.rows(),
+        now.bytes(),
+        now.loadSplit(),
+        now.rowSplit(),
+        old.measuredSeconds() + 1,
+        cores < COLD_CORES ? old.coldSeconds() + 1 : 0);
+  }
+
+  private static double smooth(double old, double newest) {
+    return old + NEWEST_WEIGHT * (newest - old);
+  }
+}

@@ -1,0 +1,40 @@
+package io.slicewatch.cluster.control.balance;
+
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.engine.PositionRange;
+import java.util.Map;
+
+/** What shards and lanes cost, as far as it has been measured. */
+public record Loads(Map<PositionRange, RangeLoad> ranges, Map<Integer, LaneLoad> lanes) {
+  public static final Loads NONE = new Loads(Map.of(), Map.of());
+
+  /**
+   * What one copy of a range costs.
+   *
+   * @param loadSplit a split after this position halves the work; the last position if none would
+   * @param rowSplit the same for rows
+   * @param measuredSeconds 0 while this is a guess from the ranges that it was made from
+   * @param coldSeconds for how long it has had next to no work
+   */
+  public record RangeLoad(
+      double cores,
+      long rows,
+      long bytes,
+      long loadSplit,
+      long rowSplit,
+      int measuredSeconds,
+      int coldSeconds) {
+
+    static RangeLoad guess(double cores, long rows, long bytes) {
+      return new RangeLoad(cores, rows, bytes, 0, 0, 0, 0);
+    }
+  }
+
+  RangeLoad of(PositionRange positions) {
+    return ranges.getOrDefault(positions, RangeLoad.guess(0, 0, 0));
+  }
+
+  LaneLoad ofLog(int id) {
+    return lanes.getOrDefault(id, new LaneLoad(id, 0, 0, 0));
+  }
+}

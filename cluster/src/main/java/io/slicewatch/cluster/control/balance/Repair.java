@@ -1,0 +1,101 @@
+package io.slicewatch.cluster.control.balance;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+
+/** Keeps every range on two machines, and ends the moves whose new copies have caught up. */
+public final class Repair {
+  private Repair() {}
+
+  /**
+   * Removes each leaving copy whose positions are all on two new copies.
+   *
+   * @param proven whether a copy has shown a checkpoint since its node last started
+   */
+  public static void finishMoves(Plan plan, LongPredicate proven) {
+    ClusterMap map = plan.map();
+    Set<ShardCopy> leaving = new LinkedHashSet<>();
+    Set<ShardCopy> needed = new HashSet<>();
+    for (Range range : Range.of(map)) {
+      leaving.addAll(range.leaving());
+      if (!range.copies().stream()
+          .allMatch(copy -> copy.live() && map.isUp(copy.node()) && proven.test(copy.id()))) {
+        needed.addAll(range.leaving());
+      }
+    }
+    leaving.stream().filter(copy -> !needed.contains(copy)).forEach(plan::remove);
+  }
+
+  /**
+   * Replaces copies that are on a lost or draining node, or on their twin's machine.
+   *
+   * @param lost whether a node has been down for so long that it should not be waited for
+   * @return whether some are left for later, because nodes are busy loading others
+   */
+  public static boolean replaceCopies(Plan plan, IntPredicate lost) {
+    List<Range> ranges = new ArrayList<>(Range.of(plan.map()));
+    ranges.removeIf(range -> misplaced(plan, range, lost).isEmpty());
+    ranges.sort(Comparator.comparingLong(range -> range.runningCopies(plan.map())));
+    boolean more = false;
+    for (Range range : ranges) {
+      more |= replace(plan, range, misplaced(plan, range, lost), lost);
+    }
+    return more;
+  }
+
+  private static List<ShardCopy> misplaced(Plan plan, Range range, IntPredicate lost) {
+    List<ShardCopy> copies = range.copies();
+    List<ShardCopy> bad =
+        copies.stream()
+            .filter(copy -> lost.test(copy.node()) || plan.member(copy.node()).draining())
+            .toList();
+    if (bad.isEmpty() && !plan.canPair(copies.get(0).node(), copies.get(1).node())) {
+      return List.of(copies.get(0).live() ? copies.get(1) : copies.get(0));
+    }
+    return bad;
+  }
+
+  private static boolean replace(Plan plan, Range range, List<ShardCopy> bad, IntPredicate lost) {
+    // No log is trimmed until every first copy has a checkpoint, so those can simply start again.
+    boolean founding =
+        range.leaving().isEmpty()
+            && range.copies().stream().allMatch(copy -> copy.founding() && !copy.live());
+    if (!founding && range.runningCopies(plan.map()) == 0) {
+      return false;
+    }
+    Weight weight = plan.weightOf(range);
+    int twin =
+        range.copies().stream()
+            .filter(copy -> !bad.contains(copy))
+            .mapToInt(ShardCopy::node)
+            .findAny()
+            .orElse(Plan.NOBODY);
+    for (ShardCopy copy : bad) {
+      int other = twin;
+      Member home = plan.homeFor(weight, twin);
+      if (home == null) {
+        return plan.nodes.stream().anyMatch(node -> plan.canPair(node.id(), other));
+      }
+      plan.letGo(copy);
+      plan.addCopy(range.positions(), weight, home.id(), founding);
+      plan.note(
+          "%s shard %s from node %d on node %d"
+              .formatted(
+                  lost.test(copy.node()) ? "rebuild" : "replace",
+                  range.name(),
+                  copy.node(),
+                  home.id()));
+      twin = home.id();
+    }
+    return false;
+  }
+}

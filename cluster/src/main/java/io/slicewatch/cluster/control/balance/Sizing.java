@@ -1,0 +1,97 @@
+package io.slicewatch.cluster.control.balance;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.engine.PositionRange;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * How many lanes and shards a cluster has before it has any load. A source never leaves its lane,
+ * so a cluster must start with enough; but every lane talks to every node, so their number grows
+ * only with the square root of the cluster.
+ */
+public final class Sizing {
+  /** The setting that fixes the least number of lanes. */
+  public static final String LANES = "balance.lanes";
+
+  /** The setting that fixes the least number of shards. */
+  public static final String SHARDS = "balance.shards";
+
+  static final int MOST_LANES = 1_024;
+
+  private static final int MOST_SHARDS_SET = 65_536;
+  private static final int SMALL_CLUSTER = 16;
+  private static final int MOST_FIRST_COPIES_A_NODE = 8;
+  private static final double CORES_A_LANE = 0.5;
+
+  /** A process may hold 20,000 files, and must be able to take over the lanes of another. */
+  private static final int CONNECTIONS_A_LANE = 5_000;
+
+  private Sizing() {}
+
+  /** Gives a map its first logs and shards, if it has two members that can hold them. */
+  public static ClusterMap layOut(ClusterMap map) {
+    Plan plan = new Plan(map, Loads.NONE);
+    if (!plan.addLog(LogChain.VERDICTS, 0)) {
+      return map;
+    }
+    int lanes = leastLanes(map);
+    for (int lane = 0; lane < lanes; lane++) {
+      plan.addLog(lane, 0);
+    }
+    int count = leastRanges(map);
+    Weight idle = Weight.of(Loads.NONE.of(PositionRange.ALL));
+    for (int i = 0; i < count; i++) {
+      int twin = Plan.NOBODY;
+      for (int copy = 0; copy < 2; copy++) {
+        int other = twin;
+        Member home = plan.cheapest(idle, node -> plan.canPair(node.id(), other));
+        twin = Objects.requireNonNull(home).id();
+        plan.addCopy(PositionRange.part(i, count), idle, twin, true);
+      }
+    }
+    return plan.map();
+  }
+
+  /** How many lanes the cluster should add. */
+  public static int missingLanes(ClusterMap map, Loads loads) {
+    double cores = loads.lanes().values().stream().mapToDouble(LaneLoad::cpuCores).sum();
+    int connections = loads.lanes().values().stream().mapToInt(LaneLoad::connections).sum();
+    double byLoad = Math.max(cores / CORES_A_LANE, (double) connections / CONNECTIONS_A_LANE);
+    int affordable = 4 * working(map).stream().mapToInt(Member::cores).sum();
+    int wanted = Math.max(leastLanes(map), Math.min(affordable, (int) Math.round(byLoad)));
+    return Math.max(0, Math.min(MOST_LANES, wanted) - map.lanes().size());
+  }
+
+  static int leastLanes(ClusterMap map) {
+    List<Member> nodes = working(map);
+    int count = Math.max(1, nodes.size());
+    int room = nodes.stream().mapToInt(node -> Math.min(node.cores(), 2)).sum();
+    int lanes = (int) Math.ceil(4 * Math.sqrt(count));
+    int even = count <= SMALL_CLUSTER ? Math.ceilDiv(lanes, count) * count : lanes;
+    return setting(map, LANES, Math.min(room, even), MOST_LANES);
+  }
+
+  /** Two copies for each core, so that the cores fill evenly; or one, on a one-core node. */
+  static int leastRanges(ClusterMap map) {
+    List<Member> nodes = working(map);
+    int copies =
+        nodes.stream()
+            .mapToInt(n -> n.cores() == 1 ? 1 : Math.min(2 * n.cores(), MOST_FIRST_COPIES_A_NODE))
+            .sum();
+    int ranges = Math.max(Math.ceilDiv(copies, 2), Math.min(nodes.size(), SMALL_CLUSTER));
+    return setting(map, SHARDS, ranges, MOST_SHARDS_SET);
+  }
+
+  private static List<Member> working(ClusterMap map) {
+    return map.members().stream().filter(Member::available).toList();
+  }
+
+  private static int setting(ClusterMap map, String key, int otherwise, int most) {
+    String value = map.settings().values().getOrDefault(key, "");
+    return Math.clamp(value.matches("\\d{1,6}") ? Integer.parseInt(value) : otherwise, 1, most);
+  }
+}

@@ -1,0 +1,370 @@
+package io.slicewatch.cluster.control.consensus;
+
+import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
+import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
+import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probed;
+import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
+import io.slicewatch.cluster.control.consensus.RecoveryMessage.Sealed;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.MapDelta;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.PackedMap;
+import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's part in agreeing on the cluster map. Every node has one; on most it only remembers the
+ * map and answers probes.
+ *
+ * <p>Raft loses committed entries when a voter comes back with an old disk, so here a voter never
+ * comes back. The controller's life is a series of <em>generations</em>. Each is a Raft group with
+ * a fixed set of processes and an empty log, and its last entry names the processes of the next. A
+ * restarted node is a stranger to the running group: it cannot vote, stand or count towards a
+ * commit until the others have committed a map that seats it, and it starts from that map. The same
+ * step replaces a lost voter and cuts the log short. When too few processes are left to take it,
+ * {@link Recovery} does.
+ */
+public final class Consensus {
+  public static final int NOBODY = -1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
+  private static final long PROBE_PERIOD_NS = Duration.ofMillis(200).toNanos();
+  private static final long ELECTION_PATIENCE_NS = Duration.ofMillis(400).toNanos();
+  private static final long REBASE_PAUSE_NS = Duration.ofSeconds(5).toNanos();
+  private static final int ENTRIES_PER_GENERATION = 1_000;
+
+  /** What the owner hears. */
+  public interface Listener {
+    /** The ledger starts from a new map, which may not be committed. It tells where nodes are. */
+    void stored(ClusterMap map);
+
+    /** What this node proposed as leader is committed. */
+    void committed(ClusterMap map, MapDelta delta);
+
+    /** This node leads from now on, and this is the newest map that is or will be committed. */
+    void lead(ClusterMap map);
+
+    void resign();
+  }
+
+  private final Context context;
+  private final Seat self;
+  private final Listener listener;
+  private final Ledger ledger;
+  private final Recovery recovery;
+  private @Nullable RaftGroup group;
+  private @Nullable ClusterMap committed;
+  private Context.@Nullable Timer probeTimer;
+  private long promised;
+  private long promisedByOthers;
+  private long rebasedNs;
+  private boolean loaded;
+  private boolean leading;
+  private boolean vouched;
+
+  public Consensus(Context context, long bootId, Listener listener) {
+    this.context = context;
+    this.self = new Seat(context.self().node(), bootId);
+    this.listener = listener;
+    this.ledger = new Ledger(context.disk());
+    this.recovery = new Recovery(context, this::standing);
+    this.rebasedNs = context.monotonicNs() - REBASE_PAUSE_NS;
+  }
+
+  public static Address address(int node) {
+    return new Address(node, Address.Kind.CONTROLLER, 0);
+  }
+
+  /**
+   * Reads the disk.
+   *
+   * @param founding the first map of a new cluster, which is used only if the disk is empty
+   */
+  public void start(@Nullable ClusterMap founding) {
+    ledger.load(() -> {
+      loaded = true;
+      if (ledger.base() != null) {
+        listener.stored(ledger.tip());
+      } else if (founding != null) {
+        adopt(founding);
+      }
+      if (committed != null) {
+        learn(committed);
+      }
+      probeWhileLeaderless(0);
+    });
+  }
+
+  public void stop() {
+    ledger.close();
+  }
+
+  /** The leader that this node follows as a voter, or {@link #NOBODY}. */
+  public int leader() {
+    return group == null ? NOBODY : group.leader();
+  }
+
+  public long generation() {
+    return ledger.generation();
+  }
+
+  public int term() {
+    return group == null ? 0 : group.term();
+  }
+
+  /** The voters as far as this node knows. */
+  public List<Integer> voters() {
+    return standing().voters();
+  }
+
+  /** Whether the leader should end the generation even if the seats stay the same. */
+  public boolean generationIsSpent() {
+    return ledger.lastIndex() >= ENTRIES_PER_GENERATION || promisedByOthers > ledger.generation();
+  }
+
+  /** The version of a map that ends this generation. */
+  public long firstVersionOfNextGeneration() {
+    long next = Math.max(ledger.generation(), promisedByOthers) + 1;
+    return next * ClusterMap.VERSIONS_PER_GENERATION;
+  }
+
+  /** The leader proposes one delta at a time, and then hears that it is committed, or resigns. */
+  public void propose(MapDelta delta) {
+    Objects.requireNonNull(group).propose(delta);
+  }
+
+  /** Takes a committed map that this node has come by. */
+  public void learn(ClusterMap map) {
+    if (committed == null || map.version() > committed.version()) {
+      committed = map;
+    }
+    if (!loaded) {
+      return;
+    }
+    ClusterMap base = ledger.base();
+    if (base == null || map.generation() > base.generation()) {
+      adopt(map);
+    } else if (group == null
+        && ledger.lastIndex() == 0
+        && map.version() > base.version()
+        && context.monotonicNs() - rebasedNs >= REBASE_PAUSE_NS
+        && !endpoints(map).equals(endpoints(base))) {
+      rebase(map);
+    }
+  }
+
+  /** Takes an operator's word that this node's disk is not an old copy. */
+  public void vouch() {
+    vouched = group == null;
+  }
+
+  /** Finds out why there is no leader. */
+  public void diagnose(Consumer<Impasse> done) {
+    recovery.probe(voters());
+    context.schedule(2 * PROBE_PERIOD_NS, () -> done.accept(Impasse.of(recovery.standings())));
+  }
+
+  /** Gives up on the missing voters, unless none is missed. Tells what was found. */
+  public void override(Consumer<Impasse> done) {
+    List<Integer> everyone =
+        ledger.base() == null
+            ? List.of()
+            : ledger.tip().members().stream().map(Member::id).toList();
+    for (int round = 0; round < 5; round++) {
+      context.schedule(round * 2L * PROBE_PERIOD_NS, () -> recovery.probe(everyone));
+    }
+    context.schedule(
+        10 * PROBE_PERIOD_NS,
+        () -> {
+          Impasse impasse = Impasse.of(recovery.standings());
+          if (impasse.needsOperator()) {
+            LOG.warn("an operator gave up on the controller's voters {}", impasse.missing());
+            recovery.override();
+          }
+          done.accept(impasse);
+        });
+  }
+
+  public void receive(Address from, Message message) {
+    if (!loaded) {
+      return;
+    }
+    switch (message) {
+      case RaftWire raft -> receiveRaft(from, raft);
+      case Probe(Standing theirs) -> {
+        context.send(from, new Probed(standing()));
+        compare(from, theirs);
+      }
+      case Probed(Standing theirs) -> compare(from, theirs);
+      case Seal(long generation) -> seal(from, generation);
+      case Sealed sealed -> recovery.sealed(sealed);
+      case Begun(PackedMap map) -> {
+        if (map.version() / ClusterMap.VERSIONS_PER_GENERATION > ledger.generation()) {
+          adopt(map.unpack());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void receiveRaft(Address from, RaftWire message) {
+    long theirs = message.header().generation();
+    if (theirs < ledger.generation()) {
+      announce(from);
+    } else if (theirs > ledger.generation()) {
+      context.send(from, new Probed(standing()));
+    } else if (group != null) {
+      group.receive(from.node(), message);
+    }
+  }
+
+  private void compare(Address from, Standing theirs) {
+    recovery.heard(theirs);
+    if (theirs.generation() < ledger.generation()) {
+      announce(from);
+    }
+    // A voter that was sealed by an attempt that failed can only rejoin a later generation.
+    promisedByOthers = Math.max(promisedByOthers, theirs.promised());
+    if (probeTimer != null && group == null) {
+      recovery.consider();
+    }
+  }
+
+  private void announce(Address to) {
+    context.send(to, new Begun(PackedMap.of(Objects.requireNonNull(ledger.base()))));
+  }
+
+  private void seal(Address from, long generation) {
+    long reached = standing().version() / ClusterMap.VERSIONS_PER_GENERATION;
+    if (generation <= promised || generation <= reached) {
+      return;
+    }
+    promised = generation;
+    leaveGroup();
+    ClusterMap newest = ledger.base() == null ? null : ledger.tip();
+    if (committed != null && (newest == null || committed.version() > newest.version())) {
+      newest = committed;
+    }
+    PackedMap packed = newest == null ? null : PackedMap.of(newest);
+    context.send(from, new Sealed(generation, standing(), packed));
+    probeWhileLeaderless(ELECTION_PATIENCE_NS);
+  }
+
+  /** Moves on to the generation of a map, and takes this process's seat in it if it has one. */
+  private void adopt(ClusterMap map) {
+    leaveGroup();
+    recovery.forget();
+    rebase(map);
+    if (map.generation() >= promised && map.control().seats().contains(self)) {
+      LOG.info("controller generation {} has voters {}", map.generation(), map.voters());
+      vouched = false;
+      group = new RaftGroup(context, ledger, self, new GroupListener());
+      group.start();
+    }
+    probeWhileLeaderless(ELECTION_PATIENCE_NS);
+  }
+
+  private void rebase(ClusterMap map) {
+    rebasedNs = context.monotonicNs();
+    ledger.rebase(map);
+    listener.stored(map);
+  }
+
+  private void leaveGroup() {
+    if (group != null) {
+      group.stop();
+      group = null;
+    }
+    resign();
+  }
+
+  private void resign() {
+    if (leading) {
+      leading = false;
+      listener.resign();
+    }
+  }
+
+  private void probeWhileLeaderless(long delayNs) {
+    if (probeTimer != null) {
+      probeTimer.cancel();
+    }
+    probeTimer = context.schedule(delayNs, this::probeIfLeaderless);
+  }
+
+  private void probeIfLeaderless() {
+    probeTimer = null;
+    List<Integer> voters = voters();
+    if (leader() == NOBODY && voters.contains(self.node())) {
+      probeTimer = context.schedule(PROBE_PERIOD_NS, this::probeIfLeaderless);
+      recovery.probe(voters);
+      recovery.consider();
+    }
+  }
+
+  private Standing standing() {
+    ClusterMap base = ledger.base();
+    MapDelta last = ledger.lastDelta();
+    List<Seat> seats = base == null ? List.of() : base.control().seats();
+    long committedVersion = committed == null ? -1 : committed.version();
+    long version = Math.max(base == null ? -1 : base.version(), committedVersion);
+    return new Standing(
+        self,
+        ledger.generation(),
+        ledger.lastTerm(),
+        ledger.lastIndex(),
+        last == null ? version : Math.max(version, last.toVersion()),
+        committedVersion,
+        seats,
+        last == null ? seats : last.control().seats(),
+        promised,
+        group != null,
+        leader() != NOBODY,
+        vouched);
+  }
+
+  private static List<String> endpoints(ClusterMap map) {
+    return map.members().stream().map(Member::endpoint).toList();
+  }
+
+  private final class GroupListener implements RaftGroup.Listener {
+    @Override
+    public void applied(ClusterMap map, @Nullable MapDelta delta) {
+      if (committed == null || map.version() > committed.version()) {
+        committed = map;
+      }
+      if (leading && delta != null) {
+        listener.committed(map, delta);
+      }
+      if (map.generation() > ledger.generation()) {
+        if (leader() == self.node()) {
+          Begun begun = new Begun(PackedMap.of(map));
+          voters().forEach(node -> context.send(address(node), begun));
+        }
+        adopt(map);
+      } else if (!leading && leader() == self.node() && Objects.requireNonNull(group).settled()) {
+        leading = true;
+        listener.lead(map);
+      }
+    }
+
+    @Override
+    public void leaderChanged() {
+      if (leader() != self.node()) {
+        resign();
+      }
+      if (leader() == NOBODY && probeTimer == null) {
+        probeWhileLeaderless(ELECTION_PATIENCE_NS);
+      }
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.slicewatch.cluster.control.consensus;
+
+import io.slicewatch.cluster.map.Seat;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Why the controller has no leader, as one node sees it.
+ *
+ * @param missing the voters that do not answer
+ * @param restarted the voters that answer, but whose disks may be old
+ * @param needsOperator whether it stays so until a missing voter returns or an operator acts
+ * @param vouchingHelps whether the voters that answer are a majority
+ */
+public record Impasse(
+    List<Integer> missing, List<Integer> restarted, boolean needsOperator, boolean vouchingHelps) {
+
+  static Impasse of(Map<Integer, Standing> all) {
+    Standing newest = Standing.newest(all.values());
+    List<Seat> seats = newest.seats();
+    List<Integer> missing = newest.voters().stream().filter(n -> !all.containsKey(n)).toList();
+    List<Integer> restarted =
+        all.values().stream()
+            .filter(other -> newest.voters().contains(other.node()) && !other.trustedIn(seats))
+            .map(Standing::node)
+            .toList();
+    return new Impasse(
+        missing,
+        restarted,
+        !missing.isEmpty() && !Recovery.canElect(newest, all),
+        !restarted.isEmpty() && missing.size() * 2 < seats.size());
+  }
+}

@@ -1,0 +1,93 @@
+package io.slicewatch.cluster.control.consensus;
+
+import io.microraft.executor.RaftNodeExecutor;
+import io.slicewatch.cluster.runtime.Context;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs MicroRaft inside an actor, on the actor's clock.
+ *
+ * <p>MicroRaft counts its heartbeats in whole seconds, so it is shown a clock that runs {@link
+ * #SPEED} times too fast. Its own noise on timeouts then shrinks to a few milliseconds, too little
+ * to part two candidates, so more is added here.
+ */
+final class RaftScheduler extends Clock implements RaftNodeExecutor {
+  static final int SPEED = 8;
+
+  private static final double MOST_NOISE = 0.25;
+
+  /** MicroRaft takes a time near 0 to mean that it has just heard from a leader. */
+  private static final long START_MS = TimeUnit.DAYS.toMillis(1);
+
+  private final Context context;
+  private final Ledger ledger;
+  private final long originNs;
+  private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
+  private boolean running;
+  private boolean stopped;
+
+  RaftScheduler(Context context, Ledger ledger) {
+    this.context = context;
+    this.ledger = ledger;
+    this.originNs = context.monotonicNs();
+  }
+
+  /** Runs a task now, or if another is running, straight after it. */
+  @Override
+  public void execute(Runnable task) {
+    ready.add(task);
+    if (running) {
+      return;
+    }
+    running = true;
+    while (!stopped && !ready.isEmpty()) {
+      ready.remove().run();
+    }
+    ready.clear();
+    running = false;
+  }
+
+  /**
+   * MicroRaft submits one thing only: the leader's flush, after which the leader counts its own log
+   * towards a commit. So it runs once the disk has caught up.
+   */
+  @Override
+  public void submit(Runnable flush) {
+    execute(() -> ledger.whenSynced(() -> execute(flush)));
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    double noisy = unit.toNanos(delay) * (1 + context.random().nextDouble(MOST_NOISE));
+    context.schedule((long) (noisy / SPEED), () -> execute(task));
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  @Override
+  public long millis() {
+    return START_MS + TimeUnit.NANOSECONDS.toMillis((context.monotonicNs() - originNs) * SPEED);
+  }
+
+  @Override
+  public Instant instant() {
+    return Instant.ofEpochMilli(millis());
+  }
+
+  @Override
+  public ZoneId getZone() {
+    return ZoneOffset.UTC;
+  }
+
+  @Override
+  public Clock withZone(ZoneId zone) {
+    return this;
+  }
+}

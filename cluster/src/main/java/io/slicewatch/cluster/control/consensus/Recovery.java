@@ -1,0 +1,189 @@
+package io.slicewatch.cluster.control.consensus;
+
+import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
+import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
+import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
+import io.slicewatch.cluster.control.consensus.RecoveryMessage.Sealed;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.PackedMap;
+import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a generation when no quorum of the last one is running: at the founding, after an outage,
+ * and when one of two voters restarts.
+ *
+ * <p>Voters with no leader probe each other, and the one with the newest log goes on. It seals the
+ * others, takes the newest state among their answers, and begins a generation with exactly the
+ * processes that answered. This is Paxos's first phase with a stricter quorum. Every committed
+ * entry is on a majority of disks, but any disk may be old, so it needs an answer from
+ * <em>every</em> voter, or from a majority that have not restarted or that an operator vouches for.
+ */
+final class Recovery {
+  private static final long FRESH_NS = Duration.ofMillis(1_500).toNanos();
+  private static final long ATTEMPT_NS = Duration.ofSeconds(3).toNanos();
+
+  /** An override skips this many generations, so that it wins if the missing voters come back. */
+  private static final int OVERRIDE_LEAP = 1_000;
+
+  private static final int VOTERS_AFTER_OVERRIDE = 3;
+
+  private record Heard(Standing standing, long atNs) {}
+
+  private record Attempt(
+      long generation,
+      boolean forced,
+      long startedNs,
+      List<Integer> asked,
+      Map<Integer, Sealed> answers) {}
+
+  private final Context context;
+  private final Supplier<Standing> self;
+  private final Map<Integer, Heard> heard = new TreeMap<>();
+  private @Nullable Attempt attempt;
+
+  Recovery(Context context, Supplier<Standing> self) {
+    this.context = context;
+    this.self = self;
+  }
+
+  void probe(Collection<Integer> nodes) {
+    Probe probe = new Probe(self.get());
+    nodes.stream().filter(node -> node != context.self().node()).forEach(n -> send(n, probe));
+  }
+
+  void heard(Standing standing) {
+    heard.put(standing.node(), new Heard(standing, context.monotonicNs()));
+  }
+
+  /** Standings from before a generation began say nothing about it. */
+  void forget() {
+    heard.clear();
+    attempt = null;
+  }
+
+  /** This node's standing, and those that it has heard lately. */
+  Map<Integer, Standing> standings() {
+    heard.values().removeIf(old -> context.monotonicNs() - old.atNs > FRESH_NS);
+    Map<Integer, Standing> all = new TreeMap<>();
+    heard.forEach((node, fresh) -> all.put(node, fresh.standing));
+    all.put(context.self().node(), self.get());
+    return all;
+  }
+
+  /** Begins an attempt if one is needed, would be safe, and is this node's to make. */
+  void consider() {
+    if (attempt != null && context.monotonicNs() - attempt.startedNs < ATTEMPT_NS) {
+      return;
+    }
+    Map<Integer, Standing> all = standings();
+    all.keySet().retainAll(self.get().voters());
+    if (all.containsKey(context.self().node())) {
+      Standing newest = Standing.newest(all.values());
+      if (newest.node() == context.self().node() && !canElect(newest, all) && enough(newest, all)) {
+        seal(List.copyOf(all.keySet()), highestGeneration(all.values()) + 1, false);
+      }
+    }
+  }
+
+  /** Begins a generation with whoever answered the latest probe. */
+  void override() {
+    Map<Integer, Standing> all = standings();
+    Standing newest = Standing.newest(all.values());
+    List<Integer> voters = newest.voters();
+    long present = voters.stream().filter(all::containsKey).count();
+    List<Integer> asked =
+        all.keySet().stream()
+            .sorted(
+                Comparator.comparingInt(n -> n == newest.node() ? 0 : voters.contains(n) ? 1 : 2))
+            .limit(Math.max(VOTERS_AFTER_OVERRIDE, present + 1))
+            .toList();
+    seal(asked, highestGeneration(all.values()) + OVERRIDE_LEAP, true);
+  }
+
+  void sealed(Sealed answer) {
+    Attempt current = attempt;
+    if (current == null || answer.generation() != current.generation) {
+      return;
+    }
+    current.answers.put(answer.standing().node(), answer);
+    if (current.answers.keySet().containsAll(current.asked)) {
+      attempt = null;
+      Map<Integer, Standing> all = new TreeMap<>();
+      current.answers.forEach((node, sealed) -> all.put(node, sealed.standing()));
+      Standing newest = Standing.newest(all.values());
+      if (current.forced || enough(newest, all)) {
+        begin(current, newest, all.values());
+      }
+    }
+  }
+
+  private void seal(List<Integer> nodes, long generation, boolean forced) {
+    attempt = new Attempt(generation, forced, context.monotonicNs(), nodes, new TreeMap<>());
+    nodes.forEach(node -> send(node, new Seal(generation)));
+  }
+
+  private void begin(Attempt done, Standing newest, Collection<Standing> all) {
+    PackedMap packed = Objects.requireNonNull(done.answers.get(newest.node())).newest();
+    ClusterMap map = Objects.requireNonNull(packed).unpack();
+    List<Integer> voters = map.voters();
+    List<Seat> seats =
+        all.stream()
+            .map(Standing::process)
+            .filter(seat -> done.forced || voters.contains(seat.node()))
+            .sorted(Comparator.comparing(seat -> seat.node() != context.self().node()))
+            .toList();
+    for (Seat seat : seats) {
+      Member member = map.member(seat.node());
+      if (member != null) {
+        map = map.with(member.withBoot(seat.bootId()).withState(true, member.draining()));
+      }
+    }
+    map = map.withSeats(seats).withVersion(done.generation * ClusterMap.VERSIONS_PER_GENERATION);
+    Begun begun = new Begun(PackedMap.of(map));
+    done.asked.forEach(node -> send(node, begun));
+  }
+
+  /** Whether the voters that still run are enough to have, or to elect, a leader. */
+  static boolean canElect(Standing newest, Map<Integer, Standing> all) {
+    List<Standing> running =
+        all.values().stream()
+            .filter(other -> other.running() && other.generation() == newest.generation())
+            .toList();
+    return running.stream().anyMatch(Standing::hearsLeader)
+        || running.size() > newest.seats().size() / 2;
+  }
+
+  private static boolean enough(Standing newest, Map<Integer, Standing> all) {
+    return enough(newest.seats(), all) && enough(newest.nextSeats(), all);
+  }
+
+  private static boolean enough(List<Seat> seats, Map<Integer, Standing> all) {
+    List<Standing> present =
+        seats.stream().map(seat -> all.get(seat.node())).filter(Objects::nonNull).toList();
+    long trusted = present.stream().filter(standing -> standing.trustedIn(seats)).count();
+    return present.size() == seats.size() || trusted > seats.size() / 2;
+  }
+
+  private static long highestGeneration(Collection<Standing> all) {
+    return all.stream()
+        .mapToLong(s -> Math.max(s.promised(), s.version() / ClusterMap.VERSIONS_PER_GENERATION))
+        .max()
+        .orElseThrow();
+  }
+
+  private void send(int node, Message message) {
+    context.send(Consensus.address(node), message);
+  }
+}

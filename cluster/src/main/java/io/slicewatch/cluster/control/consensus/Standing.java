@@ -1,0 +1,65 @@
+package io.slicewatch.cluster.control.consensus;
+
+import io.slicewatch.cluster.map.Seat;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How much a node knows of the controller's state, for comparing with others.
+ *
+ * @param generation that of its ledger, or -1 on an empty disk
+ * @param version that of the newest map that it could give, committed or not
+ * @param committedVersion that of the newest map that it knows to be committed
+ * @param seats the voters of its generation
+ * @param nextSeats the voters in its newest map. They differ if its log ends the generation
+ * @param promised it takes part in no generation below this
+ * @param running whether it takes part in its generation
+ * @param vouched whether an operator has declared that its disk is not an old copy
+ */
+public record Standing(
+    Seat process,
+    long generation,
+    int lastTerm,
+    long lastIndex,
+    long version,
+    long committedVersion,
+    List<Seat> seats,
+    List<Seat> nextSeats,
+    long promised,
+    boolean running,
+    boolean hearsLeader,
+    boolean vouched) {
+
+  private static final Comparator<Standing> BY_LOG =
+      Comparator.comparingLong(Standing::generation)
+          .thenComparingInt(Standing::lastTerm)
+          .thenComparingLong(Standing::lastIndex)
+          .thenComparingLong(Standing::version)
+          .thenComparingInt(standing -> -standing.node());
+
+  int node() {
+    return process.node();
+  }
+
+  /** The nodes that could hold something newer. */
+  List<Integer> voters() {
+    return Stream.concat(seats.stream(), nextSeats.stream()).map(Seat::node).distinct().toList();
+  }
+
+  /** The one with the newest log by Raft's order, unless another has seen a later commit. */
+  static Standing newest(Collection<Standing> all) {
+    Standing byLog = all.stream().max(BY_LOG).orElseThrow();
+    return all.stream()
+        .filter(other -> other.generation == byLog.generation)
+        .filter(other -> other.committedVersion > byLog.version)
+        .max(Comparator.comparingLong(Standing::committedVersion).thenComparing(BY_LOG))
+        .orElse(byLog);
+  }
+
+  /** Whether this node certainly remembers all that it acknowledged in one of these seats. */
+  boolean trustedIn(List<Seat> among) {
+    return vouched || among.contains(process);
+  }
+}

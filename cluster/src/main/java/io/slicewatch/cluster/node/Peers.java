@@ -1,0 +1,100 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.runtime.Context;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Where the other nodes are, from the best that is known: a map, the disk, a hint or the seeds. */
+final class Peers {
+  private static final int DEPARTED_KEPT = 64;
+
+  private final Context context;
+  private final TreeMap<Integer, String> endpoints = new TreeMap<>();
+  private List<Integer> voters = List.of();
+  private @Nullable ClusterMap newest;
+
+  Peers(Context context, NodeConfig config) {
+    this.context = context;
+    endpoints.putAll(config.seeds());
+    endpoints.put(config.self().id(), config.self().endpoint());
+    if (config.founding() != null) {
+      config.founding().members().forEach(member -> endpoints.put(member.id(), member.endpoint()));
+    }
+    publish();
+  }
+
+  /** The newest map seen, which may not be committed. */
+  @Nullable ClusterMap newest() {
+    return newest;
+  }
+
+  List<Integer> voters() {
+    return voters;
+  }
+
+  int count() {
+    return newest == null ? endpoints.size() : newest.members().size();
+  }
+
+  int any(RandomGenerator random) {
+    return List.copyOf(endpoints.keySet()).get(random.nextInt(endpoints.size()));
+  }
+
+  /** A few nodes that have left are kept, so that they can still be told so. */
+  void learn(ClusterMap map) {
+    ClusterMap before = newest;
+    if (before != null && map.version() <= before.version()) {
+      return;
+    }
+    newest = map;
+    voters = map.voters();
+    if (before != null && before.members().equals(map.members())) {
+      return;
+    }
+    boolean changed = false;
+    for (Member member : map.members()) {
+      changed |= !member.endpoint().equals(endpoints.put(member.id(), member.endpoint()));
+    }
+    if (endpoints.size() > map.members().size()) {
+      changed |= forgetDeparted(map);
+    }
+    if (changed) {
+      publish();
+    }
+  }
+
+  void addVoters(Map<Integer, String> hinted) {
+    if (hinted.isEmpty()) {
+      return;
+    }
+    voters = List.copyOf(new TreeMap<>(hinted).keySet());
+    if (!endpoints.keySet().containsAll(hinted.keySet())) {
+      hinted.forEach(endpoints::putIfAbsent);
+      publish();
+    }
+  }
+
+  private boolean forgetDeparted(ClusterMap map) {
+    Set<String> taken = new HashSet<>();
+    map.members().forEach(member -> taken.add(member.endpoint()));
+    boolean crowded = endpoints.size() > map.members().size() + DEPARTED_KEPT;
+    return endpoints
+        .entrySet()
+        .removeIf(peer ->
+            peer.getKey() < map.control().nextNode()
+                && map.member(peer.getKey()) == null
+                && (crowded || taken.contains(peer.getValue())));
+  }
+
+  private void publish() {
+    context.setPeers(Collections.unmodifiableMap(new TreeMap<>(endpoints)));
+  }
+}

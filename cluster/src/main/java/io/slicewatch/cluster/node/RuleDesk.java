@@ -1,0 +1,166 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Reply.RuleOutcome;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.runtime.Actor;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.rules.RuleChange;
+import io.slicewatch.rules.RuleException;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does the agent's work on rules, on a thread of its own, since thousands of rules take long enough
+ * to compile to cause an election. It builds each new map's program, and takes {@code rules apply}
+ * from the check of the files to the report, one request at a time.
+ */
+public final class RuleDesk implements Actor {
+  private static final long SERVICE_ID = 1;
+  private static final int MOST_QUEUED = 16;
+  private static final int MOST_RULE_CHARS = 16 << 20;
+  private static final long LANE_PATIENCE_NS = Duration.ofSeconds(1).toNanos();
+
+  /** From the agent, which gets it back once the map's newest program is built. */
+  public record Prepare(ClusterMap map) implements Message {}
+
+  /** From the agent: an operator's request, with the newest map. */
+  public record Apply(Address caller, Request.ApplyRules request, ClusterMap map)
+      implements Message {}
+
+  private record Job(
+      Apply apply, RuleSet rules, Set<String> typesSeen, Set<Integer> lanesAwaited) {}
+
+  private final Context context;
+  private final Programs programs;
+  private final ArrayDeque<Apply> queue = new ArrayDeque<>();
+  private @Nullable Job job;
+  private Context.@Nullable Timer laneTimeout;
+
+  RuleDesk(Context context, Programs programs) {
+    this.context = context;
+    this.programs = programs;
+  }
+
+  public static Address address(int node) {
+    return new Address(node, Address.Kind.SERVICE, SERVICE_ID);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Prepare prepare -> {
+        programs.latest(prepare.map);
+        context.send(from, prepare);
+      }
+      case Apply apply when queue.size() >= MOST_QUEUED ->
+          context.send(
+              apply.caller, new Reply.Refused("too many changes of rules are waiting", true));
+      case Apply apply -> queue.add(apply);
+      case LaneStatus lane when job != null && job.lanesAwaited.remove(lane.lane()) -> {
+        lane.acceptedByType().forEach((type, count) -> seen(type, count));
+        if (job.lanesAwaited.isEmpty()) {
+          finishDryRun();
+        }
+      }
+      case Reply.InForce done when job != null ->
+          finish(job, applied(job, done.change(), done.effectiveNs(), done.typesBefore()));
+      case Reply.Refused refused when job != null -> finish(job, refused);
+      default -> {}
+    }
+    startNext();
+  }
+
+  private void seen(String type, long count) {
+    if (job != null && count > 0) {
+      job.typesSeen.add(type);
+    }
+  }
+
+  private void startNext() {
+    while (job == null && !queue.isEmpty()) {
+      Apply apply = queue.remove();
+      Map<String, String> files = apply.request.ruleFiles();
+      if (files.values().stream().mapToLong(String::length).sum() > MOST_RULE_CHARS) {
+        String why = "a cluster's rule files may hold " + MOST_RULE_CHARS + " characters in all";
+        context.send(apply.caller, new Reply.Refused(why, false));
+        continue;
+      }
+      try {
+        start(apply, programs.compile(apply.map, files));
+      } catch (RuleException bad) {
+        context.send(apply.caller, new Reply.Refused(String.valueOf(bad.getMessage()), false));
+      }
+    }
+  }
+
+  private void start(Apply apply, RuleSet rules) {
+    Set<Integer> awaited = new HashSet<>();
+    job = new Job(apply, rules, new HashSet<>(apply.map.inForce().typesBefore()), awaited);
+    if (!apply.request.dryRun()) {
+      context.send(
+          Address.agent(context.self().node()),
+          new Request.ChangeRules(apply.request.ruleFiles(), apply.request.fresh()));
+      return;
+    }
+    apply.map.lanes().forEach(lane -> awaited.add(lane.id()));
+    apply.map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.Query(false)));
+    laneTimeout = context.schedule(awaited.isEmpty() ? 0 : LANE_PATIENCE_NS, this::finishDryRun);
+  }
+
+  private void finishDryRun() {
+    if (laneTimeout != null) {
+      laneTimeout.cancel();
+    }
+    if (job != null) {
+      Set<String> past = job.apply.request.fresh() ? Set.of() : job.typesSeen;
+      finish(job, applied(job, job.apply.map.changes().getLast().number() + 1, 0, past));
+      startNext();
+    }
+  }
+
+  private void finish(Job done, Reply reply) {
+    context.send(done.apply.caller, reply);
+    job = null;
+  }
+
+  private Reply applied(Job done, int change, long effectiveNs, Set<String> typesBefore) {
+    ClusterMap map = done.apply.map;
+    RuleSet before = programs.compile(map, map.inForce().ruleFiles());
+    Map<String, Boolean> hasPast = new HashMap<>();
+    for (Rule rule : done.rules.rules()) {
+      hasPast.put(
+          rule.name(), rule.triggers().stream().anyMatch(t -> typesBefore.contains(t.event())));
+    }
+    List<RuleOutcome> outcomes =
+        RuleChange.between(before, done.rules).stream()
+            .map(each -> outcome(each, hasPast.getOrDefault(each.rule(), false)))
+            .toList();
+    return new Reply.Applied(change, effectiveNs, outcomes);
+  }
+
+  private static RuleOutcome outcome(RuleChange change, boolean hasPast) {
+    return switch (change.kind()) {
+      case NEW -> new RuleOutcome(change.rule(), RuleOutcome.Kind.ADDED, hasPast);
+      case CHANGED -> new RuleOutcome(change.rule(), RuleOutcome.Kind.CHANGED, hasPast);
+      case UNCHANGED -> new RuleOutcome(change.rule(), RuleOutcome.Kind.UNCHANGED, false);
+      case REMOVED -> new RuleOutcome(change.rule(), RuleOutcome.Kind.REMOVED, false);
+    };
+  }
+}

@@ -1,0 +1,135 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.cluster.lane.Lane;
+import io.slicewatch.cluster.log.LogActor;
+import io.slicewatch.cluster.log.LogOwner;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.runtime.Actor;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.shard.Dispatcher;
+import io.slicewatch.cluster.shard.Shard;
+import io.slicewatch.cluster.verdicts.VerdictStore;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the actors that the map gives this node, and removes the files of those that it does not. It
+ * is given only maps that were decided after this process started: an older one could disown files
+ * that the node has been given since.
+ */
+final class Supervisor {
+  private static final long SWEEP_DELAY_NS = Duration.ofSeconds(1).toNanos();
+
+  private final Context context;
+  private final NodeServices services;
+  private final int self;
+  private final Set<Address> running = new LinkedHashSet<>();
+  private final Set<Address> followers = new LinkedHashSet<>();
+  private @Nullable ClusterMap map;
+  private Set<String> unwanted = Set.of();
+  private boolean sweeping;
+
+  Supervisor(Context context, NodeServices services) {
+    this.context = context;
+    this.services = services;
+    this.self = context.self().node();
+  }
+
+  /** The map that the actors have. */
+  @Nullable ClusterMap map() {
+    return map;
+  }
+
+  void addFollower(Address follower) {
+    followers.add(follower);
+    if (map != null) {
+      context.send(follower, new MapUpdate(map));
+    }
+  }
+
+  void follow(ClusterMap next) {
+    boolean sweep = map == null;
+    map = next;
+    Map<Address, Function<Context, Actor>> wanted = wanted(next);
+    MapUpdate update = new MapUpdate(next);
+    for (Address actor : List.copyOf(running)) {
+      if (wanted.remove(actor) != null) {
+        context.send(actor, update);
+      } else {
+        running.remove(actor);
+        context.stop(actor);
+        sweep = true;
+      }
+    }
+    running.addAll(wanted.keySet());
+    wanted.forEach(context::spawn);
+    followers.forEach(follower -> context.send(follower, update));
+    if (sweep && !sweeping) {
+      sweep();
+    }
+  }
+
+  private Map<Address, Function<Context, Actor>> wanted(ClusterMap next) {
+    Map<Address, Function<Context, Actor>> wanted = new LinkedHashMap<>();
+    if (!next.logs().isEmpty() && next.member(self) != null) {
+      wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
+    }
+    for (LogChain log : next.logs()) {
+      if (log.candidates().contains(self)
+          || log.segments().stream().anyMatch(s -> s.involves(self))) {
+        int id = log.id();
+        wanted.put(
+            Address.log(self, id),
+            own -> new LogActor(own, services, next, id, later -> owner(own, later, id)));
+      }
+    }
+    for (ShardCopy copy : next.shards()) {
+      if (copy.node() == self) {
+        wanted.put(Address.shard(self, copy.id()), own -> new Shard(own, services, next, copy));
+      }
+    }
+    return wanted;
+  }
+
+  private LogOwner owner(Context own, ClusterMap current, int log) {
+    return log == LogChain.VERDICTS
+        ? new VerdictStore(own, services, current)
+        : new Lane(own, services, current, log);
+  }
+
+  /** A folder goes at the second sweep that finds it, when its actor has had time to stop. */
+  private void sweep() {
+    Set<String> found = new HashSet<>();
+    sweep("log", Address.Kind.LOG, found);
+    sweep("shard", Address.Kind.SHARD, found);
+    unwanted = found;
+    sweeping = !found.isEmpty();
+    if (sweeping) {
+      context.schedule(SWEEP_DELAY_NS, this::sweep);
+    }
+  }
+
+  private void sweep(String parent, Address.Kind kind, Set<String> found) {
+    for (String name : context.disk().list(parent)) {
+      if (name.matches("-?\\d{1,18}")
+          && !running.contains(new Address(self, kind, Long.parseLong(name)))) {
+        String folder = parent + "/" + name;
+        found.add(folder);
+        if (unwanted.contains(folder)) {
+          context.disk().delete(folder);
+        }
+      }
+    }
+  }
+}
