@@ -4,7 +4,7 @@ package io.slicewatch.emitter;
  * What the cluster has answered for so far. The counts trail {@code emit} by about a second.
  *
  * @param accepted events that are durable on two nodes
- * @param dropped events that {@code emit} dropped, and that the cluster has recorded as gaps
+ * @param dropped events that {@code emit} dropped, which are gaps
  * @param refused events that the cluster refused, such as late ones, which are gaps too
  * @param clockErrorNs the most that cluster time could be off by, going by the latest round trip
  * @param problem what is keeping events from being accepted, or an empty string

@@ -180,8 +180,12 @@ final class FieldValues {
     return end;
   }
 
-  String describeProblem() {
-    return problemField + " " + problem;
+  String problemField() {
+    return problemField;
+  }
+
+  String problem() {
+    return String.valueOf(problem);
   }
 
   private void reserve(int more) {

@@ -16,6 +16,10 @@ import java.util.function.BiFunction;
 final class Recorder {
   static final EventType NO_TYPE = EventType.named("null");
 
+  private static final List<String> FULL = List.of("its buffer is full, so it is dropping events");
+  private static final List<String> FUTURE =
+      List.of("it dropped an event whose time or tag is over 1 s ahead of the cluster");
+
   private final Session session;
   private final SourceClock clock;
   private final Ring ring;
@@ -48,7 +52,7 @@ final class Recorder {
     Integer index = schemaIndexes.get(event.type);
     if (index == null) {
       if (!session.hasComplaint()) {
-        session.complain("it emitted " + event.type + ", which it did not declare");
+        session.complain(List.of("it did not declare", event.type));
       }
       return EmitStatus.UNDECLARED;
     }
@@ -94,15 +98,16 @@ final class Recorder {
       return EmitStatus.CLOSED;
     } else if (reason == DropReason.OVERFLOW) {
       if (!ring.hasRoom() && !session.hasComplaint()) {
-        session.complain("its buffer is full, so events are being dropped");
+        session.complain(FULL);
       }
       return EmitStatus.DROPPED;
     } else if (reason == DropReason.FUTURE) {
-      session.complain("it dropped an event whose time or tag is over 1 s ahead of the cluster");
+      session.complain(FUTURE);
       return EmitStatus.FUTURE;
     }
     if (!session.hasComplaint()) {
-      session.complain("it dropped a malformed " + event.type + ": " + values.describeProblem());
+      session.complain(
+          List.of("it dropped", event.type, "because", values.problemField(), values.problem()));
     }
     return EmitStatus.MALFORMED;
   }

@@ -31,6 +31,7 @@ final class Outbox {
   private final BlockWriter block = new BlockWriter();
   private long acknowledgedEvents;
   private long acknowledgedDrops;
+  private long reportedBlindDrops;
 
   /** The ring is null for a spool whose writers are dead. */
   Outbox(Spool spool, SourceClock clock, @Nullable Ring ring) {
@@ -54,8 +55,13 @@ final class Outbox {
     return acknowledgedEvents;
   }
 
-  long acknowledgedDrops() {
-    return acknowledgedDrops;
+  /** Counts acknowledged records of drops, and the drops that have no record of their own. */
+  long drops() {
+    return acknowledgedDrops + blindDrops();
+  }
+
+  private long blindDrops() {
+    return ring == null ? 0 : ring.blindDrops();
   }
 
   long bytesInFlight() {
@@ -136,7 +142,9 @@ final class Outbox {
       long floorNs = Math.max(1, spool.floorNs());
       long finalNs = clock.finalTime(record, floorNs);
       if (record.kind() == Records.BLIND) {
-        record.describeBlindStretch(floorNs, ring == null ? 0 : ring.takeBlindDrops());
+        long drops = blindDrops();
+        record.describeBlindStretch(floorNs, drops - reportedBlindDrops);
+        reportedBlindDrops = drops;
       }
       record.seal(finalNs);
     }
@@ -195,8 +203,8 @@ final class Outbox {
       }
       if (record.kind() <= Records.TRACED && !record.isFuture()) {
         acknowledgedEvents++;
-      } else {
-        acknowledgedDrops += record.kind() == Records.BLIND ? Math.max(1, record.blindDrops()) : 1;
+      } else if (record.kind() != Records.BLIND) {
+        acknowledgedDrops++;
       }
       record.advance();
     }

@@ -8,7 +8,9 @@ import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,7 @@ public final class Session {
   private final CompletableFuture<Totals> ended = new CompletableFuture<>();
   private volatile Totals totals = new Totals(0, 0, 0);
   private volatile String problem = "";
-  private volatile @Nullable String complaint;
+  private volatile @Nullable List<?> complaint;
 
   private State state = State.APART;
   private @Nullable LaneConnection connection;
@@ -103,9 +105,9 @@ public final class Session {
     return problem.isEmpty() && !welcomed.isDone() ? sender.problem() : problem;
   }
 
-  /** Has the sender log a warning on behalf of a writer, which must not do I/O. */
-  public void complain(String message) {
-    complaint = message;
+  /** Has the sender log a warning on behalf of a writer, which must not even join the words. */
+  public void complain(List<?> words) {
+    complaint = words;
   }
 
   public boolean hasComplaint() {
@@ -162,10 +164,10 @@ public final class Session {
 
   /** Does the upkeep that is due whether or not there is a connection. */
   void tend() {
-    String message = complaint;
-    if (message != null) {
+    List<?> words = complaint;
+    if (words != null) {
       complaint = null;
-      warn(message);
+      warn(words.stream().map(String::valueOf).collect(Collectors.joining(" ")));
     }
     if (ring != null) {
       ring.touchAhead();
@@ -310,7 +312,7 @@ public final class Session {
     outbox.acknowledge(nextSequence);
     long refused = Math.max(refusedCount, totals.refused());
     long accepted = Math.max(0, outbox.acknowledgedEvents() - refused);
-    totals = new Totals(accepted, outbox.acknowledgedDrops(), refused);
+    totals = new Totals(accepted, outbox.drops(), refused);
     completeFlushes();
   }
 
@@ -351,6 +353,7 @@ public final class Session {
 
   private void end(@Nullable Exception failure) {
     state = State.ENDED;
+    totals = new Totals(totals.accepted(), outbox.drops(), totals.refused());
     if (ring != null) {
       ring.close();
     }

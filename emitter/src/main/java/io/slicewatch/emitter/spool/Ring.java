@@ -180,9 +180,9 @@ public final class Ring {
     return spool.tail();
   }
 
-  /** For the sender: returns the number of blind drops since it last asked. */
-  public long takeBlindDrops() {
-    return blindDrops.getAndSet(0);
+  /** Returns how many events have been dropped without a record of their own. */
+  public long blindDrops() {
+    return blindDrops.get();
   }
 
   /** For the sender: takes back a chunk, and ends a blind stretch if that makes room. */

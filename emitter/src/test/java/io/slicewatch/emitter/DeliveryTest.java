@@ -1,0 +1,202 @@
+package io.slicewatch.emitter;
+
+import static io.slicewatch.emitter.Holds.hold;
+import static io.slicewatch.emitter.VirtualHost.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.wire.Request.Ending;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class DeliveryTest {
+  private record Emitted(String id, EmitStatus status, long fromNs, long untilNs) {}
+
+  private final VirtualHost host = new VirtualHost(1);
+
+  @Test
+  void anIdleSourceSendsFourPromisesAndGetsOneAckASecond() {
+    host.connect(Holds.source());
+    host.run(100_000);
+    assertThat(host.lane.dataFrames).isBetween(400, 403);
+    assertThat(host.lane.acks).isBetween(99, 102);
+    assertThat(host.lane.only().promiseNs).isGreaterThan(host.trueTimeNs() - 251 * MS);
+  }
+
+  @Test
+  void flushAndCloseDoNotWaitForATick() {
+    Emitter emitter = host.connect(Holds.source());
+    hold(emitter, "a").emit();
+    CompletableFuture<Delivery> flushed = emitter.flushAsync();
+    host.run(1);
+    assertThat(flushed).isCompletedWithValue(Delivery.ACCEPTED);
+    hold(emitter, "b").emit();
+    CompletableFuture<Delivery> closed = emitter.closeAsync();
+    host.run(2);
+    assertThat(closed).isCompletedWithValue(Delivery.ACCEPTED);
+    assertThat(hold(emitter, "c").emit()).isEqualTo(EmitStatus.CLOSED);
+    assertThat(host.lane.only().texts()).containsExactly("a 1", "b 1");
+    assertThat(host.lane.only().ending).isEqualTo(Ending.CLEAN);
+    assertThat(host.spools).isEmpty();
+  }
+
+  @Test
+  void aSilentPrimaryIsLeftWithinTwoSeconds() {
+    for (int seed = 0; seed < 200; seed++) {
+      VirtualHost rig = new VirtualHost(seed);
+      Emitter emitter = rig.connect(Holds.source());
+      rig.run(2000 + 7L * seed);
+      rig.silent.add(rig.lane.primary);
+      hold(emitter, "a").emit();
+      rig.run(1200);
+      rig.lane.primary = "b:1";
+      rig.lane.version++;
+      rig.run(700);
+      assertThat(emitter.stats().accepted()).as("seed " + seed).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void theFirstHundredThousandDropsKeepEvenTheLongestKeys() {
+    Emitter emitter = host.connect(Holds.source().maxEventBytes(1000).knownDrops(100_000));
+    host.silent.addAll(VirtualHost.NODES);
+    String prefix = "é".repeat(253);
+    int buffered = 0;
+    for (int i = 100_000; i < 210_000; i++) {
+      buffered += hold(emitter, prefix + i).emit() == EmitStatus.BUFFERED ? 1 : 0;
+    }
+    host.silent.clear();
+    host.run(15_000);
+    List<String> texts = host.lane.only().texts();
+    assertThat(texts.get(buffered + 99_999)).isEqualTo("OVERFLOW " + prefix + (199_999 + buffered));
+    assertThat(texts.get(texts.size() - 1)).isEqualTo("OVERFLOW x" + (110_001 - texts.size()));
+    assertThat(emitter.stats().dropped()).isEqualTo(110_000 - buffered);
+  }
+
+  @Test
+  void everyEventIsTakenOnceOrCoveredByAGapWhateverHappens() {
+    int blindStretches = 0;
+    for (int seed = 0; seed < Integer.getInteger("seeds", 150); seed++) {
+      try {
+        blindStretches += runWithFaults(seed);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+    assertThat(blindStretches).isPositive();
+  }
+
+  private static int runWithFaults(int seed) {
+    Random random = new Random(seed);
+    VirtualHost rig = new VirtualHost(seed);
+    rig.driftPerMillion = random.nextInt(-100, 100);
+    Emitter emitter = rig.connect(Holds.source().bufferBytes(random.nextInt(1, 200_000)));
+    List<Emitted> emitted = new ArrayList<>();
+    for (int step = random.nextInt(60); step > 0; step--) {
+      for (int n = random.nextInt(random.nextInt(5) == 0 ? 3000 : 30); n > 0; n--) {
+        String id = "h" + emitted.size();
+        long fromNs = emitter.clusterTimeNs();
+        long tag = random.nextInt(500) == 0 ? fromNs + random.nextLong(900 * MS) : CausalTag.NONE;
+        EmitStatus status = hold(emitter, id).after(tag).emit();
+        emitted.add(new Emitted(id, status, Math.max(fromNs, tag + 1), emitter.tag()));
+      }
+      disturb(rig, random);
+      rig.run(random.nextInt(random.nextBoolean() ? 3 : 1500));
+    }
+    boolean killed = random.nextBoolean();
+    if (!killed) {
+      assertThat(emitter.closeAsync()).isNotCompletedExceptionally();
+    }
+    for (int kills = killed ? 1 + random.nextInt(3) : 0; kills > 0; kills--) {
+      rig.killAndAdopt();
+      rig.run(random.nextInt(4));
+    }
+    rig.silent.clear();
+    rig.lane.overloaded = false;
+    rig.run(20_000);
+    assertThat(rig.spools).isEmpty();
+    return compare(emitted, rig.lane.only(), killed);
+  }
+
+  private static void disturb(VirtualHost rig, Random random) {
+    String node = VirtualHost.NODES.get(random.nextInt(3));
+    switch (random.nextInt(10)) {
+      case 0 -> rig.silent.add(node);
+      case 1, 2 -> rig.silent.clear();
+      case 3 -> rig.resetConnections();
+      case 4 -> rig.lane.overloaded = random.nextBoolean();
+      case 5 -> {
+        rig.lane.primary = node;
+        rig.lane.version++;
+      }
+      default -> {}
+    }
+  }
+
+  /** Returns the number of blind stretches. */
+  private static int compare(List<Emitted> emitted, FakeLane.Source source, boolean killed) {
+    Iterator<FakeLane.Taken> records = source.records.iterator();
+    FakeLane.Taken record = records.hasNext() ? records.next() : null;
+    int stretches = 0;
+    boolean unknownTail = false;
+    for (Emitted event : emitted) {
+      String text =
+          event.status() == EmitStatus.BUFFERED ? event.id() + " 1" : "OVERFLOW " + event.id();
+      if (record != null && record.text().contains(" x")) {
+        int next = source.records.indexOf(record) + 1;
+        boolean over = next < source.records.size() && source.records.get(next).text().equals(text);
+        if (!over) {
+          assertThat(event.status()).isEqualTo(EmitStatus.DROPPED);
+          assertThat(record.timeNs()).isLessThanOrEqualTo(event.untilNs());
+          assertThat(record.untilNs()).isGreaterThanOrEqualTo(event.fromNs());
+          continue;
+        }
+        stretches++;
+        record = records.next();
+      }
+      if (record == null) {
+        assertThat(event.status()).isEqualTo(EmitStatus.DROPPED);
+        assertThat(source.promiseNs).isLessThan(event.untilNs());
+        unknownTail = true;
+        continue;
+      }
+      assertThat(record.text()).isEqualTo(text);
+      assertThat(record.timeNs()).isBetween(event.fromNs(), event.untilNs());
+      record = records.hasNext() ? records.next() : null;
+    }
+    assertThat(records).isExhausted();
+    if (unknownTail) {
+      assertThat(source.ending).isEqualTo(Ending.UNKNOWN_TAIL);
+    } else {
+      assertThat(source.ending).isEqualTo(killed ? Ending.ADOPTED : Ending.CLEAN);
+    }
+    return stretches;
+  }
+
+  @Test
+  void aDamagedSpoolClosesWithAGapAndNeverHangs() {
+    int gaps = 0;
+    for (int seed = 0; seed < 200; seed++) {
+      VirtualHost rig = new VirtualHost(seed);
+      Emitter emitter = rig.connect(Holds.source());
+      for (int i = 0; i < 100; i++) {
+        hold(emitter, "h" + i).emit();
+      }
+      Random random = new Random(seed);
+      int firstRecord = 4096 + 8;
+      int shapeOrLength = firstRecord + 32 * random.nextInt(100) + 4 * random.nextInt(2);
+      rig.spools.get(0).buffer().putInt(shapeOrLength, random.nextInt());
+      rig.killAndAdopt();
+      rig.run(3000);
+      assertThat(rig.spools).isEmpty();
+      FakeLane.Source source = rig.lane.only();
+      assertThat(source.ending)
+          .isEqualTo(source.records.size() == 100 ? Ending.ADOPTED : Ending.UNKNOWN_TAIL);
+      gaps += source.ending == Ending.UNKNOWN_TAIL ? 1 : 0;
+    }
+    assertThat(gaps).isPositive();
+  }
+}

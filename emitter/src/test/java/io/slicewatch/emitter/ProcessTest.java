@@ -1,0 +1,135 @@
+package io.slicewatch.emitter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.wire.Request.Ending;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes, sockets and spool files. */
+@Timeout(120)
+class ProcessTest {
+  @TempDir Path spools;
+  private final FakeNode node = new FakeNode();
+  private final List<Process> processes = new ArrayList<>();
+  private final BlockingQueue<String> adopted = new LinkedBlockingQueue<>();
+
+  ProcessTest() throws IOException {}
+
+  @AfterEach
+  void stop() throws IOException {
+    processes.forEach(Process::destroyForcibly);
+    node.close();
+  }
+
+  @Test
+  void aNormalExitSendsTheLastEventAndLeavesNoFile() throws Exception {
+    assertThat(start("exit").waitFor()).isZero();
+    assertThat(node.lane.only().texts()).containsExactly("last 1");
+    assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
+    assertThat(spools).isEmptyDirectory();
+  }
+
+  @Test
+  void anEventFromTheApplicationsOwnShutdownHookIsNotLost() throws Exception {
+    assertThat(start("hook").waitFor()).isZero();
+    assertThat(node.lane.sources()).flatMap(FakeLane.Source::texts).containsExactly("from-hook 1");
+    assertThat(node.lane.sources()).allMatch(source -> source.ending == Ending.CLEAN);
+  }
+
+  @Test
+  void aKillInTheMiddleOfEmitsLosesNoneThatReturned() throws Exception {
+    Process process = start("threads");
+    BufferedReader progress = process.inputReader();
+    long[] emitted;
+    do {
+      String line = progress.readLine().replaceAll("[\\[\\] ]", "");
+      emitted = Arrays.stream(line.split(",", -1)).mapToLong(Long::parseLong).toArray();
+    } while (Arrays.stream(emitted).sum() < 50_000);
+    process.destroyForcibly().waitFor();
+    adoptOne();
+
+    long[] taken = new long[Application.THREADS];
+    for (String text : node.lane.only().texts()) {
+      int thread = Integer.parseInt(text.substring(0, 1));
+      assertThat(text).isEqualTo(thread + " " + taken[thread]++);
+    }
+    for (int thread = 0; thread < taken.length; thread++) {
+      assertThat(taken[thread]).isGreaterThanOrEqualTo(emitted[thread]);
+    }
+    assertThat(node.lane.only().ending).isEqualTo(Ending.ADOPTED);
+  }
+
+  @Test
+  void aLiveProcessThatLostItsLockIsLeftAloneAndItsFilesArePrivate() throws Exception {
+    Process alive = startAndAwait();
+    try (Stream<Path> files = Files.walk(spools)) {
+      for (Path file : files.filter(f -> f.toString().endsWith(".spool")).toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .isEqualTo("rw-------");
+      }
+    }
+    Process dead = startAndAwait();
+    dead.destroyForcibly().waitFor();
+    try (SpoolAgent agent = agent()) {
+      while (node.lane.sources().get(1).ending == null) {
+        Thread.sleep(10);
+      }
+    }
+    alive.getOutputStream().close();
+    alive.waitFor();
+    assertThat(node.lane.sources().get(0).texts()).containsExactly("alive 1");
+    assertThat(node.lane.sources().get(0).ending).isEqualTo(Ending.CLEAN);
+  }
+
+  @Test
+  void aSpoolFromAnotherBootClosesWithAGap() throws Exception {
+    startAndAwait().destroyForcibly().waitFor();
+    try (Stream<Path> folders = Files.list(spools)) {
+      Files.move(folders.findFirst().orElseThrow(), spools.resolve("1-1-1-abc-0"));
+    }
+    adoptOne();
+    assertThat(node.lane.only().ending).isEqualTo(Ending.UNKNOWN_TAIL);
+  }
+
+  private SpoolAgent agent() {
+    return SpoolAgent.start(node.address(), null, spools, adopted::add);
+  }
+
+  private void adoptOne() throws InterruptedException {
+    try (SpoolAgent agent = agent()) {
+      assertThat(adopted.take()).startsWith("closed \"app\"");
+    }
+  }
+
+  private Process startAndAwait() throws IOException {
+    Process process = start("wait");
+    assertThat(process.inputReader().readLine()).isEqualTo("ready");
+    return process;
+  }
+
+  private Process start(String behavior) throws IOException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classPath = System.getProperty("java.class.path");
+    ProcessBuilder builder =
+        new ProcessBuilder(java, "-cp", classPath, Application.class.getName(), behavior);
+    builder.environment().put("SLICEWATCH_CLUSTER", node.address());
+    builder.environment().put("SLICEWATCH_SPOOL_DIR", spools.toString());
+    Process process = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    processes.add(process);
+    return process;
+  }
+}

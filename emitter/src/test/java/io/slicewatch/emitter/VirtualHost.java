@@ -1,0 +1,205 @@
+package io.slicewatch.emitter;
+
+import io.slicewatch.emitter.sender.Platform;
+import io.slicewatch.emitter.sender.Sender;
+import io.slicewatch.emitter.spool.Spool;
+import io.slicewatch.emitter.spool.SpoolMemory;
+import io.slicewatch.wire.Reply;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+
+/** A host and a {@link FakeLane} on three nodes, in virtual time and on the test's thread. */
+final class VirtualHost implements Platform {
+  static final long MS = 1_000_000;
+  static final long EPOCH_NS = 1_800_000_000_000_000_000L;
+  static final List<String> NODES = List.of("a:1", "b:1", "c:1");
+
+  private record Due(long atNs, long order, Runnable task) {}
+
+  final FakeLane lane = new FakeLane(this::trueTimeNs, NODES);
+  final List<String> warnings = new ArrayList<>();
+  final List<Memory> spools = new ArrayList<>();
+
+  /** Nodes that are paused or cut off: what is sent to or by them vanishes. */
+  final Set<String> silent = new HashSet<>();
+
+  long hopNs = 200_000;
+
+  /** How much faster than the cluster's the host's clock runs. */
+  long driftPerMillion;
+
+  private final Random random;
+  private final PriorityQueue<Due> agenda =
+      new PriorityQueue<>(Comparator.comparingLong(Due::atNs).thenComparingLong(Due::order));
+  private final List<Link> links = new ArrayList<>();
+  private Sender sender;
+  private volatile long elapsedNs;
+  private long scheduled;
+
+  VirtualHost(long seed) {
+    random = new Random(seed);
+    sender = new Sender(this, NODES);
+  }
+
+  Emitter start(EmitterBuilder builder) {
+    return builder.start(sender);
+  }
+
+  Emitter connect(EmitterBuilder builder) {
+    Emitter emitter = start(builder);
+    run(300);
+    return emitter;
+  }
+
+  long trueTimeNs() {
+    return EPOCH_NS + elapsedNs;
+  }
+
+  void run(long ms) {
+    long endNs = elapsedNs + ms * MS;
+    while (!agenda.isEmpty() && agenda.element().atNs() <= endNs) {
+      Due next = agenda.remove();
+      elapsedNs = next.atNs();
+      next.task().run();
+    }
+    elapsedNs = endNs;
+  }
+
+  void resetConnections() {
+    for (Link link : List.copyOf(links)) {
+      link.close();
+      link.listener.closed("reset");
+    }
+  }
+
+  /** Kills the process, and starts another that adopts its spools. */
+  void killAndAdopt() {
+    agenda.clear();
+    links.clear();
+    sender = new Sender(this, NODES);
+    spools.forEach(memory -> sender.adopt(Spool.open(memory)));
+  }
+
+  @Override
+  public long monotonicNs() {
+    long nowNs = elapsedNs;
+    return nowNs + nowNs * driftPerMillion / 1_000_000 - 5_000 * MS;
+  }
+
+  @Override
+  public long randomLong() {
+    return random.nextLong();
+  }
+
+  @Override
+  public String hostName() {
+    return "host";
+  }
+
+  @Override
+  public long pid() {
+    return 1;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  /** Does nothing, so that other threads may emit. The sender's ticks do the same work. */
+  @Override
+  public Runnable signal(Runnable task) {
+    return () -> {};
+  }
+
+  @Override
+  public void schedule(long delayNs, Runnable task) {
+    agenda.add(new Due(elapsedNs + delayNs + 1000, scheduled++, task));
+  }
+
+  @Override
+  public Connection connect(String address, int laneId, Listener listener) {
+    Link link = new Link(address, lane.new Peer(address, laneId), listener);
+    links.add(link);
+    return link;
+  }
+
+  @Override
+  public SpoolMemory allocate(int bytes, long likelyPeakBytes) {
+    Memory memory = new Memory(ByteBuffer.allocateDirect(bytes));
+    spools.add(memory);
+    return memory;
+  }
+
+  @Override
+  public void warn(String message) {
+    warnings.add(message);
+  }
+
+  final class Memory implements SpoolMemory {
+    private final ByteBuffer buffer;
+
+    Memory(ByteBuffer buffer) {
+      this.buffer = buffer;
+    }
+
+    @Override
+    public ByteBuffer buffer() {
+      return buffer;
+    }
+
+    @Override
+    public void delete() {
+      spools.remove(this);
+    }
+  }
+
+  /** Once it has lost something it carries nothing more, since TCP leaves no holes. */
+  private final class Link implements Connection {
+    private final String node;
+    private final FakeLane.Peer far;
+    private final Listener listener;
+    private boolean broken;
+
+    Link(String node, FakeLane.Peer far, Listener listener) {
+      this.node = node;
+      this.far = far;
+      this.listener = listener;
+    }
+
+    @Override
+    public void send(byte[] payload, int offset, int length) {
+      byte[] bytes = Arrays.copyOfRange(payload, offset, offset + length);
+      carry(() -> far.answer(bytes).forEach(this::reply));
+    }
+
+    private void reply(Reply reply) {
+      byte[] bytes = reply.encode();
+      carry(() -> listener.frame(bytes, 0, bytes.length));
+    }
+
+    private void carry(Runnable arrival) {
+      schedule(
+          hopNs,
+          () -> {
+            broken |= silent.contains(node);
+            if (!broken) {
+              arrival.run();
+            }
+          });
+    }
+
+    @Override
+    public void close() {
+      broken = true;
+      links.remove(this);
+    }
+  }
+}
