@@ -2,6 +2,7 @@ package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.order.InputSources;
 
 /**
  * What the agent gives to each actor that it starts, beside the current map.
@@ -16,10 +17,10 @@ public record NodeServices(
     int cores,
     long memoryBytes,
     Programs programs,
-    Sources sources) {
+    InputSources sources) {
 
   public NodeServices(
       long bootId, ClusterClock clock, int cores, long memoryBytes, Programs programs) {
-    this(bootId, clock, cores, memoryBytes, programs, new Sources());
+    this(bootId, clock, cores, memoryBytes, programs, new InputSources(new Sources()));
   }
 }

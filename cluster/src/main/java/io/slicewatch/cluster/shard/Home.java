@@ -32,7 +32,7 @@ final class Home {
     this.program = services.programs().of(map, map.inForce().number());
     this.copy = copy;
     this.range = rangeOf(copy);
-    this.sources = new Sources();
+    this.sources = services.sources().sources();
     this.publisher = new VerdictPublisher(context, map);
   }
 

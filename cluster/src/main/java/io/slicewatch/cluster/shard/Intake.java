@@ -41,7 +41,7 @@ final class Intake {
     this.spill = new DiskSpill(home.context, home.folder(), loaded);
     this.change = home.change();
     this.program = home.program();
-    this.inbox = new Inbox(program, home.sources, spill);
+    this.inbox = new Inbox(program, home.services.sources(), spill);
     this.secondStartNs = home.context.monotonicNs();
     openLanes(offsets);
   }
@@ -103,7 +103,7 @@ final class Intake {
       Shard.LOG.warn("{} found its spilled input damaged, and reads it again", home);
       lanes.values().forEach(lane -> lane.rewind(offset(lane)));
       inbox.clear();
-      inbox = new Inbox(program, home.sources, spill);
+      inbox = new Inbox(program, home.services.sources(), spill);
     }
     long maxBytes = shareBytes + busyBytes();
     inbox.release(cutNs, maxBytes);

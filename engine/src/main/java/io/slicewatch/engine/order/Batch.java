@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view of a routed batch: events in any order, for one range of positions.
+ * A view of a routed batch: events in order of time, for one range of positions.
  *
  * <p>Times and types are columns, so that an inbox can pick what is due without parsing or copying
  * anything, and an engine reads the fields where they arrived. Numbers are little-endian. Whatever
@@ -40,6 +40,8 @@ final class Batch {
   /** A flag beside {@link EventBlock#LOST} and {@link EventBlock#LATE}. */
   static final int TRACED = 4;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   static final int SOURCE_BITS = 24;
   static final int SOURCE_MASK = (1 << SOURCE_BITS) - 1;
 
@@ -54,6 +56,12 @@ final class Batch {
   private final int startsAt;
   private final int typesAt;
   private final @Nullable SourceRefs refs;
+
+  /** Where the last window ended, which is nearly always where the next one starts. */
+  private int lastEnd;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+  private int touched;
 
   /** Without {@code refs}, rows carry this process's own numbers for their sources. */
   Batch(byte[] bytes, @Nullable SourceRefs refs) {
@@ -83,6 +91,34 @@ final class Batch {
 
   long timeNs(int event) {
     return (long) LONG.get(bytes, HEADER_BYTES + event * Long.BYTES);
+  }
+
+  /** The index of the first event after a time. */
+  int firstAfter(long timeNs) {
+    int low = lastEnd > 0 && timeNs(lastEnd - 1) <= timeNs ? lastEnd : 0;
+    int high = low < count && timeNs(low) > timeNs ? low : count;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (timeNs(middle) > timeNs) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /**
+   * Brings some events into the cache. They arrived long ago, and reading them here in a row costs
+   * a fraction of one miss for each in the trace's order.
+   */
+  void willRead(int first, int end) {
+    lastEnd = end;
+    int sum = 0;
+    for (int at = rowStart(first), limit = rowStart(end); at < limit; at += CACHE_LINE_BYTES) {
+      sum += bytes[at];
+    }
+    touched = sum + (first < end ? type(first) : 0);
   }
 
   int type(int event) {

@@ -20,6 +20,7 @@ final class BatchWriter {
   private int[] starts = new int[65];
   private byte[] rows = new byte[4096];
   private int count;
+  private final TimeSort sorted = new TimeSort(Long::compare);
 
   /** Adds an event and returns its index. The parameters are those of {@link Router#route}. */
   int add(
@@ -95,21 +96,19 @@ final class BatchWriter {
   /** Builds a batch of the first {@code selected} of {@code events}, and encoded extras. */
   byte[] build(int[] events, int selected, ByteWriter notices, ByteWriter names) {
     int rowBytes = 0;
+    sorted.clear();
     for (int i = 0; i < selected; i++) {
       rowBytes += starts[events[i] + 1] - starts[events[i]];
+      sorted.add(timesNs[events[i]], events[i]);
     }
+    sorted.sort();
     int startsAt = Batch.startsAt(selected);
     int typesAt = Batch.typesAt(selected);
     int at = typesAt + selected * Character.BYTES;
     byte[] batch = new byte[at + rowBytes + notices.size() + names.size()];
-    long minNs = Long.MAX_VALUE;
-    long maxNs = Long.MIN_VALUE;
     for (int i = 0; i < selected; i++) {
-      int event = events[i];
-      long timeNs = timesNs[event];
-      minNs = Math.min(minNs, timeNs);
-      maxNs = Math.max(maxNs, timeNs);
-      LONG.set(batch, Batch.HEADER_BYTES + i * Long.BYTES, timeNs);
+      int event = (int) sorted.ref(i);
+      LONG.set(batch, Batch.HEADER_BYTES + i * Long.BYTES, sorted.timeNs(i));
       INT.set(batch, startsAt + i * Integer.BYTES, at);
       CHAR.set(batch, typesAt + i * Character.BYTES, types[event]);
       int length = starts[event + 1] - starts[event];
@@ -121,8 +120,8 @@ final class BatchWriter {
     System.arraycopy(names.array(), 0, batch, at + notices.size(), names.size());
     INT.set(batch, 0, Batch.VERSION);
     INT.set(batch, Batch.COUNT_AT, selected);
-    LONG.set(batch, Batch.MIN_NS_AT, minNs);
-    LONG.set(batch, Batch.MAX_NS_AT, maxNs);
+    LONG.set(batch, Batch.MIN_NS_AT, selected == 0 ? Long.MAX_VALUE : sorted.timeNs(0));
+    LONG.set(batch, Batch.MAX_NS_AT, selected == 0 ? Long.MIN_VALUE : sorted.timeNs(selected - 1));
     INT.set(batch, Batch.NAMES_AT, at + notices.size());
     return batch;
   }

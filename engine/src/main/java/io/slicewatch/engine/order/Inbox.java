@@ -51,6 +51,7 @@ public final class Inbox {
 
   private record Input(SourceRefs refs, ArrayDeque<Mark> marks) {}
 
+  private final InputSources inputSources;
   private final Sources sources;
   private final HeldEvents held;
   private final Window window;
@@ -62,8 +63,14 @@ public final class Inbox {
 
   /** With no {@code spill}, the caller must bound what it adds ahead of the frontiers. */
   public Inbox(Program program, Sources sources, @Nullable Spill spill) {
+    this(program, new InputSources(sources), spill);
+  }
+
+  /** Makes one of several inboxes that read the same inputs. */
+  public Inbox(Program program, InputSources inputSources, @Nullable Spill spill) {
     this.program = program;
-    this.sources = sources;
+    this.inputSources = inputSources;
+    this.sources = inputSources.sources();
     this.held = new HeldEvents(spill);
     this.window = new Window(sources);
   }
@@ -81,7 +88,7 @@ public final class Inbox {
    */
   public int add(int input, long offset, byte[] bytes) {
     Input from =
-        inputs.computeIfAbsent(input, _ -> new Input(new SourceRefs(), new ArrayDeque<>()));
+        inputs.computeIfAbsent(input, _ -> new Input(inputSources.of(input), new ArrayDeque<>()));
     Batch batch = new Batch(bytes, from.refs);
     from.refs.learn(batch.names(), sources);
     long maxNs = batch.maxNs;

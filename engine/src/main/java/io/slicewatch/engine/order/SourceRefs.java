@@ -2,12 +2,19 @@ package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Sources;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
-/** The receiving end of {@link SourceNames}: from an input's numbers to this process's. */
+/**
+ * The receiving end of one {@link SourceNames}: from an input's numbers to this process's. Threads
+ * share it, and each looks up only the sources that it has itself {@linkplain #learn learnt}.
+ */
 final class SourceRefs {
+  private static final VarHandle NUMBER = MethodHandles.arrayElementVarHandle(int[].class);
+
   /** One more than the number in {@link Sources}, so that 0 is a source that was never named. */
-  private int[] numbers = new int[64];
+  private volatile int[] numbers = new int[64];
 
   void learn(ByteReader definitions, Sources sources) {
     while (definitions.hasMore()) {
@@ -15,19 +22,27 @@ final class SourceRefs {
       long incarnation = definitions.readLong();
       int nameLength = definitions.readCount();
       int name = definitions.skip(nameLength);
-      if (ref >= numbers.length) {
-        numbers = Arrays.copyOf(numbers, Math.max(ref + 1, numbers.length * 2));
-      }
-      if (numbers[ref] == 0) {
-        numbers[ref] = 1 + sources.intern(definitions.array(), name, nameLength, incarnation);
+      int[] known = numbers;
+      if (ref >= known.length || (int) NUMBER.getAcquire(known, ref) == 0) {
+        put(ref, sources.intern(definitions.array(), name, nameLength, incarnation));
       }
     }
   }
 
+  private synchronized void put(int ref, int source) {
+    int[] known = numbers;
+    if (ref >= known.length) {
+      known = Arrays.copyOf(known, Math.max(ref + 1, known.length * 2));
+      numbers = known;
+    }
+    NUMBER.setRelease(known, ref, source + 1);
+  }
+
   int source(int ref) {
-    if (numbers[ref] == 0) {
+    int number = numbers[ref];
+    if (number == 0) {
       throw new IllegalStateException("a batch uses source " + ref + ", which none has named");
     }
-    return numbers[ref] - 1;
+    return number - 1;
   }
 }
