@@ -1,5 +1,7 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.Warnings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,7 +44,9 @@ final class ApplyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Map<String, String> texts = new TreeMap<>();
-    RuleFiles.compile(files).files().forEach(file -> texts.put(file.name(), file.text()));
+    RuleSet rules = RuleFiles.compile(files);
+    Warnings.of(rules).forEach(System.err::println);
+    rules.files().forEach(file -> texts.put(file.name(), file.text()));
     JsonNode result = cluster.client().applyRules(texts, fresh, dryRun);
     if (json) {
       Terminal.println(result.toString());

@@ -28,6 +28,7 @@ public final class Main {
       List.of(
           // Trying rules.
           DemoCommand.class,
+          CheckCommand.class,
 
           // Running a cluster.
           UpCommand.class,
@@ -35,6 +36,7 @@ public final class Main {
           CredentialsCommand.class,
 
           // Feeding a cluster.
+          SendCommand.class,
           AgentCommand.class,
 
           // Measuring.

@@ -22,13 +22,28 @@ final class RuleFiles {
           throw CommandFailure.badInput(
               path + " is a folder. Name the rule files, as " + path.resolve("*.rules"));
         }
-        try (InputStream in = Files.newInputStream(path)) {
-          files.add(RuleFile.decode(path.toString(), in.readNBytes(RuleFile.MAX_BYTES + 1)));
-        }
+        files.add(read(path));
       }
       return RuleSet.compile(files);
     } catch (RuleException e) {
       throw CommandFailure.badInput("the rules do not compile\n" + e.getMessage());
     }
+  }
+
+  static RuleFile read(Path path) throws IOException {
+    try (InputStream in = Files.newInputStream(path)) {
+      return RuleFile.decode(path.toString(), in.readNBytes(RuleFile.MAX_BYTES + 1));
+    }
+  }
+
+  /** The rules that a cluster has in force. */
+  static RuleSet inForce(ClusterOption cluster) {
+    List<RuleFile> files = new ArrayList<>();
+    cluster
+        .client()
+        .call("GET", "/v1/rules", null)
+        .path("files")
+        .forEachEntry((name, text) -> files.add(new RuleFile(name, text.asString())));
+    return RuleSet.compile(files);
   }
 }

@@ -7,5 +7,10 @@ import picocli.CommandLine.Command;
     name = "rules",
     description = "Apply, test and explain rules.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {ApplyCommand.class})
+    subcommands = {
+      ApplyCommand.class,
+      TestCommand.class,
+      ExplainCommand.class,
+      ExportCommand.class
+    })
 final class RulesCommand {}

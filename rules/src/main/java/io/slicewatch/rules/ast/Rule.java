@@ -41,6 +41,13 @@ public record Rule(
     return mask;
   }
 
+  /** The names of the parameters in a mask. */
+  public List<String> parameters(int mask) {
+    return parameters.stream()
+        .filter(name -> (mask >>> parameters.indexOf(name) & 1) != 0)
+        .toList();
+  }
+
   /** The mask of all the parameters. */
   public int fullMask() {
     return (1 << parameters.size()) - 1;

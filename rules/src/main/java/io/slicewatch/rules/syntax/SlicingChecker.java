@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.StringJoiner;
 
 /**
  * Checks a rule as a whole: that it can be sliced without ever joining two bindings, and that each
@@ -163,12 +162,6 @@ final class SlicingChecker {
   }
 
   private String names(int mask) {
-    StringJoiner names = new StringJoiner(", ", "{", "}");
-    for (int i = 0; i < rule.parameters().size(); i++) {
-      if ((mask >>> i & 1) != 0) {
-        names.add(rule.parameters().get(i));
-      }
-    }
-    return names.toString();
+    return "{" + String.join(", ", rule.parameters(mask)) + "}";
   }
 }

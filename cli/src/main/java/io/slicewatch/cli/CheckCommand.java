@@ -1,0 +1,186 @@
+package io.slicewatch.cli;
+
+import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.Spelling;
+import io.slicewatch.traces.Ignored;
+import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TraceException;
+import io.slicewatch.traces.TraceInput;
+import io.slicewatch.traces.TraceSummary;
+import io.slicewatch.traces.check.TraceCheck;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Timer;
+import java.util.TimerTask;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Checks a trace with no cluster. */
+@Command(
+    name = "check",
+    sortOptions = false,
+    description = {
+      "Check a trace against rules, with no cluster.",
+      "Exit status 1 means that there was a violation."
+    })
+final class CheckCommand implements Callable<Integer> {
+  private static final long PROGRESS_EVERY_MS = 5000;
+  private static final int NAMES_SHOWN = 5;
+
+  @Parameters(paramLabel = "RULES", arity = "1..*", description = "The rule files.")
+  List<Path> ruleFiles = List.of();
+
+  @Option(
+      names = "--events",
+      paramLabel = "FILE",
+      required = true,
+      description = "JSON lines, a JSON array, CSV or TSV, perhaps gzipped. - is standard input.")
+  String events = "";
+
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      description = "Let time run on to here. Default: it stops at the last event.")
+  @Nullable String until;
+
+  @Option(names = "--json", description = "Print verdicts only, one line of JSON each.")
+  boolean json;
+
+  @Mixin TraceFileOptions reading;
+
+  @Override
+  public Integer call() throws IOException {
+    RuleSet rules = RuleFiles.compile(ruleFiles);
+    OptionalLong untilNs = untilNs();
+    TraceCheck check = new TraceCheck(rules, reading.options(), untilNs, reading.resources());
+    SortedOutput output = new SortedOutput(json);
+    Timer progress = new Timer("progress", true);
+    TraceCheck.Result result;
+    try (InputStream stream = TraceFileOptions.open(events)) {
+      TraceInput input = new TraceInput(stream);
+      long fileBytes = events.equals("-") ? 0 : Files.size(Path.of(events));
+      progress.schedule(
+          new Progress(check, input, fileBytes), PROGRESS_EVERY_MS, PROGRESS_EVERY_MS);
+      result = check.run(input, output::add);
+    } catch (TraceException e) {
+      throw TraceFileOptions.unreadable(events, e);
+    } finally {
+      progress.cancel();
+    }
+    output.flush();
+    String summary = summary(result, rules, untilNs);
+    if (json) {
+      System.err.println(summary);
+    } else {
+      Terminal.println(summary);
+    }
+    printNotes(result, rules);
+    return result.violations() > 0 ? 1 : 0;
+  }
+
+  private OptionalLong untilNs() {
+    try {
+      return until == null
+          ? OptionalLong.empty()
+          : OptionalLong.of(new Times(reading.options()).parse(until));
+    } catch (DateTimeException e) {
+      throw CommandFailure.badInput("--until is '" + until + "', " + e.getMessage());
+    }
+  }
+
+  private static String summary(TraceCheck.Result result, RuleSet rules, OptionalLong untilNs) {
+    TraceSummary trace = result.trace();
+    StringBuilder out = new StringBuilder(count(result.violations(), "violation"));
+    if (result.inconclusive() > 0) {
+      out.append(" and ").append(count(result.inconclusive(), "inconclusive verdict"));
+    }
+    out.append(" in ").append(count(trace.events(), "event"));
+    out.append(" from ").append(count(trace.sources(), "source"));
+    out.append(", against ").append(count(rules.rules().size(), "rule")).append('.');
+    if (trace.events() > 0) {
+      out.append(" Time stopped at ").append(VerdictJson.time(untilNs.orElse(trace.lastNs())));
+      out.append(untilNs.isEmpty() ? "; --until fires later deadlines." : ".");
+    }
+    return out.toString();
+  }
+
+  private static void printNotes(TraceCheck.Result result, RuleSet rules) {
+    Ignored ignored = result.trace().ignored();
+    if (ignored.events() > 0) {
+      List<String> types =
+          ignored.linesByType().keySet().stream()
+              .limit(NAMES_SHOWN + 1)
+              .map(name ->
+                  Spelling.nearest(name, rules.events().keySet())
+                      .map(near -> name + " (did you mean " + near + "?)")
+                      .orElse(name))
+              .toList();
+      note("ignored " + count(ignored.events(), "event") + " of undeclared types: " + some(types));
+    }
+    if (ignored.fields() > 0) {
+      note("ignored " + count(ignored.fields(), "value") + " of undeclared fields");
+    }
+    if (ignored.traceIds() > 0) {
+      note("ignored " + count(ignored.traceIds(), "value") + " of 'trace' with no W3C trace ID");
+    }
+    if (result.eventsAfterEnd() > 0) {
+      note("did not check " + count(result.eventsAfterEnd(), "event") + " later than --until");
+    }
+    if (!result.idleRules().isEmpty()) {
+      note("no event in the trace starts these rules: " + some(result.idleRules()));
+    }
+  }
+
+  private static String some(List<String> names) {
+    String shown = String.join(", ", names.subList(0, Math.min(names.size(), NAMES_SHOWN)));
+    return names.size() > NAMES_SHOWN ? shown + " and others" : shown;
+  }
+
+  private static void note(String text) {
+    System.err.println("note: " + Terminal.safe(text));
+  }
+
+  /** A number with its thousands marked, and its noun. Formatter would load locale data. */
+  static String count(long number, String noun) {
+    StringBuilder digits = new StringBuilder(Long.toString(number));
+    for (int at = digits.length() - 3; at > 0; at -= 3) {
+      digits.insert(at, ',');
+    }
+    return digits.append(' ').append(noun).append(number == 1 ? "" : "s").toString();
+  }
+
+  private static final class Progress extends TimerTask {
+    private final TraceCheck check;
+    private final TraceInput input;
+    private final long fileBytes;
+
+    Progress(TraceCheck check, TraceInput input, long fileBytes) {
+      this.check = check;
+      this.input = input;
+      this.fileBytes = fileBytes;
+    }
+
+    @Override
+    public void run() {
+      String read = count(check.eventsRead(), "event");
+      int checked = check.percentChecked();
+      if (checked >= 0) {
+        System.err.println("checking " + read + ": " + checked + "% of the trace's time");
+      } else if (fileBytes > 0) {
+        System.err.println("read " + read + ": " + 100 * input.storedBytesRead() / fileBytes + "%");
+      } else {
+        System.err.println("read " + read);
+      }
+    }
+  }
+}

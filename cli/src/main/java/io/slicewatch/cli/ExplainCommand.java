@@ -1,0 +1,94 @@
+package io.slicewatch.cli;
+
+import io.slicewatch.engine.rows.Footprint;
+import io.slicewatch.rules.Diagram;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.Spelling;
+import io.slicewatch.rules.Warnings;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Says what rules compile to, and what they will cost. */
+@Command(
+    name = "explain",
+    description = "Show each rule's machine, routes, memory and warnings, as Markdown.")
+final class ExplainCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", arity = "1..*", description = "The rule files.")
+  List<Path> files = List.of();
+
+  @Option(names = "--rule", paramLabel = "NAME", description = "Explain only this rule.")
+  @Nullable String only;
+
+  @Override
+  public Integer call() throws IOException {
+    RuleSet rules = RuleFiles.compile(files);
+    if (only != null && rules.rule(only).isEmpty()) {
+      List<String> names = rules.rules().stream().map(Rule::name).toList();
+      throw CommandFailure.badInput(
+          ("there is no rule '" + only + "'. " + Spelling.suggest(only, names, "")).strip());
+    }
+    StringJoiner out = new StringJoiner("\n");
+    for (RuleVersion rule : Program.of(rules).rules()) {
+      if (only == null || only.equals(rule.name())) {
+        out.add(explain(rule));
+      }
+    }
+    Terminal.print(out.toString());
+    return 0;
+  }
+
+  private static String explain(RuleVersion version) {
+    Rule rule = version.rule();
+    StringBuilder out = new StringBuilder("## ").append(rule.name()).append("\n\n");
+    if (!rule.info().about().isEmpty()) {
+      out.append(Terminal.safe(rule.info().about())).append("\n\n");
+    }
+    out.append("```\n").append(RuleText.rule(rule)).append("```\n\n");
+    out.append("```mermaid\n").append(Diagram.mermaid(rule)).append("```\n\n");
+    TextTable routes = new TextTable().add("| Event", "| Binds", "| Goes to", "|");
+    routes.add("| ---", "| ---", "| ---", "|");
+    for (Route route : version.routes()) {
+      String event = RuleText.trigger(rule.triggers().get(route.trigger()));
+      routes.add("| " + event, "| " + names(rule, route.mask()), "| " + destination(route), "|");
+    }
+    out.append(routes.render("")).append('\n');
+    for (int level : version.levels()) {
+      out.append("- An instance for each ").append(names(rule, level)).append(" takes about ");
+      out.append(Footprint.instanceBytes(version, level)).append(" bytes with UUID keys.\n");
+    }
+    out.append("- Version ").append(version.version()).append(".\n");
+    Warnings.of(rule).forEach(warning -> out.append("- ").append(warning).append('\n'));
+    return out.toString();
+  }
+
+  private static String destination(Route route) {
+    RuleVersion rule = route.rule();
+    int leading = 0;
+    for (int i = 0; i < route.leadingFields().length; i++) {
+      leading |= 1 << rule.layout().order()[i];
+    }
+    String keys = names(rule.rule(), leading);
+    return switch (route.kind()) {
+      case POINT -> "one shard";
+      case RANGE -> "the shards of its " + keys + ": one, unless that is hot and has been split";
+      case READER -> "any one of the shards of its " + keys + ", since it only reads";
+      case EVERYWHERE -> "every shard";
+    };
+  }
+
+  private static String names(Rule rule, int mask) {
+    return String.join(", ", rule.parameters(mask));
+  }
+}

@@ -1,0 +1,138 @@
+package io.slicewatch.cli;
+
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.traces.Resources;
+import io.slicewatch.traces.TraceException;
+import io.slicewatch.traces.TraceSummary;
+import io.slicewatch.traces.send.Player;
+import io.slicewatch.traces.send.Recording;
+import io.slicewatch.wire.EventSchema;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Plays a trace to a cluster. */
+@Command(
+    name = "send",
+    sortOptions = false,
+    description = {
+      "Play a trace to a cluster in real time, through one emitter for each source.",
+      "It waits through any fault, and prints one line of JSON once every event is accepted."
+    })
+final class SendCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "FILE",
+      description = "JSON lines, a JSON array, CSV or TSV, perhaps gzipped. - is standard input.")
+  String file = "";
+
+  @Option(
+      names = "--live",
+      required = true,
+      description = "Emit each event when its shifted time comes. This is the only mode.")
+  boolean live;
+
+  @Mixin ClusterOption cluster;
+
+  @Option(
+      names = "--shift-ns",
+      paramLabel = "S",
+      description = "Add this to every time. Default: what makes the earliest time now.")
+  @Nullable Long shiftNs;
+
+  @Option(
+      names = "--rules",
+      paramLabel = "FILE",
+      description = "Take the events' declarations from here. Default: the cluster's rules.")
+  @Nullable List<Path> ruleFiles;
+
+  @Mixin TraceFileOptions reading;
+
+  @Override
+  public Integer call() throws IOException {
+    String endpoints = String.join(",", cluster.endpoints());
+    if (cluster.credentials() != null) {
+      var _ = ClusterClient.readCredentials(cluster.credentials());
+    }
+    Player.Result result;
+    try (Recording recording = load()) {
+      checkShift(recording.summary());
+      result =
+          new Player(recording, System.err::println)
+              .play(
+                  source ->
+                      Emitter.builder(source).cluster(endpoints).credentials(cluster.credentials()),
+                  shiftNs == null ? OptionalLong.empty() : OptionalLong.of(shiftNs));
+    }
+    Terminal.println(
+        "{\"accepted\":" + result.accepted() + ",\"shift_ns\":" + result.shiftNs() + "}");
+    if (result.unaccepted() > 0) {
+      throw CommandFailure.unfinished(
+          "the cluster refused "
+              + CheckCommand.count(result.unaccepted(), "event")
+              + ", as late or as coming from a retired source, and recorded a gap"
+              + (shiftNs == null ? "" : ". A larger --shift-ns puts events in the future"));
+    }
+    return 0;
+  }
+
+  /** The trace may be read twice, so one from a pipe is first copied to a file. */
+  private Recording load() throws IOException {
+    Resources resources = reading.resources();
+    Path copy = null;
+    try (InputStream input = TraceFileOptions.open(file)) {
+      if (file.equals("-") || !Files.isRegularFile(Path.of(file))) {
+        copy = Files.createTempFile(resources.tempDirectory(), "slicewatch-", ".trace");
+        copy.toFile().deleteOnExit();
+        try (OutputStream output = Files.newOutputStream(copy)) {
+          input.transferTo(output);
+        }
+      }
+      RuleSet rules = ruleFiles == null ? RuleFiles.inForce(cluster) : RuleFiles.compile(ruleFiles);
+      Path path = copy == null ? Path.of(file) : copy;
+      Recording recording =
+          Recording.read(path, rules.events().values(), reading.options(), resources);
+      printNotes(recording, rules);
+      return recording;
+    } catch (TraceException e) {
+      throw TraceFileOptions.unreadable(file, e);
+    } finally {
+      if (copy != null) {
+        Files.deleteIfExists(copy);
+      }
+    }
+  }
+
+  private void checkShift(TraceSummary trace) {
+    if (shiftNs != null && trace.events() > 0) {
+      double firstNs = (double) trace.firstNs() + shiftNs.doubleValue();
+      double lastNs = (double) trace.lastNs() + shiftNs.doubleValue();
+      if (firstNs <= 0 || lastNs >= 0x1p63) {
+        throw CommandFailure.badInput("--shift-ns puts events before 1970 or after 2262");
+      }
+    }
+  }
+
+  private static void printNotes(Recording recording, RuleSet rules) {
+    List<EventSchema> all = recording.schemas();
+    all.stream()
+        .skip(rules.events().size())
+        .limit(5)
+        .forEach(type -> System.err.println("note: no rule file declares " + type));
+    long skipped = recording.summary().ignored().events();
+    if (skipped > 0) {
+      System.err.println(
+          "note: skipping " + CheckCommand.count(skipped, "event") + " whose type is not a name");
+    }
+  }
+}

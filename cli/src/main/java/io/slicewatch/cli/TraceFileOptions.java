@@ -1,0 +1,82 @@
+package io.slicewatch.cli;
+
+import io.slicewatch.traces.Resources;
+import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TraceException;
+import io.slicewatch.traces.TraceOptions;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that read a trace. */
+final class TraceFileOptions {
+  @Option(
+      names = "--event-column",
+      paramLabel = "NAME",
+      description = "The column or member with the event's type. Default: event.")
+  String eventColumn = TraceOptions.DEFAULT.eventColumn();
+
+  @Option(
+      names = "--time-column",
+      paramLabel = "NAME",
+      description = "The column or member with the time. Default: time.")
+  String timeColumn = TraceOptions.DEFAULT.timeColumn();
+
+  @Option(
+      names = "--source-column",
+      paramLabel = "NAME",
+      description = "The column or member with the source. Default: source.")
+  String sourceColumn = TraceOptions.DEFAULT.sourceColumn();
+
+  @Option(
+      names = "--time-unit",
+      paramLabel = "s|ms|us|ns",
+      description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
+  Times.@Nullable Unit timeUnit;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The zone of times that give none, such as UTC. Default: refuse them.")
+  @Nullable ZoneId zone;
+
+  @Option(
+      names = "--temp-dir",
+      paramLabel = "DIR",
+      description = "Where a trace too large for memory is sorted. Default: $TMPDIR, or /tmp.")
+  @Nullable Path tempDirectory;
+
+  TraceOptions options() {
+    return new TraceOptions(eventColumn, timeColumn, sourceColumn, timeUnit, zone);
+  }
+
+  Resources resources() {
+    if (tempDirectory != null && !Files.isDirectory(tempDirectory)) {
+      throw CommandFailure.badInput("--temp-dir: " + tempDirectory + " is not a folder");
+    }
+    String usual = System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir"));
+    return Resources.available(tempDirectory != null ? tempDirectory : Path.of(usual));
+  }
+
+  /** Opens a trace, or standard input for {@code -}. */
+  static InputStream open(String file) throws IOException {
+    if (file.equals("-")) {
+      return new FileInputStream(FileDescriptor.in);
+    }
+    if (Files.isDirectory(Path.of(file))) {
+      throw CommandFailure.badInput(file + " is a folder, and a trace is one file");
+    }
+    return Files.newInputStream(Path.of(file));
+  }
+
+  static CommandFailure unreadable(String file, TraceException cause) {
+    String name = file.equals("-") ? "standard input" : file;
+    return CommandFailure.badInput(name + ": " + Terminal.safe(String.valueOf(cause.getMessage())));
+  }
+}
