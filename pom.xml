@@ -235,6 +235,12 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>peer</id>
+      <modules>
+        <module>peer</module>
+      </modules>
+    </profile>
     <!-- The formatter, the linters and the nullness checker. Maven itself must run on JDK 25. -->
     <profile>
       <id>checks</id>
