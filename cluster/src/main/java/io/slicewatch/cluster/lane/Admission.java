@@ -14,6 +14,9 @@ final class Admission {
   /** How far the log may run ahead of what the shards have taken in. */
   private static final long SHARD_WINDOW_NS = 5_000_000_000L;
 
+  /** After an outage the shards are far behind in time but not in work, so this much is let in. */
+  private static final long STARTING_BYTES = 8L << 20;
+
   private static final long SLOW_LOG_BYTES = 24L << 20;
   private static final long STALLED_LOG_BYTES = 48L << 20;
 
@@ -25,6 +28,7 @@ final class Admission {
   private final long termStartNs;
   private LaneStatus.Pressure pressure = LaneStatus.Pressure.NONE;
   private long horizonNs;
+  private boolean shardsHaveCaughtUp;
 
   /** The shards' progress is not known until they subscribe, so it starts at the old frontier. */
   Admission(Log log, LongSupplier takenNs, long termStartNs) {
@@ -42,7 +46,8 @@ final class Admission {
     return pressure;
   }
 
-  void update(LaneState state, long nowNs) {
+  /** Takes stock, given how many bytes the lane has written in this term. */
+  void update(LaneState state, long writtenBytes, long nowNs) {
     long commonNs = state.frontier().commonNs();
     if (log.freeBytes() < DISK_RESERVE_BYTES) {
       // Finish the stretch of time that is partly in the log, so that all of it can be judged.
@@ -53,6 +58,10 @@ final class Admission {
     } else {
       long shardsNs =
           Math.max(termStartNs, Math.min(takenNs.getAsLong(), commonNs)) + SHARD_WINDOW_NS;
+      shardsHaveCaughtUp |= takenNs.getAsLong() + SHARD_WINDOW_NS >= nowNs;
+      if (!shardsHaveCaughtUp && writtenBytes < STARTING_BYTES) {
+        shardsNs = nowNs + SHARD_WINDOW_NS;
+      }
       set(shardsNs < nowNs ? LaneStatus.Pressure.SHARDS : LaneStatus.Pressure.NONE, shardsNs);
     }
   }

@@ -19,6 +19,7 @@ final class Draft implements RecordSink {
   private final EntryFormat.Writer writer = new EntryFormat.Writer();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private long offset;
+  private long writtenBytes;
 
   Draft(Log log, LaneState committed) {
     this.log = log;
@@ -33,6 +34,10 @@ final class Draft implements RecordSink {
 
   int size() {
     return writer.size();
+  }
+
+  long writtenBytes() {
+    return writtenBytes;
   }
 
   boolean hasRecords() {
@@ -64,6 +69,7 @@ final class Draft implements RecordSink {
     writer.frontier(frontier);
     state.frontier(frontier);
     state.writingAt(++offset);
+    writtenBytes += writer.size();
     log.append(writer.take());
   }
 

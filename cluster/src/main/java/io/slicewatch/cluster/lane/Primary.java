@@ -63,6 +63,7 @@ final class Primary implements ClientListener {
   private long heldBackFrames;
   private long reportedEvents;
   private long frames;
+  private boolean resigned;
 
   Primary(
       Context context,
@@ -87,7 +88,7 @@ final class Primary implements ClientListener {
     admission =
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
-    admission.update(draft.state(), clock.nowNs());
+    admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     advancedAtNs = context.monotonicNs() - IDLE_NS;
     stopListening = context.listen(lane, this);
     reporting = context.every(REPORT_NS, this::reportLoad);
@@ -121,6 +122,7 @@ final class Primary implements ClientListener {
   }
 
   void resign() {
+    resigned = true;
     ticking.cancel();
     reporting.cancel();
     if (prompting != null) {
@@ -166,8 +168,9 @@ final class Primary implements ClientListener {
     return leastNs + context.random().nextLong(leastNs);
   }
 
-  boolean owesTooManyReplies() {
-    return draft.waitingReplies() > MAX_WAITING_REPLIES;
+  /** Frames that were on their way may still arrive after the term has ended. */
+  boolean canAnswer() {
+    return !resigned && draft.waitingReplies() <= MAX_WAITING_REPLIES;
   }
 
   void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
@@ -211,7 +214,7 @@ final class Primary implements ClientListener {
     ticking = context.schedule(idle ? IDLE_NS : busyTickNs, this::tick);
     repliesLastTick = repliesThisTick;
     repliesThisTick = 0;
-    admission.update(draft.state(), clock.nowNs());
+    admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     boolean due =
         context.monotonicNs() - advancedAtNs >= QUIET_NS - TICK_NS / 2
             && draft.entriesInFlight() == 0;

@@ -35,7 +35,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   @Override
   public void frame(byte[] bytes, int offset, int length) {
     try {
-      if (lane.owesTooManyReplies()) {
+      if (!lane.canAnswer()) {
         client.close();
       } else if (DataFrame.isData(bytes, offset, length)) {
         data(lane.frameView().read(bytes, offset, length), bytes);

@@ -113,8 +113,8 @@ final class Watch {
     if (waitsForNewcomers()) {
       return before;
     }
-    long commonNs = Math.min(clock.nowNs() - NEWCOMER_SLACK_NS, horizonNs);
-    long overdueNs = commonNs - OVERDUE_NS;
+    long commonNs = clock.nowNs() - NEWCOMER_SLACK_NS;
+    long overdueNs = Math.min(commonNs, horizonNs) - OVERDUE_NS;
     Map<Declarations, Long> overdue = new HashMap<>();
     for (Source source : state.sources()) {
       if (!source.holdsFrontier || !isStillAwaited(source, sourceWaitNs)) {
