@@ -2,8 +2,13 @@ package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param broken the invariant that it broke, or null if it passed
  * @param exactVerdicts how many verdicts were held to the reference's, one for one
+ * @param allowed the faults that it could draw from, which a replay must be told
  * @param fingerprint of every message's type, ends and time: equal for equal runs
  */
 public record Outcome(
@@ -20,6 +26,7 @@ public record Outcome(
     long virtualNs,
     int events,
     int exactVerdicts,
+    Set<Fault> allowed,
     Map<Fault, Integer> faults,
     long fingerprint) {
   public boolean passed() {
@@ -30,11 +37,26 @@ public record Outcome(
   public String report() {
     return String.format(
         Locale.ROOT,
-        "seed %d broke %s at %.3f s: %s%n  replay: simulator/run --seed %d",
+        "seed %d broke %s at %.3f s: %s%n  replay: simulator/run --seed %d%s",
         seed,
         broken,
         virtualNs / 1e9,
         detail,
-        seed);
+        seed,
+        faultOption());
+  }
+
+  private String faultOption() {
+    List<Fault> left = Stream.of(Fault.values()).filter(fault -> !allowed.contains(fault)).toList();
+    if (left.isEmpty() || allowed.isEmpty()) {
+      return left.isEmpty() ? "" : " --no-faults";
+    }
+    return left.size() < allowed.size()
+        ? " --without " + names(left)
+        : " --faults " + names(allowed);
+  }
+
+  private static String names(Collection<Fault> faults) {
+    return faults.stream().sorted().map(Fault::name).collect(Collectors.joining(","));
   }
 }

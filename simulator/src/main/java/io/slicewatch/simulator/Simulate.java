@@ -50,6 +50,9 @@ public final class Simulate implements Callable<Integer> {
       description = "Draw only from these: ${COMPLETION-CANDIDATES}.")
   private Set<Fault> faults = EnumSet.allOf(Fault.class);
 
+  @Option(names = "--without", split = ",", description = "Never draw these faults.")
+  private Set<Fault> left = EnumSet.noneOf(Fault.class);
+
   @Option(names = "--no-faults", description = "Strike nothing.")
   private boolean noFaults;
 
@@ -66,7 +69,8 @@ public final class Simulate implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    Set<Fault> allowed = noFaults ? Set.of() : faults;
+    Set<Fault> allowed = EnumSet.copyOf(faults);
+    allowed.removeIf(fault -> noFaults || left.contains(fault));
     if (seed != null) {
       return new Replay(seed, allowed, shown).run().passed() ? 0 : 1;
     }

@@ -53,6 +53,7 @@ public final class Simulation {
   private static final int TRIM_ONE_IN = 10;
 
   private final long seed;
+  private final Set<Fault> faults;
   private final World world;
   private final RandomGenerator random;
   private final Consumer<String> history;
@@ -70,6 +71,7 @@ public final class Simulation {
    */
   public Simulation(long seed, Set<Fault> faults, Consumer<String> history) {
     this.seed = seed;
+    this.faults = faults;
     this.world = new World(seed);
     this.random = world.newRandom();
     this.history =
@@ -211,6 +213,7 @@ public final class Simulation {
         world.elapsedNs(),
         events,
         exactVerdicts,
+        faults,
         nemesis.struck(),
         fingerprint);
   }

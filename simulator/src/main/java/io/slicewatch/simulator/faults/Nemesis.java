@@ -34,6 +34,7 @@ public final class Nemesis {
   private final List<Tenant> tenants;
   private final Schedule schedule;
   private final RandomGenerator random;
+  private final Ambush ambush;
   private final NodeFaults nodes;
   private final SourceFaults sources;
   private final List<Fault> faults;
@@ -57,11 +58,13 @@ public final class Nemesis {
     this.tenants = tenants;
     this.schedule = new Schedule(cluster.world(), history);
     this.random = schedule.random();
+    this.ambush = new Ambush(cluster.world(), schedule);
     this.nodes = new NodeFaults(cluster, schedule);
     this.sources = new SourceFaults(cluster, operator, schedule, tenants);
     double share = Math.max(random.nextDouble(0.1, 0.7), 4.0 / allowed.size());
     this.faults = allowed.stream().sorted().filter(_ -> random.nextDouble() < share).toList();
-    this.meanPauseNs = MILLISECONDS.toNanos(random.nextInt(300, 2_500));
+    this.meanPauseNs =
+        MILLISECONDS.toNanos(random.nextInt(150, random.nextBoolean() ? 700 : 2_500));
   }
 
   /** The cluster's rules as the tenants have them now, by file name. */
@@ -145,9 +148,21 @@ public final class Nemesis {
           SOURCE_HOST_LOSS,
           SOURCE_OVERFLOW ->
           sources.strike(fault);
-      default -> nodes.strike(fault);
+      default -> strikeNode(fault);
     }
     start();
+  }
+
+  private void strikeNode(Fault fault) {
+    if (random.nextBoolean()) {
+      nodes.strike(fault, schedule.pick(cluster.hosts()));
+    } else {
+      ambush.lay(host -> {
+        if (!stopped && cluster.hosts().contains(host)) {
+          nodes.strike(fault, host);
+        }
+      });
+    }
   }
 
   private void join() {

@@ -52,8 +52,8 @@ final class NodeFaults {
     images.add(fragile.disk().image());
   }
 
-  void strike(Fault fault) {
-    Host host = schedule.pick(cluster.hosts());
+  /** Faults that need a victim of their own, or none, ignore the host. */
+  void strike(Fault fault, Host host) {
     String what = fault + " of node " + host.id();
     switch (fault) {
       case KILL -> stop(what, host, Host::kill);

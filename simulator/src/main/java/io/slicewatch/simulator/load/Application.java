@@ -98,6 +98,11 @@ public final class Application {
     emitted.add(TraceEvent.of(type, name, emitter.tag(), fields));
   }
 
+  /** Calls back once the cluster has answered for everything emitted so far. */
+  public void whenAccepted(Runnable listener) {
+    var _ = emitter.flushAsync().thenRun(listener);
+  }
+
   /** Closes the source. The sender goes on until the cluster has answered for all of it. */
   public void close() {
     closing = true;
