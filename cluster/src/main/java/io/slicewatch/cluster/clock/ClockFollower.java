@@ -11,7 +11,7 @@ import java.util.Comparator;
  */
 public final class ClockFollower {
   private static final int READINGS_KEPT = 8;
-  private static final int READINGS_TO_SET = 5;
+
   private static final long GOOD_AT_ONCE_NS = Duration.ofMillis(1).toNanos();
 
   /** Two quartz clocks drift apart by up to one part in this many. */
@@ -25,6 +25,7 @@ public final class ClockFollower {
 
   private final SlewedClock clock;
   private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+  private long taken;
 
   public ClockFollower(SlewedClock clock) {
     this.clock = clock;
@@ -38,7 +39,9 @@ public final class ClockFollower {
       readings.remove();
     }
     Reading best = best(receivedNs);
-    if (clock.isSet() || best.halfTripNs <= GOOD_AT_ONCE_NS || readings.size() >= READINGS_TO_SET) {
+    // On a slow network, a node that has no time yet asks ever less of a reading.
+    taken++;
+    if (clock.isSet() || best.halfTripNs <= GOOD_AT_ONCE_NS * taken) {
       // The clock moves only as far as the reading proves it wrong, unless the reading is tight.
       long slackNs = best.halfTripNs <= GOOD_AT_ONCE_NS || !clock.isSet() ? 0 : best.halfTripNs;
       clock.aimAt(

@@ -23,7 +23,12 @@ public final class ClockKeeper {
   /** The lean is one part in this many: about two seconds a day. */
   private static final int LEAN_DIVISOR = 40_000;
 
-  /** A vote as offsets from this node's monotonic clock. Its time in transit makes both too low. */
+  /** A vote may take this long to come, and on a slow network ever longer. */
+  private static final long PROMPT_NS = Duration.ofMillis(10).toNanos();
+
+  private static final int PATIENCE_DIVISOR = 25;
+
+  /** A vote as offsets from this node's monotonic clock. */
   private record Counted(ClockVote vote, long offsetNs, long wallOffsetNs) {}
 
   private final SlewedClock clock;
@@ -39,11 +44,23 @@ public final class ClockKeeper {
     this.leanedNs = nowNs;
   }
 
-  /** Counts a vote, and sets the clock once every voter has been heard or waited for. */
-  public void count(int node, ClockVote vote, long nowNs, Collection<Integer> voters) {
-    votes.put(node, new Counted(vote, vote.nowNs() - nowNs, vote.wallNs() - nowNs));
-    if (!clock.isSet() && (votes.keySet().containsAll(voters) || nowNs - startedNs > VOTING_NS)) {
-      clock.aimAt(decide(nowNs));
+  /**
+   * Counts a vote that was cast between two monotonic times, unless they are too far apart. Sets
+   * the clock once every voter has been heard, or most have and the others have been waited for.
+   */
+  public void count(
+      int node, ClockVote vote, long notBeforeNs, long nowNs, Collection<Integer> voters) {
+    long waitedNs = nowNs - startedNs;
+    if (nowNs - notBeforeNs > Math.clamp(waitedNs / PATIENCE_DIVISOR, PROMPT_NS, AGREEMENT_NS)) {
+      return;
+    }
+    long castNs = notBeforeNs + (nowNs - notBeforeNs) / 2;
+    votes.put(node, new Counted(vote, vote.nowNs() - castNs, vote.wallNs() - castNs));
+    if (!clock.isSet()) {
+      long heard = voters.stream().filter(votes::containsKey).count();
+      if (heard == voters.size() || (heard > voters.size() / 2 && waitedNs > VOTING_NS)) {
+        clock.aimAt(decide(nowNs));
+      }
     }
   }
 
@@ -82,7 +99,7 @@ public final class ClockKeeper {
     // This node's own vote did not cross the network, so it is the most exact of those that agree.
     Counted own = votes.get(self);
     boolean ownAgrees = own != null && Math.abs(own.offsetNs - chosenNs) < AGREEMENT_NS;
-    return own != null && ownAgrees ? Math.max(own.offsetNs, chosenNs) : chosenNs;
+    return own != null && ownAgrees ? own.offsetNs : chosenNs;
   }
 
   /** The lower of two middle values: a clock that is behind can catch up, but cannot go back. */

@@ -38,27 +38,39 @@ public sealed interface ControlMessage extends Message {
    * A node is alive, with what its actors have reported since the last one.
    *
    * @param sentNs on the sender's monotonic clock
+   * @param echo null if the node has had no pulse yet
    */
   record Heartbeat(
       Member node,
       long mapVersion,
       long sentNs,
       ClockVote clock,
+      @Nullable Echo echo,
       List<CopyCheckpointed> checkpoints,
       List<ShardLoad> shards,
       List<LaneLoad> lanes)
       implements ControlMessage {}
 
   /**
+   * Lets the leader tell how long a heartbeat was on its way.
+   *
+   * @param notBeforeNs on that leader's monotonic clock, the earliest that the heartbeat can have
+   *     left
+   */
+  record Echo(long token, long notBeforeNs) {}
+
+  /**
    * The leader's answer to a heartbeat, with what the node lacks of the map.
    *
    * @param bootId the heartbeat's, since its time means nothing to a later process
+   * @param leaderNs the leader's monotonic clock
    * @param clusterNs 0 if the leader does not know the time yet
    */
   record Pulse(
       Leadership leadership,
       long bootId,
       long sentNs,
+      long leaderNs,
       long clusterNs,
       List<MapDelta> deltas,
       @Nullable PackedMap whole)

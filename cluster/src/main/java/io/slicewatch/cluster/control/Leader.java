@@ -123,7 +123,11 @@ final class Leader {
     Member member = draft.map().member(from.node());
     if (member != null) {
       liveness.heard(member.id(), nowNs);
-      keeper.count(member.id(), heartbeat.clock(), nowNs, feed.map().voters());
+      ControlMessage.Echo echo = heartbeat.echo();
+      if (echo != null && echo.token() == token) {
+        keeper.count(
+            member.id(), heartbeat.clock(), echo.notBeforeNs(), nowNs, feed.map().voters());
+      }
       admit(member, heartbeat.node().withState(true, member.draining()));
       for (CopyCheckpointed report : heartbeat.checkpoints()) {
         draft.set(checkpoints.record(draft.map(), report));

@@ -68,11 +68,19 @@ final class MapFeed {
     List<MapDelta> missed =
         recent.stream().dropWhile(d -> d.fromVersion() != theirVersion).toList();
     if (theirVersion >= map.version() || !missed.isEmpty()) {
-      return new Pulse(leadership, bootId, heartbeat.sentNs(), clusterNs, missed, null);
+      return new Pulse(
+          leadership, bootId, heartbeat.sentNs(), context.monotonicNs(), clusterNs, missed, null);
     }
     if (packed == null) {
       packed = PackedMap.of(map);
     }
-    return new Pulse(leadership, bootId, heartbeat.sentNs(), clusterNs, List.of(), packed);
+    return new Pulse(
+        leadership,
+        bootId,
+        heartbeat.sentNs(),
+        context.monotonicNs(),
+        clusterNs,
+        List.of(),
+        packed);
   }
 }

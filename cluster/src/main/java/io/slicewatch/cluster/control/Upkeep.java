@@ -2,6 +2,7 @@ package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.control.balance.Balancer;
 import io.slicewatch.cluster.control.balance.LoadHistory;
+import io.slicewatch.cluster.control.balance.Loads;
 import io.slicewatch.cluster.control.balance.Plan;
 import io.slicewatch.cluster.control.balance.Repair;
 import io.slicewatch.cluster.control.balance.Sizing;
@@ -121,11 +122,14 @@ final class Upkeep {
     return accept(plan);
   }
 
-  /** Lanes are never removed, so a passing burst must not add any. */
+  /** Lanes are never removed, so a passing burst must not add any. New nodes get theirs at once. */
   private ClusterMap addLanes(ClusterMap map) {
     int missing = Sizing.missingLanes(map, history.loads());
     roundsShortOfLanes = missing > 0 ? roundsShortOfLanes + 1 : 0;
-    if (roundsShortOfLanes < ROUNDS_BEFORE_ADDING_LANES || Changes.isPending(map)) {
+    if (roundsShortOfLanes < ROUNDS_BEFORE_ADDING_LANES) {
+      missing = Sizing.missingLanes(map, Loads.NONE);
+    }
+    if (missing == 0 || Changes.isPending(map)) {
       return map;
     }
     roundsShortOfLanes = 0;

@@ -4,6 +4,7 @@ import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
+import io.slicewatch.cluster.control.ControlMessage.Echo;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Leadership;
 import io.slicewatch.cluster.control.ControlMessage.Learned;
@@ -70,6 +71,8 @@ public final class NodeAgent implements Actor {
   private final List<Address> overrideCallers = new ArrayList<>();
   private @Nullable ClusterMap map;
   private @Nullable Change prepared;
+  private @Nullable Pulse lastPulse;
+  private long lastPulseNs;
   private boolean preparing;
   private boolean admitted;
   private boolean clockLoaded;
@@ -145,6 +148,7 @@ public final class NodeAgent implements Actor {
             map == null ? -1 : map.version(),
             context.monotonicNs(),
             memory.vote(),
+            echo(),
             List.copyOf(checkpoints.values()),
             List.copyOf(shardLoads.values()),
             List.copyOf(laneLoads.values()));
@@ -152,6 +156,14 @@ public final class NodeAgent implements Actor {
     shardLoads.clear();
     laneLoads.clear();
     return heartbeat;
+  }
+
+  private @Nullable Echo echo() {
+    Pulse pulse = lastPulse;
+    return pulse == null
+        ? null
+        : new Echo(
+            pulse.leadership().token(), pulse.leaderNs() + context.monotonicNs() - lastPulseNs);
   }
 
   private void takeCheckpoint(CopyCheckpointed report) {
@@ -169,6 +181,8 @@ public final class NodeAgent implements Actor {
     heardOf(pulse.leadership());
     if (pulse.leadership().equals(link.leadership())) {
       link.answered();
+      lastPulse = pulse;
+      lastPulseNs = context.monotonicNs();
       if (pulse.leadership().node() == self.id()) {
         follower.forget();
       } else if (pulse.clusterNs() != 0) {
@@ -178,7 +192,7 @@ public final class NodeAgent implements Actor {
     boolean newer =
         pulse.whole() != null && (map == null || pulse.whole().version() > map.version());
     learn(newer && pulse.whole() != null ? pulse.whole().unpack() : map, pulse.deltas());
-    if (!clock.isSet()) {
+    if (!clock.isSet() || pulse.clusterNs() == 0) {
       link.hurry();
     }
   }

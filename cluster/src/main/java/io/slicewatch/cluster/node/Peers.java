@@ -18,6 +18,13 @@ final class Peers {
 
   private final Context context;
   private final TreeMap<Integer, String> endpoints = new TreeMap<>();
+
+  /**
+   * If this node starts at a new address, others may have too, and its seeds are newer than its
+   * map. These are the map's addresses, which are passed over until the map has others.
+   */
+  private final Map<Integer, String> vacated = new TreeMap<>();
+
   private List<Integer> voters = List.of();
   private @Nullable ClusterMap newest;
 
@@ -59,9 +66,18 @@ final class Peers {
     if (before != null && before.members().equals(map.members())) {
       return;
     }
+    Member self = map.member(context.self().node());
+    if (before == null && self != null && !self.endpoint().equals(endpoints.get(self.id()))) {
+      map.members().stream()
+          .filter(member -> endpoints.containsKey(member.id()))
+          .forEach(member -> vacated.put(member.id(), member.endpoint()));
+    }
     boolean changed = false;
     for (Member member : map.members()) {
-      changed |= !member.endpoint().equals(endpoints.put(member.id(), member.endpoint()));
+      if (!member.endpoint().equals(vacated.get(member.id()))) {
+        vacated.remove(member.id());
+        changed |= !member.endpoint().equals(endpoints.put(member.id(), member.endpoint()));
+      }
     }
     if (endpoints.size() > map.members().size()) {
       changed |= forgetDeparted(map);

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ControlFaultsTest {
   private static final int STEPS = 60;
   private static final int NOBODY = -1;
+  private static final List<Long> ONCE_FAILED = List.of(34L, 121L, 223L, 334L, 535L);
 
   private final List<String> acknowledged = new ArrayList<>();
   private final List<List<FakeDisk.Image>> images = new ArrayList<>();
@@ -30,7 +31,8 @@ class ControlFaultsTest {
   /** Run more with {@code -Dcontrol.seeds=1000}. */
   static LongStream seeds() {
     long first = Long.getLong("control.first", 0);
-    return LongStream.range(first, first + Long.getLong("control.seeds", 20));
+    LongStream fresh = LongStream.range(first, first + Long.getLong("control.seeds", 15));
+    return LongStream.concat(ONCE_FAILED.stream().mapToLong(seed -> seed), fresh);
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.control.balance;
 
 import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.engine.PositionRange;
 import java.util.Comparator;
 import java.util.List;
 
@@ -9,9 +10,8 @@ import java.util.List;
  * Decides which shards to split and merge, and then has {@link Leveller} even out the nodes.
  *
  * <p>It knows nothing of keys. A shard reports where a split would halve its work, and if one
- * account has most of that work, that position is inside the account. If one slice has, the halving
- * cuts away its neighbours until it is alone on its thread, and the shard then reports that no
- * split would help.
+ * account has most of that work, that position is inside the account. If one slice has, no cut can
+ * share it out, so that slice gets a shard, and with it a thread, to itself.
  *
  * <p>A merged shard is far below every limit at which it would split, so the two cannot alternate.
  */
@@ -28,6 +28,8 @@ public final class Balancer {
 
   private static final long MOST_ROWS_MERGED = MOST_ROWS * 2 / 5;
   private static final double LEAST_CORES_TO_SPLIT = 0.15;
+  private static final double SEQUENTIAL_SHARE = 0.5;
+  private static final double LEAST_CORES_BESIDE_A_SLICE = 0.03;
   private static final double TOO_BUSY = 1.2;
 
   private final Plan plan;
@@ -56,12 +58,12 @@ public final class Balancer {
     balancer.mergeCold();
   }
 
-  /** More threads help only while there are cores for them. */
+  /** If splits do not share the work out, this bound on busy threads is what stops them. */
   private void splitHot() {
     int cores = plan.nodes.stream().mapToInt(Member::cores).sum();
     long busyThreads = 2 * ranges.stream().filter(r -> load(r).cores() > MOST_CORES / 2).count();
     for (Range range : descending(Comparator.comparingDouble(RangeLoad::cores))) {
-      if (load(range).cores() > MOST_CORES && busyThreads < cores && splitByLoad(range)) {
+      if (load(range).cores() > MOST_CORES && busyThreads < 2L * cores && splitByLoad(range)) {
         busyThreads += 2;
       }
     }
@@ -125,9 +127,31 @@ public final class Balancer {
 
   private boolean splitByLoad(Range range) {
     RangeLoad load = load(range);
-    boolean done = load.measuredSeconds() >= SECONDS_TO_JUDGE && split(range, load.loadSplit());
+    if (load.measuredSeconds() < SECONDS_TO_JUDGE) {
+      return false;
+    }
+    if (load.hotShare() >= SEQUENTIAL_SHARE) {
+      return isolate(range);
+    }
+    boolean done = split(range, load.loadSplit());
     if (done) {
       plan.note("split shard %s, which takes %.2f of a core".formatted(range.name(), load.cores()));
+    }
+    return done;
+  }
+
+  private boolean isolate(Range range) {
+    RangeLoad load = load(range);
+    PositionRange positions = range.positions();
+    boolean done =
+        load.cores() * (1 - load.hotShare()) > LEAST_CORES_BESIDE_A_SLICE
+            && positions.first() != positions.last()
+            && positions.contains(load.hotPosition())
+            && plan.isFree(range)
+            && plan.isolate(range);
+    if (done) {
+      count += 2;
+      plan.note("give the busiest slice of shard " + range.name() + " a shard of its own");
     }
     return done;
   }

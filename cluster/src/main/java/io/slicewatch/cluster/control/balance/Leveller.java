@@ -18,13 +18,14 @@ import org.jspecify.annotations.Nullable;
  * would need the same margin the other way, which noise in the measurements does not reach.
  */
 final class Leveller {
-  /** In units of a mean node's load. */
-  private static final double SHARD_MARGIN = 0.12;
+  /** What makes a move worth its cost, in units of a mean node's load. */
+  private record Bar(double margin, double leastSize) {}
+
+  private static final Bar SHARD_BAR = new Bar(0.12, 0.01);
 
   /** Moving a lane makes all its sources reconnect. */
-  private static final double LOG_MARGIN = 0.25;
+  private static final Bar LOG_BAR = new Bar(0.25, 0.08);
 
-  private static final double LEAST_SIZE_WORTH_MOVING = 0.01;
   private static final int TAKERS_TRIED = 12;
   private static final int MOST_GIVERS_A_ROUND = 32;
 
@@ -107,7 +108,7 @@ final class Leveller {
     if (!plan.canPair(taker.id(), range.copies().get(1 - here).node())) {
       return;
     }
-    double gain = gain(giver, taker, plan.weightOf(range), SHARD_MARGIN);
+    double gain = gain(giver, taker, plan.weightOf(range), SHARD_BAR);
     if (gain > 0 && !plan.hasRoom(taker)) {
       blocked = true;
       return;
@@ -127,12 +128,12 @@ final class Leveller {
     int primary = log.open().holders().get(0);
     int backup = log.open().holders().get(1);
     if (giver.id() == backup) {
-      offerLog(log, gain(giver, taker, Weight.ofBackup(load), LOG_MARGIN), primary, taker.id());
+      offerLog(log, gain(giver, taker, Weight.ofBackup(load), LOG_BAR), primary, taker.id());
     } else if (taker.id() == backup) {
       Weight swapped = Weight.ofPrimary(load).plus(Weight.ofBackup(load).times(-1));
-      offerLog(log, gain(giver, taker, swapped, LOG_MARGIN), backup, primary);
+      offerLog(log, gain(giver, taker, swapped, LOG_BAR), backup, primary);
     } else {
-      offerLog(log, gain(giver, taker, Weight.ofPrimary(load), LOG_MARGIN), taker.id(), backup);
+      offerLog(log, gain(giver, taker, Weight.ofPrimary(load), LOG_BAR), taker.id(), backup);
     }
   }
 
@@ -159,12 +160,12 @@ final class Leveller {
   }
 
   /** The fall in strain beyond the margin. */
-  private double gain(Member giver, Member taker, Weight weight, double margin) {
+  private double gain(Member giver, Member taker, Weight weight, Bar bar) {
     double size = pressure.size(giver, weight);
-    if (giver.id() == taker.id() || size < LEAST_SIZE_WORTH_MOVING) {
+    if (giver.id() == taker.id() || size < bar.leastSize) {
       return 0;
     }
     double fall = -pressure.cost(giver, weight.times(-1)) - pressure.cost(taker, weight);
-    return fall - 2 * margin * size * pressure.importance(giver);
+    return fall - 2 * bar.margin * size * pressure.importance(giver);
   }
 }

@@ -99,13 +99,16 @@ public final class LoadHistory {
   }
 
   private static RangeLoad update(RangeLoad old, ShardLoad now) {
-    double cores = smooth(old.cores(), now.cores());
+    // A guess is far worse than one report.
+    double cores = old.measuredSeconds() == 0 ? now.cores() : smooth(old.cores(), now.cores());
     return new RangeLoad(
         cores,
         now.rows(),
         now.bytes(),
         now.loadSplit(),
         now.rowSplit(),
+        now.hotPosition(),
+        now.hotPositionShare(),
         old.measuredSeconds() + 1,
         cores < COLD_CORES ? old.coldSeconds() + 1 : 0);
   }

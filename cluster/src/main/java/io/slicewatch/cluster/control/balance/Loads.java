@@ -13,6 +13,7 @@ public record Loads(Map<PositionRange, RangeLoad> ranges, Map<Integer, LaneLoad>
    *
    * @param loadSplit a split after this position halves the work; the last position if none would
    * @param rowSplit the same for rows
+   * @param hotShare the share of the work that is at the one position {@code hotPosition}
    * @param measuredSeconds 0 while this is a guess from the ranges that it was made from
    * @param coldSeconds for how long it has had next to no work
    */
@@ -22,11 +23,13 @@ public record Loads(Map<PositionRange, RangeLoad> ranges, Map<Integer, LaneLoad>
       long bytes,
       long loadSplit,
       long rowSplit,
+      long hotPosition,
+      double hotShare,
       int measuredSeconds,
       int coldSeconds) {
 
     static RangeLoad guess(double cores, long rows, long bytes) {
-      return new RangeLoad(cores, rows, bytes, 0, 0, 0, 0);
+      return new RangeLoad(cores, rows, bytes, 0, 0, 0, 0, 0, 0);
     }
   }
 

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,14 @@ public final class Plan {
    */
   private static final double DETOUR = 1.4;
 
+  /** How much dearer a node is for a copy if it already has all the twins of the other's. */
+  private static final double SAME_TWIN_PENALTY = 0.1;
+
+  private static final double FULL_SHARD_BYTES = 70.0 * Balancer.MOST_ROWS;
+  private static final double LEAST_EFFORT = 0.25;
+
+  private record Part(PositionRange positions, Weight weight) {}
+
   final Loads loads;
   final Pressure pressure;
 
@@ -36,7 +45,8 @@ public final class Plan {
   final List<Member> nodes;
 
   private final LogPlacement pairing;
-  private final Map<Integer, Integer> loading = new HashMap<>();
+  private final Map<Integer, Double> loading = new HashMap<>();
+  private final Map<Integer, List<Integer>> twinsByNode = new HashMap<>();
   private final Set<PositionRange> touched = new HashSet<>();
   private final List<String> notes = new ArrayList<>();
   private ClusterMap map;
@@ -49,7 +59,11 @@ public final class Plan {
     this.pairing = new LogPlacement(map.members().stream().filter(m -> !m.draining()).toList());
     map.shards().stream()
         .filter(copy -> !copy.live())
-        .forEach(copy -> loading.merge(copy.node(), 1, Integer::sum));
+        .forEach(copy ->
+            loading.merge(
+                copy.node(), effort(Weight.of(loads.of(Range.positionsOf(copy)))), Double::sum));
+    Range.of(map)
+        .forEach(range -> pair(range.copies().get(0).node(), range.copies().get(1).node()));
   }
 
   public ClusterMap map() {
@@ -63,11 +77,11 @@ public final class Plan {
 
   /** Adds a log on the two nodes that can best take it. Tells whether there were two. */
   public boolean addLog(int id, long fromNs) {
-    Member primary = cheapest(Weight.ofPrimary(loads.ofLog(id)), _ -> true);
+    Member primary = cheapest(Weight.ofPrimary(loads.ofLog(id)), NOBODY, _ -> true);
     Member backup =
         primary == null
             ? null
-            : cheapest(Weight.ofBackup(loads.ofLog(id)), node -> canPair(node.id(), primary.id()));
+            : cheapest(Weight.ofBackup(loads.ofLog(id)), primary.id(), _ -> true);
     if (primary == null || backup == null) {
       return false;
     }
@@ -97,7 +111,16 @@ public final class Plan {
 
   /** Loading a copy takes most of a core, so a node loads only a few at a time. */
   boolean hasRoom(Member node) {
-    return loading.getOrDefault(node.id(), 0) < Math.clamp(node.cores() / 2, 1, 4);
+    return loading.getOrDefault(node.id(), 0.0) + LEAST_EFFORT
+        <= Math.clamp(node.cores() / 2, 1, 4);
+  }
+
+  /** The work of loading a copy and catching up, where 1 is that for a full or a busy shard. */
+  private static double effort(Weight weight) {
+    return Math.clamp(
+        Math.max(weight.bytes() / FULL_SHARD_BYTES, weight.cores() / Balancer.MOST_CORES),
+        LEAST_EFFORT,
+        1);
   }
 
   Weight weightOf(Range range) {
@@ -106,25 +129,25 @@ public final class Plan {
 
   /** The best node for the twin of a copy, or null if the good ones are busy or there is none. */
   @Nullable Member homeFor(Weight weight, int twin) {
-    Member best = cheapest(weight, node -> canPair(node.id(), twin));
+    Member best = cheapest(weight, twin, _ -> true);
     if (best == null || hasRoom(best)) {
       return best;
     }
-    Member free = cheapest(weight, node -> canPair(node.id(), twin) && hasRoom(node));
+    Member free = cheapest(weight, twin, this::hasRoom);
     return free != null && pressure.cost(free, weight) <= DETOUR * pressure.cost(best, weight)
         ? free
         : null;
   }
 
-  /** Ties are broken differently for each copy, so that a node's twins are on many others. */
-  @Nullable Member cheapest(Weight weight, Predicate<Member> allowed) {
+  /** Leans towards spreading a node's twins over many others, which then share its rebuilding. */
+  @Nullable Member cheapest(Weight weight, int twin, Predicate<Member> allowed) {
     Member best = null;
     double bestCost = Double.MAX_VALUE;
-    long salt = map.control().nextCopy() + map.logs().size() + 1;
+    List<Integer> usual = twinsByNode.getOrDefault(twin, List.of());
     for (Member node : nodes) {
-      long mixed = (node.id() + 1L) * salt * 0x9E3779B97F4A7C15L;
-      double cost = pressure.cost(node, weight) * (1 + 1e-9 * (double) (mixed >>> 54));
-      if (cost < bestCost && allowed.test(node)) {
+      double share = Collections.frequency(usual, node.id()) / (usual.size() + 1.0);
+      double cost = pressure.cost(node, weight) * (1 + SAME_TWIN_PENALTY * share);
+      if (cost < bestCost && canPair(node.id(), twin) && allowed.test(node)) {
         best = node;
         bestCost = cost;
       }
@@ -132,14 +155,22 @@ public final class Plan {
     return best;
   }
 
-  void addCopy(PositionRange positions, Weight weight, int node, boolean founding) {
+  void addCopy(PositionRange positions, Weight weight, int node, int twin, boolean founding) {
     long id = map.control().nextCopy();
     map =
         map.with(
             new ShardCopy(id, node, positions.first(), positions.last(), founding, false, false));
     pressure.add(node, weight);
-    loading.merge(node, 1, Integer::sum);
+    loading.merge(node, effort(weight), Double::sum);
+    pair(node, twin);
     touched.add(positions);
+  }
+
+  private void pair(int node, int twin) {
+    if (twin != NOBODY) {
+      twinsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(twin);
+      twinsByNode.computeIfAbsent(twin, _ -> new ArrayList<>()).add(node);
+    }
   }
 
   /** A copy that never became live is of no use to its replacement, and goes at once. */
@@ -156,7 +187,7 @@ public final class Plan {
 
   void move(Range range, ShardCopy copy, int node) {
     letGo(copy);
-    addCopy(range.positions(), weightOf(range), node, false);
+    addCopy(range.positions(), weightOf(range), node, NOBODY, false);
   }
 
   void moveLog(LogChain log, int primary, int backup) {
@@ -173,26 +204,44 @@ public final class Plan {
   boolean split(Range range, long position) {
     PositionRange whole = range.positions();
     RangeLoad load = loads.of(whole);
+    Weight half = Weight.of(RangeLoad.guess(load.cores() / 2, 0, load.bytes() / 2));
     return replace(
         List.of(range),
         List.of(
-            new PositionRange(whole.first(), position),
-            new PositionRange(position + 1, whole.last())),
-        Weight.of(RangeLoad.guess(load.cores() / 2, 0, load.bytes() / 2)));
+            new Part(whole.below(position + 1), half), new Part(whole.from(position + 1), half)));
+  }
+
+  /** Gives a range's hottest position a range of its own, if nodes have room. */
+  boolean isolate(Range range) {
+    PositionRange whole = range.positions();
+    RangeLoad load = loads.of(whole);
+    long position = load.hotPosition();
+    Weight hot = Weight.of(RangeLoad.guess(load.cores() * load.hotShare(), 0, 0));
+    Weight side =
+        Weight.of(RangeLoad.guess(load.cores() * (1 - load.hotShare()) / 2, 0, load.bytes() / 2));
+    List<Part> parts =
+        new ArrayList<>(List.of(new Part(new PositionRange(position, position), hot)));
+    if (position != whole.first()) {
+      parts.add(new Part(whole.below(position), side));
+    }
+    if (position != whole.last()) {
+      parts.add(new Part(whole.from(position + 1), side));
+    }
+    return replace(List.of(range), parts);
   }
 
   /** Merges two neighbours, if nodes have room. */
   boolean merge(Range lower, Range upper) {
     RangeLoad low = loads.of(lower.positions());
     RangeLoad high = loads.of(upper.positions());
+    Weight both =
+        Weight.of(RangeLoad.guess(low.cores() + high.cores(), 0, low.bytes() + high.bytes()));
     return replace(
-        List.of(lower, upper),
-        List.of(new PositionRange(lower.positions().first(), upper.positions().last())),
-        Weight.of(RangeLoad.guess(low.cores() + high.cores(), 0, low.bytes() + high.bytes())));
+        List.of(lower, upper), List.of(new Part(lower.positions().join(upper.positions()), both)));
   }
 
   /** Each new range goes where it costs least, but stays near its rows unless that costs more. */
-  private boolean replace(List<Range> old, List<PositionRange> made, Weight each) {
+  private boolean replace(List<Range> old, List<Part> made) {
     List<ShardCopy> copies = old.stream().flatMap(range -> range.copies().stream()).toList();
     List<Member> hosts = copies.stream().map(copy -> member(copy.node())).toList();
     if (!hosts.stream().allMatch(host -> host.available() && hasRoom(host))
@@ -200,17 +249,17 @@ public final class Plan {
       return false;
     }
     copies.forEach(this::letGo);
-    for (PositionRange positions : made) {
+    for (Part part : made) {
+      Weight each = part.weight;
       int twin = NOBODY;
       for (int i = 0; i < 2; i++) {
-        int other = twin;
-        Member near = cheapest(each, node -> hosts.contains(node) && canPair(node.id(), other));
-        Member far = cheapest(each, node -> hasRoom(node) && canPair(node.id(), other));
+        Member near = cheapest(each, twin, hosts::contains);
+        Member far = cheapest(each, twin, this::hasRoom);
         Member home = Objects.requireNonNull(near);
         if (far != null && pressure.cost(far, each) * 1.1 < pressure.cost(home, each)) {
           home = far;
         }
-        addCopy(positions, each, home.id(), false);
+        addCopy(part.positions, each, home.id(), twin, false);
         twin = home.id();
       }
     }

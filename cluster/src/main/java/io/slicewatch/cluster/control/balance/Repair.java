@@ -86,7 +86,7 @@ public final class Repair {
         return plan.nodes.stream().anyMatch(node -> plan.canPair(node.id(), other));
       }
       plan.letGo(copy);
-      plan.addCopy(range.positions(), weight, home.id(), founding);
+      plan.addCopy(range.positions(), weight, home.id(), twin, founding);
       plan.note(
           "%s shard %s from node %d on node %d"
               .formatted(

@@ -35,24 +35,25 @@ public final class Sizing {
   /** Gives a map its first logs and shards, if it has two members that can hold them. */
   public static ClusterMap layOut(ClusterMap map) {
     Plan plan = new Plan(map, Loads.NONE);
-    if (!plan.addLog(LogChain.VERDICTS, 0)) {
+    if (plan.nodes.stream()
+        .noneMatch(node -> plan.canPair(node.id(), plan.nodes.getFirst().id()))) {
       return map;
-    }
-    int lanes = leastLanes(map);
-    for (int lane = 0; lane < lanes; lane++) {
-      plan.addLog(lane, 0);
     }
     int count = leastRanges(map);
     Weight idle = Weight.of(Loads.NONE.of(PositionRange.ALL));
     for (int i = 0; i < count; i++) {
       int twin = Plan.NOBODY;
       for (int copy = 0; copy < 2; copy++) {
-        int other = twin;
-        Member home = plan.cheapest(idle, node -> plan.canPair(node.id(), other));
-        twin = Objects.requireNonNull(home).id();
-        plan.addCopy(PositionRange.part(i, count), idle, twin, true);
+        int home = Objects.requireNonNull(plan.cheapest(idle, twin, _ -> true)).id();
+        plan.addCopy(PositionRange.part(i, count), idle, home, twin, true);
+        twin = home;
       }
     }
+    int lanes = leastLanes(map);
+    for (int lane = 0; lane < lanes; lane++) {
+      plan.addLog(lane, 0);
+    }
+    plan.addLog(LogChain.VERDICTS, 0);
     return plan.map();
   }
 

@@ -27,7 +27,7 @@ record Weight(double cores, double bytes, double connections) {
   }
 
   static Weight ofBackup(LaneLoad load) {
-    return new Weight((load.cpuCores() + IDLE_CORES) * BACKUP_SHARE, 0, 0);
+    return new Weight(load.cpuCores() * BACKUP_SHARE + IDLE_CORES / 10, 0, 0);
   }
 
   Weight plus(Weight other) {

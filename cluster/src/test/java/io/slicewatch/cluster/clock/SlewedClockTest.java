@@ -1,0 +1,38 @@
+package io.slicewatch.cluster.clock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class SlewedClockTest {
+  private static final long MS = 1_000_000;
+
+  private long monotonicNs;
+  private final SlewedClock clock = new SlewedClock(() -> monotonicNs);
+
+  @Test
+  void neverGoesBackWhereverItIsAimed() {
+    SplittableRandom random = new SplittableRandom(1);
+    clock.aimAt(0);
+    for (int i = 0; i < 10_000; i++) {
+      long beforeNs = clock.nowNs();
+      clock.aimAt(random.nextLong() >> random.nextInt(20, 60));
+      monotonicNs += random.nextLong(100 * MS);
+      assertThat(clock.nowNs()).isGreaterThanOrEqualTo(beforeNs);
+    }
+  }
+
+  @Test
+  void aReadingThatWasHeldUpOneWayDoesNotMoveIt() {
+    ClockFollower follower = new ClockFollower(clock);
+    monotonicNs = MS;
+    follower.read(0, 500 * MS + MS / 2, monotonicNs);
+    for (int i = 0; i < 20; i++) {
+      long sentNs = monotonicNs;
+      monotonicNs += 800 * MS;
+      follower.read(sentNs, 500 * MS + monotonicNs - MS, monotonicNs);
+    }
+    assertThat(clock.nowNs() - monotonicNs).isEqualTo(500 * MS);
+  }
+}

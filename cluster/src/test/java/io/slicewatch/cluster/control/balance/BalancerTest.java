@@ -1,0 +1,150 @@
+package io.slicewatch.cluster.control.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.engine.PositionRange;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BalancerTest {
+  private static final PositionRange ALL = PositionRange.ALL;
+
+  @ParameterizedTest
+  @CsvSource({"2,2,4", "3,1,1", "3,3,10", "4,4,4", "6,6,4", "12,2,1", "40,8,1"})
+  void aNewIdleClusterIsEvenAndStaysPut(int nodes, int machines, int cores) {
+    Model model = new Model(1, nodes, machines, cores);
+    assertThat(model.decisionsIn(100)).isEmpty();
+    assertThat(machines == 1 || model.twinsAreOnTwoMachines()).isTrue();
+    assertThat(model.map.members()).allMatch(node -> !model.copiesOn(node.id()).isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,4,4", "2,4,4", "3,6,4", "4,6,4", "5,3,8", "6,32,1", "7,16,2"})
+  void aHotAccountIsSplitInsideAndTheNodesEndEven(int seed, int nodes, int cores) {
+    Model model = new Model(seed, nodes, nodes, cores);
+    double work = 0.25 * nodes * cores;
+    model.spread(ALL, 0.7 * work, 2e6);
+    model.addHotAccount(0.3 * work, 1e6);
+    model.map.lanes().forEach(lane -> model.laneCores.put(lane.id(), 0.1));
+    model.run(120);
+
+    assertThat(model.busiest()).isLessThan(1.25);
+    assertThat(Range.of(model.map))
+        .anyMatch(
+            r -> r.positions().first() >>> Integer.SIZE == Model.HOT_ACCOUNT >>> Integer.SIZE);
+    assertThat(model.decisionsIn(300).size()).as("%s", model.notes).isLessThan(nodes / 2 + 1);
+  }
+
+  @Test
+  void aSequentialSliceEndsAloneOnItsThreadAndIsThenLeftInPeace() {
+    Model model = new Model(1, 4, 4, 2);
+    model.spread(ALL, 1.2, 1e6);
+    model.addSequentialSlice(Model.HOT_ACCOUNT, 0.9);
+    model.run(120);
+
+    Range hot =
+        Range.of(model.map).stream()
+            .filter(r -> r.positions().contains(Model.HOT_ACCOUNT))
+            .findAny()
+            .orElseThrow();
+    assertThat(model.cores(hot.positions())).isLessThan(1.0);
+    assertThat(hot.copies()).allMatch(copy -> model.coresOn(copy.node()) < 1.3);
+    assertThat(model.decisionsIn(200)).isEmpty();
+  }
+
+  @Test
+  void shardsSplitByRowsAndMergeAgainWhenTheRowsAreGone() {
+    Model model = new Model(1, 4, 4, 4);
+    int first = Range.of(model.map).size();
+    model.spread(ALL, 1, 140e6);
+    model.addHotAccount(0.4, 60e6);
+    model.run(240);
+    assertThat(Range.of(model.map)).allMatch(r -> model.rows(r.positions()) <= Balancer.MOST_ROWS);
+    assertThat(model.decisionsIn(100)).isEmpty();
+
+    model.clearLoad();
+    model.run(400);
+    assertThat(Range.of(model.map)).hasSize(first);
+    assertThat(model.decisionsIn(100)).isEmpty();
+  }
+
+  @Test
+  void memoryIsEvenedOutWhenItIsWhatRunsShort() {
+    Model model = new Model(1, 4, 4, 1);
+    model.spread(PositionRange.part(0, 4), 0.01, 60e6);
+    model.run(300);
+    for (Member node : model.map.members()) {
+      long rows =
+          model.copiesOn(node.id()).stream().mapToLong(c -> model.rows(Range.positionsOf(c))).sum();
+      assertThat(rows).isLessThan((long) (1.25 * 30e6));
+    }
+  }
+
+  @Test
+  void nodesThatJoinTakeTheirShareAndNodesThatDrainGiveItBack() {
+    Model model = new Model(1, 3, 3, 4);
+    model.spread(ALL, 3, 30e6);
+    model.run(60);
+    List<Integer> joined = List.of(model.join("a", 4), model.join("b", 4), model.join("c", 8));
+    model.run(120);
+    assertThat(model.busiest()).isLessThan(1.25);
+    assertThat(model.coresOn(joined.get(2))).isGreaterThan(1.5 * model.coresOn(joined.get(0)));
+
+    joined.forEach(node -> model.setState(node, true, true));
+    model.run(120);
+    assertThat(joined).allMatch(node -> model.copiesOn(node).isEmpty());
+    assertThat(model.busiest()).isLessThan(1.25);
+  }
+
+  @Test
+  void busyLanesMoveApart() {
+    Model model = new Model(1, 4, 4, 2);
+    model.map.lanes().stream()
+        .filter(lane -> lane.primary().node() == 0)
+        .forEach(lane -> model.laneCores.put(lane.id(), 0.6));
+    model.run(60);
+    assertThat(model.map.members()).allMatch(node -> model.coresOn(node.id()) < 0.7);
+  }
+
+  @Test
+  void theCopiesOfALostMachineAreRebuiltOnTheOthersAFewAtATime() {
+    Model model = new Model(1, 9, 3, 2);
+    model.spread(ALL, 2, 60e6);
+    model.run(90);
+    List.of(0, 3, 6).forEach(node -> model.setState(node, false, false));
+    for (int second = 0; second < 60; second++) {
+      model.run(1);
+      assertThat(model.map.members())
+          .allMatch(node -> model.copiesOn(node.id()).stream().filter(c -> !c.live()).count() <= 2);
+    }
+    assertThat(Range.of(model.map)).allMatch(range -> range.runningCopies(model.map) >= 2);
+    assertThat(model.twinsAreOnTwoMachines()).isTrue();
+  }
+
+  @Test
+  void twinsMoveApartOnceThereIsASecondMachine() {
+    Model model = new Model(1, 3, 1, 2);
+    model.run(10);
+    model.join("another", 2);
+    model.run(90);
+    assertThat(model.twinsAreOnTwoMachines()).isTrue();
+    assertThat(model.decisionsIn(100)).isEmpty();
+  }
+
+  @Test
+  void lanesAreAddedForConnectionsButNotForASmallLoad() {
+    Model model = new Model(1, 3, 3, 1);
+    assertThat(Sizing.missingLanes(model.map, lanesWith(1_000))).isZero();
+    assertThat(Sizing.missingLanes(model.map, lanesWith(10_000))).isEqualTo(3);
+  }
+
+  private static Loads lanesWith(int connections) {
+    LaneLoad each = new LaneLoad(0, 0.1, 0, connections);
+    return new Loads(Map.of(), Map.of(0, each, 1, each, 2, each));
+  }
+}

@@ -1,0 +1,244 @@
+package io.slicewatch.cluster.control.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.shard.ShardLoad;
+import io.slicewatch.engine.PositionRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * A cluster reduced to what the balancer sees. Work and rows lie at points among the positions,
+ * reports are noisy, and a new copy takes a few seconds to become live.
+ */
+final class Model {
+  static final long HOT_ACCOUNT = 0x5000_0000L << Integer.SIZE;
+
+  private static final int SECONDS_TO_LOAD = 3;
+  private static final int BYTES_A_ROW = 70;
+  private static final double NOISE = 0.2;
+
+  private record Point(double cores, double rows) {}
+
+  private record Truth(
+      double cores, long rows, long loadSplit, long rowSplit, long hotPosition, double hotCores) {}
+
+  final List<String> notes = new ArrayList<>();
+  final Map<Integer, Double> laneCores = new HashMap<>();
+  ClusterMap map;
+
+  private final SplittableRandom random;
+  private final TreeMap<Long, Point> points = new TreeMap<>(Long::compareUnsigned);
+  private final LoadHistory history = new LoadHistory();
+  private final Map<Long, Integer> ages = new HashMap<>();
+  private final Map<PositionRange, Truth> truths = new HashMap<>();
+
+  Model(long seed, int nodes, int machines, int cores) {
+    random = new SplittableRandom(seed);
+    map =
+        ClusterMap.empty(Settings.defaults(1))
+            .with(new Change(0, Map.of(), true, 0, Set.of(), true));
+    for (int node = 0; node < nodes; node++) {
+      join("m" + node % machines, cores);
+    }
+    map = Sizing.layOut(map);
+  }
+
+  int join(String machine, int cores) {
+    int id = map.control().nextNode();
+    map = map.with(Member.of(id, "node-" + id, machine, cores, cores * (4L << 30)));
+    return id;
+  }
+
+  void setState(int node, boolean up, boolean draining) {
+    map = map.with(member(node).withState(up, draining));
+  }
+
+  Member member(int node) {
+    return Objects.requireNonNull(map.member(node));
+  }
+
+  /** Adds work and rows, for one copy, spread over a range. */
+  void spread(PositionRange range, double cores, double rows) {
+    int count = 8_000;
+    for (int i = 0; i < count; i++) {
+      long offset = Long.remainderUnsigned(random.nextLong(), range.last() - range.first());
+      points.put(range.first() + offset, new Point(cores / count, rows / count));
+    }
+  }
+
+  void addHotAccount(double cores, double rows) {
+    spread(new PositionRange(HOT_ACCOUNT, HOT_ACCOUNT + 0xFFFF_FFFFL), cores, rows);
+  }
+
+  void addSequentialSlice(long position, double cores) {
+    points.put(position, new Point(cores, 1));
+  }
+
+  void clearLoad() {
+    points.clear();
+  }
+
+  void run(int seconds) {
+    truths.clear();
+    for (int i = 0; i < seconds; i++) {
+      step();
+    }
+  }
+
+  /** Runs on, and returns what was decided meanwhile. */
+  List<String> decisionsIn(int seconds) {
+    notes.clear();
+    run(seconds);
+    return notes;
+  }
+
+  private void step() {
+    for (ShardCopy copy : map.shards()) {
+      if (map.isUp(copy.node()) && ages.merge(copy.id(), 1, Integer::sum) >= SECONDS_TO_LOAD) {
+        map = map.with(copy.withState(true, copy.leaving()));
+        history.record(map, report(copy));
+      }
+    }
+    for (LogChain log : map.logs()) {
+      List<Integer> wanted = log.candidates().subList(0, 2);
+      if (!wanted.equals(log.open().holders())) {
+        map = map.with(log.continuedBy(new Segment(log.open().epoch() + 1, 0, wanted, List.of())));
+      }
+      history.record(new LaneLoad(log.id(), noisy(laneCores.getOrDefault(log.id(), 0.0)), 0, 0));
+    }
+    history.advance(map);
+    Plan plan = new Plan(map, history.loads());
+    Repair.finishMoves(plan, _ -> true);
+    if (!Repair.replaceCopies(plan, node -> !map.isUp(node))) {
+      Balancer.balance(plan);
+    }
+    check(plan.map());
+    notes.addAll(plan.notes());
+    map = plan.map();
+  }
+
+  /** The ranges still cover every position, and no decision has cost one a running copy. */
+  private void check(ClusterMap next) {
+    long expected = 0;
+    boolean whole = Range.of(map).stream().allMatch(range -> range.runningCopies(map) >= 2);
+    for (Range range : Range.of(next)) {
+      assertThat(range.positions().first()).isEqualTo(expected);
+      assertThat(range.copies()).hasSize(2);
+      assertThat(range.copies().get(0).node()).isNotEqualTo(range.copies().get(1).node());
+      assertThat(!whole || range.runningCopies(next) >= 2).isTrue();
+      expected = range.positions().last() + 1;
+    }
+    assertThat(expected).isZero();
+  }
+
+  private ShardLoad report(ShardCopy copy) {
+    Truth truth = truths.computeIfAbsent(Range.positionsOf(copy), this::truthOf);
+    return new ShardLoad(
+        copy.id(),
+        noisy(truth.cores),
+        0,
+        truth.rows,
+        truth.rows * BYTES_A_ROW,
+        0,
+        truth.loadSplit,
+        truth.rowSplit,
+        truth.hotPosition,
+        truth.hotCores / Math.max(1e-9, truth.cores),
+        List.of());
+  }
+
+  private Truth truthOf(PositionRange range) {
+    Map.Entry<Long, Point> hottest =
+        within(range).entrySet().stream()
+            .max(Comparator.comparingDouble(point -> point.getValue().cores))
+            .orElse(Map.entry(range.first(), new Point(0, 0)));
+    return new Truth(
+        cores(range),
+        rows(range),
+        halve(range, Point::cores),
+        halve(range, Point::rows),
+        hottest.getKey(),
+        hottest.getValue().cores);
+  }
+
+  private double noisy(double cores) {
+    return Math.min(1, cores * (1 + random.nextDouble(-NOISE, NOISE)));
+  }
+
+  /** The most even cut, or the last position if even that leaves nine tenths on one side. */
+  private long halve(PositionRange range, ToDoubleFunction<Point> measure) {
+    double total = total(range, measure);
+    double below = 0;
+    double bestSmaller = total / 10;
+    long best = range.last();
+    for (Map.Entry<Long, Point> point : within(range).entrySet()) {
+      below += measure.applyAsDouble(point.getValue());
+      if (Math.min(below, total - below) > bestSmaller) {
+        bestSmaller = Math.min(below, total - below);
+        best = point.getKey();
+      }
+    }
+    return best;
+  }
+
+  double cores(PositionRange range) {
+    return total(range, Point::cores);
+  }
+
+  long rows(PositionRange range) {
+    return (long) total(range, Point::rows);
+  }
+
+  private double total(PositionRange range, ToDoubleFunction<Point> measure) {
+    return within(range).values().stream().mapToDouble(measure).sum();
+  }
+
+  private Map<Long, Point> within(PositionRange range) {
+    return points.subMap(range.first(), true, range.last(), true);
+  }
+
+  double coresOn(int node) {
+    double lanes =
+        map.lanes().stream()
+            .filter(lane -> lane.primary().node() == node)
+            .mapToDouble(lane -> laneCores.getOrDefault(lane.id(), 0.0))
+            .sum();
+    return lanes + copiesOn(node).stream().mapToDouble(c -> cores(Range.positionsOf(c))).sum();
+  }
+
+  List<ShardCopy> copiesOn(int node) {
+    return map.shards().stream().filter(copy -> copy.node() == node).toList();
+  }
+
+  /** The busiest node's true share of its CPU, over the mean. */
+  double busiest() {
+    List<Member> nodes = map.members().stream().filter(Member::available).toList();
+    double mean =
+        nodes.stream().mapToDouble(node -> coresOn(node.id())).sum()
+            / nodes.stream().mapToInt(Member::cores).sum();
+    return nodes.stream().mapToDouble(n -> coresOn(n.id()) / n.cores()).max().orElseThrow() / mean;
+  }
+
+  boolean twinsAreOnTwoMachines() {
+    return Range.of(map).stream()
+        .allMatch(range ->
+            range.copies().stream().map(c -> member(c.node()).machine()).distinct().count() == 2);
+  }
+}
