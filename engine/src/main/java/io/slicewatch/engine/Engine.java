@@ -30,7 +30,10 @@ public interface Engine extends Instances, AutoCloseable {
   /** Applies events to some of the rules, firing each rule's earlier timers before each event. */
   void apply(EventBlock block, BitSet rules);
 
-  /** Applies news of a gap to some of the rules, at its place among their events. */
+  /**
+   * Applies news of a gap to some of the rules, at its place among their events. A notice that
+   * reaches no rule must still be given, at any time and with none, for rules that come later.
+   */
   void apply(GapNotice notice, BitSet rules);
 
   /** Fires some rules' timers up to and including a time, which becomes their cut if later. */

@@ -27,6 +27,9 @@ public interface GapHooks {
   /** A lost or late event touches the engine's range. Earlier timers have fired. */
   void lost(Route route, EventBlock block, int event);
 
+  /** Hears of a notice in any order and any number of times, for rules that are yet to come. */
+  void foresee(GapNotice notice);
+
   /** A notice has reached its place. Earlier timers have fired. */
   void notice(int rule, GapNotice notice);
 
@@ -54,4 +57,7 @@ public interface GapHooks {
 
   /** Returns a hash of what is held for a rule, or 0 if nothing is. */
   long digest(int rule);
+
+  /** Returns about how much of the heap is held. */
+  long bytes();
 }

@@ -73,9 +73,35 @@ public final class Interpreter {
     }
   }
 
+  /**
+   * Returns the live instances that the next event matches and whose state names it, and the
+   * binding that it would create. Earlier deadlines fire, and the event is not applied.
+   */
+  public Set<Map<String, String>> concernedBy(TraceEvent event) {
+    advance(event.timeNs() - 1);
+    Set<Map<String, String>> concerned = new HashSet<>();
+    for (Trigger trigger : rule.triggers()) {
+      if (trigger.event().equals(event.type())) {
+        instances.forEach((binding, instance) -> {
+          if (contains(binding, event.binding(trigger))
+              && !instance.overflowed
+              && !lines(instance, trigger).isEmpty()) {
+            concerned.add(binding);
+          }
+        });
+      }
+    }
+    Interpreter after = new Interpreter(rule);
+    after.instances.putAll(instances);
+    after.apply(event);
+    after.instances.keySet().stream()
+        .filter(binding -> !instances.containsKey(binding))
+        .forEach(concerned::add);
+    return concerned;
+  }
+
   private void apply(TraceEvent event, Trigger trigger) {
-    Map<String, String> binding = new HashMap<>();
-    trigger.fieldByParameter().forEach((name, key) -> binding.put(name, (String) event.field(key)));
+    Map<String, String> binding = event.binding(trigger);
     boolean copies = levels.contains(binding.keySet()) && !instances.containsKey(binding);
     Instance original = copies ? largestInside(binding) : null;
     for (Map<String, String> other : matching(binding)) {
@@ -153,11 +179,13 @@ public final class Interpreter {
   }
 
   private Step on(Map<String, String> binding, Instance old, TraceEvent event, Trigger trigger) {
-    List<Transition> lines =
-        rule.states().get(old.state).on().stream()
-            .filter(line -> line.triggers().contains(trigger))
-            .toList();
-    return step(binding, old, lines, event.fields(), event.timeNs());
+    return step(binding, old, lines(old, trigger), event.fields(), event.timeNs());
+  }
+
+  private List<Transition> lines(Instance instance, Trigger trigger) {
+    return rule.states().get(instance.state).on().stream()
+        .filter(line -> line.triggers().contains(trigger))
+        .toList();
   }
 
   private Step step(

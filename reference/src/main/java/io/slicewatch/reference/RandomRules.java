@@ -6,6 +6,7 @@ import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,7 +15,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Writes random rule files that compile. The rules of one file share its event types, and have up
- * to three levels, events at no level, readers, variables, overflow and guarded timers.
+ * to three levels, events at no level, readers, variables, overflow, guarded and computed timers,
+ * renamed keys and one-line forms.
  */
 public final class RandomRules {
   private static final List<String> KEYS = List.of("a", "b", "c");
@@ -108,29 +110,54 @@ public final class RandomRules {
   /** One attempt at a rule. */
   private final class Draft {
     private final List<String> parameters =
-        new ArrayList<>(random.nextBoolean() ? keys : someKeys());
+        new ArrayList<>(new LinkedHashSet<>(random.nextBoolean() ? keys : someKeys()));
     private final Map<String, FieldType> variables = new LinkedHashMap<>();
     private final List<String> usable = new ArrayList<>();
     private final List<String> readers = new ArrayList<>();
     private final int stateCount = random.nextInt(1, 6);
     private final boolean arithmetic = random.nextBoolean();
+
+    /** Whether the rule keeps a time in the variable {@code t}, and computes deadlines. */
+    private final boolean tellsTime = random.nextInt(4) == 0;
+
     private int failures;
 
     String write(String name) {
-      if (parameters.size() == 2 && parameters.getFirst().equals(parameters.getLast())) {
-        parameters.removeLast();
-      }
       Collections.shuffle(parameters, random);
-      events.forEach((event, fields) -> {
-        if (parameters.stream().anyMatch(fields::containsKey)) {
-          usable.add(event);
-        }
-        if (fields.keySet().containsAll(parameters) && random.nextInt(4) == 0) {
-          readers.add(event);
-        }
-      });
-      StringBuilder text = new StringBuilder();
-      text.append("rule %s per %s {\n".formatted(name, String.join(", ", parameters)));
+      events.forEach(this::consider);
+      String body = random.nextInt(10) == 0 ? "  expect " + oneLine() + "\n" : machine();
+      return "rule %s per %s {\n%s}\n".formatted(name, String.join(", ", parameters), body);
+    }
+
+    private void consider(String event, Map<String, FieldType> fields) {
+      if (parameters.stream().anyMatch(fields::containsKey)) {
+        usable.add(event);
+      }
+      if (fields.containsKey("other") && random.nextInt(5) == 0) {
+        usable.add("%s(%s = other)".formatted(event, pick(parameters)));
+      }
+      if (fields.keySet().containsAll(parameters) && random.nextInt(4) == 0) {
+        readers.add(event);
+      }
+    }
+
+    private String oneLine() {
+      String form =
+          pick(
+              List.of(
+                  "%1$s followed by %2$s within %4$s",
+                  "%1$s followed by %2$s or %3$s within %4$s, never both for %5$s",
+                  "never both %1$s and %2$s within %4$s",
+                  "%1$s only after %2$s within %4$s",
+                  "no %1$s after %2$s until %3$s",
+                  "%1$s at most 2 times",
+                  "%1$s at most 3 times in any %4$s",
+                  "%1$s every %4$s until %2$s"));
+      return form.formatted(pick(usable), pick(usable), pick(usable), duration(), duration());
+    }
+
+    private String machine() {
+      StringBuilder text = new StringBuilder(tellsTime ? "  var t: int = 0\n" : "");
       for (int i = random.nextInt(-1, 3); i > 0; i--) {
         FieldType type = random.nextBoolean() ? FieldType.INT : pick(List.of(FieldType.values()));
         variables.put("v" + i, type);
@@ -143,11 +170,11 @@ public final class RandomRules {
           text.append("    ").append(onLine()).append('\n');
         }
         if (state > 0 && random.nextInt(4) > 0) {
-          text.append(afterLines());
+          text.append(timerLines(state));
         }
         text.append("  }\n");
       }
-      return text.append("}\n").toString();
+      return text.toString();
     }
 
     private String onLine() {
@@ -161,22 +188,38 @@ public final class RandomRules {
       boolean reads = named.stream().anyMatch(readers::contains);
       RandomExpressions expressions = new RandomExpressions(random, names, arithmetic && !reads);
       String guard = random.nextInt(3) == 0 ? " if " + expressions.of(FieldType.BOOL, 1) : "";
-      String effects = reads ? fail() : effects(expressions, random.nextInt(4) > 0);
+      if (tellsTime && !reads && random.nextInt(4) == 0) {
+        guard = " if time - t <= " + duration();
+      }
+      String arrow = random.nextInt(4) > 0 ? arrow(0) : "";
+      String effects = reads ? fail(expressions) : effects(expressions) + arrow;
       return "on " + String.join(" or ", named) + guard + effects;
     }
 
-    private String afterLines() {
+    /** A computed deadline may be due at once, so its arrows lead forward and form no cycle. */
+    private String timerLines(int state) {
+      boolean computed = tellsTime && random.nextBoolean();
+      String head = "    " + (computed ? computedDeadline(state) : "after " + duration());
+      int leastTarget = computed ? state + 1 : 0;
       RandomExpressions expressions = new RandomExpressions(random, variables, arithmetic);
-      String head = "    after " + tickMs * random.nextInt(1, 13) + "ms";
       StringBuilder lines = new StringBuilder();
       while (!variables.isEmpty() && random.nextInt(3) == 0) {
         lines.append(head).append(" if ").append(expressions.of(FieldType.BOOL, 1));
-        lines.append(effects(expressions, true)).append('\n');
+        lines.append(effects(expressions)).append(arrow(leastTarget)).append('\n');
       }
-      return lines.append(head).append(effects(expressions, true)).append('\n').toString();
+      return lines + head + effects(expressions) + arrow(leastTarget) + "\n";
     }
 
-    private String effects(RandomExpressions expressions, boolean arrow) {
+    private String computedDeadline(int state) {
+      if (variables.get("v1") == FieldType.INT && random.nextBoolean()) {
+        return "after v1 * " + tickMs + "ms";
+      }
+      return random.nextBoolean()
+          ? "at t + " + duration()
+          : "after " + duration() + " since s" + random.nextInt(1, state + 1);
+    }
+
+    private String effects(RandomExpressions expressions) {
       StringJoiner sets = new StringJoiner(", ", " set ", "").setEmptyValue("");
       variables.forEach((name, type) -> {
         if (random.nextInt(3) == 0) {
@@ -184,16 +227,30 @@ public final class RandomRules {
           sets.add(name + " = " + (counts ? name + " + 1" : expressions.of(type, 1)));
         }
       });
-      String target = random.nextInt(4) == 0 ? "done" : "s" + random.nextInt(stateCount);
-      return sets + (random.nextInt(3) == 0 ? fail() : "") + (arrow ? " -> " + target : "");
+      if (tellsTime && random.nextInt(3) == 0) {
+        sets.add("t = time");
+      }
+      return sets + (random.nextInt(3) == 0 ? fail(expressions) : "");
     }
 
-    private String fail() {
-      return " fail \"f" + failures++ + "\"";
+    private String arrow(int leastTarget) {
+      boolean ends = leastTarget == stateCount || random.nextInt(4) == 0;
+      return " -> " + (ends ? "done" : "s" + random.nextInt(leastTarget, stateCount));
     }
 
-    private Map<String, FieldType> fieldsOf(String event) {
-      return events.getOrDefault(event, Map.of());
+    private String fail(RandomExpressions expressions) {
+      List<String> names = List.copyOf(expressions.names().keySet());
+      return names.isEmpty() || random.nextInt(5) > 0
+          ? " fail \"f%d\"".formatted(failures++)
+          : " fail f\"f%d saw {%s}\"".formatted(failures++, pick(names));
+    }
+
+    private String duration() {
+      return tickMs * random.nextInt(1, 13) + "ms";
+    }
+
+    private Map<String, FieldType> fieldsOf(String trigger) {
+      return events.getOrDefault(trigger.replaceAll("\\(.*", ""), Map.of());
     }
   }
 }

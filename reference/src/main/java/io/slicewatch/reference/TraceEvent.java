@@ -2,6 +2,7 @@ package io.slicewatch.reference;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
@@ -55,6 +56,13 @@ public record TraceEvent(
 
   public Object field(String name) {
     return Objects.requireNonNull(fields.get(name), name);
+  }
+
+  /** The keys that this event gives to a rule's parameters through one trigger. */
+  public Map<String, String> binding(Trigger trigger) {
+    Map<String, String> binding = new HashMap<>();
+    trigger.fieldByParameter().forEach((name, key) -> binding.put(name, (String) field(key)));
+    return binding;
   }
 
   /** The fields as they travel: all of them, or only the keys, as for an event that was lost. */

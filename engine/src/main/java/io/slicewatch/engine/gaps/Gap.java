@@ -25,7 +25,8 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     FUTURE("sent an event that was refused for being ahead of the cluster's clock"),
     DIED("died with events unsent"),
     LATE("sent an event that was refused as late"),
-    PAST("emitted events before this version of the rule took effect");
+    PAST("emitted events before this version of the rule took effect"),
+    DROPPED("dropped an event, or had it refused");
 
     private final String phrase;
 

@@ -14,6 +14,7 @@ import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,12 +59,23 @@ public final class RowEngine implements Engine {
   /** Use {@link Engine#create}. Tests lower {@code familySize} to reach groups with few rows. */
   public RowEngine(
       Program program, PositionRange range, Sources sources, VerdictSink sink, int familySize) {
+    this(program, range, sources, sink, familySize, Doubts::new);
+  }
+
+  /** Does the same with given reasoning about gaps. */
+  public RowEngine(
+      Program program,
+      PositionRange range,
+      Sources sources,
+      VerdictSink sink,
+      int familySize,
+      BiFunction<Engine, VerdictSink, GapHooks> gapHooks) {
     this.program = program;
     this.range = range;
     this.sources = sources;
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
-    this.watchers = new Watchers(new NoGaps());
+    this.watchers = new Watchers(gapHooks.apply(this, sink));
     this.stepper = new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller);
     this.timers = new Timers(store, stepper, spiller);
     this.batch = new Batch(this, store);
@@ -113,6 +126,7 @@ public final class RowEngine implements Engine {
   @Override
   public void apply(GapNotice notice, BitSet rules) {
     requireOpen();
+    watchers.hooks.foresee(notice);
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       int index = rule;
       if (notice.atNs() > BEGINNING) {
@@ -236,7 +250,7 @@ public final class RowEngine implements Engine {
 
   @Override
   public long bytes() {
-    return store.slabs.heldBytes() + store.otherBytes();
+    return store.slabs.heldBytes() + store.otherBytes() + watchers.hooks.bytes();
   }
 
   @Override

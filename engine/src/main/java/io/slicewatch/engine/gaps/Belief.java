@@ -1,0 +1,99 @@
+package io.slicewatch.engine.gaps;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Every way that one instance could be: at most one plain and one hidden world for each state, and
+ * always at least one plain world. Nobody changes the list.
+ */
+record Belief(List<World> worlds) {
+  /** There is certainly no instance. */
+  static final Belief NONE = new Belief(List.of(World.NONE));
+
+  static Belief of(World world) {
+    return new Belief(List.of(world));
+  }
+
+  /** Joins worlds of one kind, and leaves out hidden ones that come to the same as a plain one. */
+  static Belief of(List<World> worlds) {
+    if (worlds.size() == 1) {
+      return new Belief(worlds);
+    }
+    List<World> joined = new ArrayList<>(worlds.size());
+    for (World world : worlds) {
+      if (world.isPlain()) {
+        add(joined, world);
+      }
+    }
+    int plainCount = joined.size();
+    for (World world : worlds) {
+      if (!world.isPlain() && !isCovered(world, joined, plainCount)) {
+        add(joined, world);
+      }
+    }
+    return new Belief(joined);
+  }
+
+  private static void add(List<World> joined, World world) {
+    for (int i = 0; i < joined.size(); i++) {
+      if (joined.get(i).isSameKind(world)) {
+        joined.set(i, joined.get(i).join(world));
+        return;
+      }
+    }
+    joined.add(world);
+  }
+
+  private static boolean isCovered(World world, List<World> by, int count) {
+    for (int i = 0; i < count; i++) {
+      if (by.get(i).covers(world)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The world of a belief that has only one. */
+  World only() {
+    return worlds.getFirst();
+  }
+
+  /** Whether there is one world, with every value known. */
+  boolean isExact() {
+    return worlds.size() == 1 && only().isExact();
+  }
+
+  boolean covers(Belief other) {
+    for (World world : other.worlds) {
+      if (!isCovered(world, worlds, worlds.size())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  Belief join(List<World> more) {
+    List<World> all = new ArrayList<>(worlds);
+    all.addAll(more);
+    return of(all);
+  }
+
+  /** Keeps the plain worlds, and the hidden ones whose cause passes a test. */
+  Belief keeping(Predicate<Cause> isPossible) {
+    List<World> kept = new ArrayList<>(worlds.size());
+    for (World world : worlds) {
+      Cause cause = world.cause();
+      if (cause == null || isPossible.test(cause)) {
+        kept.add(world);
+      }
+    }
+    return kept.size() == worlds.size() ? this : new Belief(kept);
+  }
+
+  /** Makes every world plain, so that the end of no gap removes it. */
+  Belief pinned() {
+    return of(worlds.stream().map(world -> world.restingOn(null)).toList());
+  }
+}

@@ -1,0 +1,76 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A map from bindings that can also find those that an event matches. */
+final class BindingMap<V> {
+  private final int[] eventMasks;
+  private final Map<Binding, V> values = new HashMap<>();
+  private final Map<Binding, Set<Binding>> extensions = new HashMap<>();
+
+  BindingMap(int[] eventMasks) {
+    this.eventMasks = eventMasks;
+  }
+
+  @Nullable V get(Binding binding) {
+    return values.get(binding);
+  }
+
+  /** Returns the value that was there before. */
+  @Nullable V put(Binding binding, V value) {
+    V old = values.put(binding, value);
+    for (int mask : eventMasks) {
+      if (old == null && isPart(mask, binding)) {
+        extensions.computeIfAbsent(binding.project(mask), _ -> HashSet.newHashSet(1)).add(binding);
+      }
+    }
+    return old;
+  }
+
+  @Nullable V remove(Binding binding) {
+    V old = values.remove(binding);
+    for (int mask : eventMasks) {
+      if (old != null && isPart(mask, binding)) {
+        extensions.computeIfPresent(
+            binding.project(mask), (_, all) -> all.remove(binding) && all.isEmpty() ? null : all);
+      }
+    }
+    return old;
+  }
+
+  private static boolean isPart(int mask, Binding binding) {
+    return mask != binding.mask() && RuleShape.inside(mask, binding.mask());
+  }
+
+  /** Returns the bindings that contain an event's binding, each after those inside it. */
+  List<Binding> containing(Binding event) {
+    List<Binding> found = new ArrayList<>(extensions.getOrDefault(event, Set.of()));
+    if (values.containsKey(event)) {
+      found.add(event);
+    }
+    Collections.sort(found);
+    return found;
+  }
+
+  /** Returns all bindings, each after those inside it. */
+  List<Binding> bindings() {
+    return values.keySet().stream().sorted().toList();
+  }
+
+  Collection<V> values() {
+    return values.values();
+  }
+
+  int size() {
+    return values.size();
+  }
+}

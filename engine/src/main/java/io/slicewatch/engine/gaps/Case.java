@@ -1,0 +1,254 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.Timer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that could be true of one binding, with one belief for each of the rule's levels.
+ *
+ * <p>At the levels inside the binding these describe the instances that it would copy, and at its
+ * own level its instance. At deeper levels they describe any binding that extends it and has had no
+ * event of its own. Only events inside the binding affect any of this, so a case needs no other
+ * case and no row, and comes out the same in whichever shard it is.
+ */
+final class Case {
+  private static final int MAX_DROPS = 3;
+
+  /** The moves of the binding's own instance: in the engine's row, and in every world. */
+  record Outcome(Move inRow, List<Move> moves) {
+    static final Outcome NOTHING =
+        new Outcome(Move.staying(World.NONE), List.of(Move.staying(World.NONE)));
+  }
+
+  /** Hears of each deadline that a case passes. */
+  interface TimerListener {
+    TimerListener NOBODY = (_, _, _) -> {};
+
+    void fired(Case doubt, Outcome outcome, long deadlineNs);
+  }
+
+  final RuleShape shape;
+  final Binding binding;
+
+  /** What the engine's rows hold, which follow accepted events alone. Each has one world. */
+  Belief[] base;
+
+  Belief[] possible;
+
+  /** The earliest time at which a timer or a hidden event is still to be considered. */
+  long nextNs;
+
+  /** The time of the last event. */
+  long touchedNs;
+
+  /** When to ask next whether the case is still needed. */
+  long reviewNs = Timer.NEVER;
+
+  /** Whether the binding has been called inconclusive because of a dropped event. */
+  boolean reported;
+
+  /** Whether a plain world may have failed at some unknown moment, since this was last cleared. */
+  boolean mayHaveFailed;
+
+  /** The first and the latest dropped events that the plain worlds rest on. */
+  List<Stretch> drops = List.of();
+
+  Case(RuleShape shape, Binding binding, Belief[] base, Belief[] possible, long nextNs) {
+    this.shape = shape;
+    this.binding = binding;
+    this.base = base;
+    this.possible = possible;
+    this.nextNs = nextNs;
+    this.touchedNs = nextNs;
+  }
+
+  static Belief[] nothing(RuleShape shape) {
+    Belief[] chain = new Belief[shape.levels.length];
+    Arrays.fill(chain, Belief.NONE);
+    return chain;
+  }
+
+  /** Returns the case of a binding that extends this one and has had no event of its own. */
+  Case extendedTo(Binding longer) {
+    Case extended = new Case(shape, longer, base.clone(), possible.clone(), nextNs);
+    extended.drops = drops;
+    return extended;
+  }
+
+  /** The world of the engine's row for this very binding. */
+  World row() {
+    int level = shape.levelOf(binding.mask());
+    return level < 0 ? World.NONE : base[level].only();
+  }
+
+  /** Whether the engine has a row for a binding strictly inside this one. */
+  boolean hasRowAbove() {
+    for (int level = 0; level < base.length && !isAbout(level); level++) {
+      if (base[level].only().state() != World.ABSENT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a level's belief is about this binding, or about those that extend it. */
+  boolean isAbout(int level) {
+    return RuleShape.inside(binding.mask(), shape.levels[level]);
+  }
+
+  /** Whether nothing is possible but what the engine's rows say. */
+  boolean agreesWithRows() {
+    return isWithin(base);
+  }
+
+  boolean isWithin(Belief[] wider) {
+    for (int level = 0; level < possible.length; level++) {
+      if (isAbout(level) && !wider[level].covers(possible[level])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void blame(Stretch drop) {
+    if (drops.stream().noneMatch(known -> known.gapId() == drop.gapId())) {
+      drops = new ArrayList<>(drops.subList(0, Math.min(drops.size(), MAX_DROPS - 1)));
+      drops.add(drop);
+    }
+  }
+
+  /** Once no dropped event is left to blame, what is still uncertain gives way to the rows. */
+  void dismiss(long gapId) {
+    if (drops.isEmpty()) {
+      return;
+    }
+    drops = drops.stream().filter(drop -> gapId != Gap.ALL && drop.gapId() != gapId).toList();
+    for (int level = 0; level < possible.length && drops.isEmpty(); level++) {
+      if (!possible[level].keeping(_ -> false).isExact()) {
+        List<World> hidden = possible[level].worlds().stream().filter(w -> !w.isPlain()).toList();
+        possible[level] = base[level].join(hidden);
+      }
+    }
+  }
+
+  /** Returns the next deadline that must be taken on its own, so that it stays exact. */
+  long nextStopNs() {
+    long stopNs = Timer.NEVER;
+    for (int level = 0; level < base.length; level++) {
+      if (RuleShape.inside(shape.levels[level], binding.mask())) {
+        stopNs = Math.min(stopNs, base[level].only().deadlineNs().high());
+        for (World world : possible[level].worlds()) {
+          stopNs = world.isPlain() ? Math.min(stopNs, world.deadlineNs().high()) : stopNs;
+        }
+      }
+    }
+    return stopNs;
+  }
+
+  /** Goes on until just before an event at this time. */
+  void reach(Timeline timeline, long timeNs, TimerListener listener) {
+    for (long stopNs = nextStopNs(); stopNs < timeNs; stopNs = nextStopNs()) {
+      fire(timeline, stopNs, listener);
+    }
+    drift(timeline, timeNs);
+  }
+
+  /** Goes on through the timers of this time. */
+  void pass(Timeline timeline, long timeNs, TimerListener listener) {
+    if (nextNs <= timeNs) {
+      reach(timeline, timeNs, listener);
+      fire(timeline, timeNs, listener);
+    }
+  }
+
+  private void drift(Timeline timeline, long timeNs) {
+    while (nextNs <= timeNs) {
+      Cause segment = timeline.segmentAt(nextNs);
+      long untilNs = Math.min(segment.untilNs(), timeNs);
+      long timersUntilNs = Math.min(untilNs, timeNs - 1);
+      Drift drift =
+          new Drift(shape, binding.mask(), segment.types(), nextNs, untilNs, timersUntilNs);
+      possible = drift.carry(possible);
+      mayHaveFailed |= drift.mayHaveFailed();
+      for (int level = 0; level < possible.length; level++) {
+        possible[level] = possible[level].keeping(timeline::allows);
+      }
+      nextNs = timersUntilNs + 1;
+      if (untilNs == timeNs) {
+        return;
+      }
+    }
+  }
+
+  private void fire(Timeline timeline, long deadlineNs, TimerListener listener) {
+    drift(timeline, deadlineNs);
+    Outcome outcome =
+        take(new Step(shape, Step.TIMER, Map.of(), Value.of(deadlineNs), false), true);
+    nextNs = deadlineNs + 1;
+    listener.fired(this, outcome, deadlineNs);
+  }
+
+  /**
+   * Takes a step at the time that has been reached.
+   *
+   * @param inRows whether the engine takes it too, which it does not for a dropped event
+   */
+  Outcome take(Step step, boolean inRows) {
+    Belief[] nextBase = inRows ? base.clone() : base;
+    Belief[] nextPossible = possible.clone();
+    Outcome outcome = Outcome.NOTHING;
+    for (int level = 0; level < base.length; level++) {
+      if (step.trigger() == Step.TIMER
+          || RuleShape.inside(shape.mask(step.trigger()), shape.levels[level])) {
+        Outcome here = attempt(step, level);
+        nextPossible[level] = Belief.of(destinations(here.moves));
+        if (inRows) {
+          nextBase[level] = Belief.of(here.inRow.to());
+        }
+        outcome = shape.levels[level] == binding.mask() ? here : outcome;
+      }
+    }
+    base = nextBase;
+    possible = nextPossible;
+    return outcome;
+  }
+
+  /** Returns what a step would do to the binding's own instance. */
+  Outcome attempt(Step step) {
+    int level = shape.levelOf(binding.mask());
+    return level < 0 ? Outcome.NOTHING : attempt(step, level);
+  }
+
+  private Outcome attempt(Step step, int level) {
+    return new Outcome(moves(step, base, level).getFirst(), moves(step, possible, level));
+  }
+
+  private static List<Move> moves(Step step, Belief[] chain, int level) {
+    List<Move> moves = new ArrayList<>(4);
+    long timeNs = step.timeNs().low();
+    for (World world : chain[level].worlds()) {
+      @Nullable World waiting = step.trigger() == Step.TIMER ? world.outlasting(timeNs) : null;
+      if (waiting != null) {
+        moves.add(Move.staying(waiting));
+      }
+      if (step.trigger() != Step.TIMER || world.deadlineNs().low() <= timeNs) {
+        step.move(world, level, chain, moves);
+      }
+    }
+    return moves;
+  }
+
+  private static List<World> destinations(List<Move> moves) {
+    List<World> worlds = new ArrayList<>(moves.size());
+    for (Move move : moves) {
+      worlds.add(move.to());
+    }
+    return worlds;
+  }
+}

@@ -1,0 +1,28 @@
+package io.slicewatch.engine.gaps;
+
+/**
+ * The condition on which a possibility rests: that a gap hid an event of one of some types, at some
+ * time in a stretch. Once no gap could have done so, the possibility is dropped. Naming types and
+ * times in place of gaps keeps the cost the same whether one source is silent or a thousand.
+ *
+ * @param types bits from {@link RuleShape#typeBit}
+ */
+record Cause(long types, long fromNs, long untilNs) {
+  static final long ALL_TYPES = -1;
+
+  /** Returns a condition that holds whenever either does. */
+  Cause join(Cause other) {
+    return covers(other)
+        ? this
+        : new Cause(
+            types | other.types, Math.min(fromNs, other.fromNs), Math.max(untilNs, other.untilNs));
+  }
+
+  boolean covers(Cause other) {
+    return (other.types & ~types) == 0 && fromNs <= other.fromNs && other.untilNs <= untilNs;
+  }
+
+  boolean overlaps(Cause other) {
+    return (other.types & types) != 0 && fromNs <= other.untilNs && other.fromNs <= untilNs;
+  }
+}

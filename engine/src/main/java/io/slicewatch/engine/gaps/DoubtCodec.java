@@ -1,0 +1,143 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Cases and their parts as bytes, which is how both memory and snapshots hold them. */
+final class DoubtCodec {
+  private static final int EXACT_NUMBER = 0;
+  private static final int RANGE = 1;
+  private static final int TEXT = 2;
+  private static final int NO_DEADLINE = 3;
+
+  private DoubtCodec() {}
+
+  static byte[] encode(Case doubt) {
+    ByteWriter out = new ByteWriter(96);
+    out.writeLong(doubt.nextNs);
+    out.writeSigned(doubt.nextNs - doubt.touchedNs);
+    out.writeSigned(doubt.reviewNs - doubt.nextNs);
+    out.writeByte(doubt.reported ? 1 : 0);
+    for (int level = 0; level < doubt.base.length; level++) {
+      writeWorld(out, doubt.base[level].only());
+      writeAll(out, doubt.possible[level].worlds(), DoubtCodec::writeWorld);
+    }
+    writeAll(out, doubt.drops, DoubtCodec::writeNotice);
+    return out.toArray();
+  }
+
+  static Case decode(RuleShape shape, Binding binding, byte[] bytes) {
+    ByteReader in = new ByteReader(bytes, 0, bytes.length);
+    int levels = shape.levels.length;
+    Case doubt = new Case(shape, binding, new Belief[levels], new Belief[levels], in.readLong());
+    doubt.touchedNs = doubt.nextNs - in.readSigned();
+    doubt.reviewNs = doubt.nextNs + in.readSigned();
+    doubt.reported = in.readByte() != 0;
+    for (int level = 0; level < levels; level++) {
+      doubt.base[level] = Belief.of(readWorld(in));
+      doubt.possible[level] = new Belief(readAll(in, DoubtCodec::readWorld));
+    }
+    doubt.drops = readAll(in, DoubtCodec::readStretch);
+    return doubt;
+  }
+
+  static <T> void writeAll(
+      ByteWriter out, Collection<? extends T> items, BiConsumer<ByteWriter, T> writer) {
+    out.writeVarint(items.size());
+    items.forEach(item -> writer.accept(out, item));
+  }
+
+  static <T> List<T> readAll(ByteReader in, Function<ByteReader, T> reader) {
+    List<T> items = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      items.add(reader.apply(in));
+    }
+    return items;
+  }
+
+  static void writeNotice(ByteWriter out, GapNotice notice) {
+    out.writeBytes(notice.encode());
+  }
+
+  static GapNotice readNotice(ByteReader in) {
+    int length = in.readCount();
+    return GapNotice.decode(in.array(), in.skip(length), length);
+  }
+
+  static Stretch readStretch(ByteReader in) {
+    return (Stretch) readNotice(in);
+  }
+
+  static void writeBinding(ByteWriter out, Binding binding) {
+    out.writeVarint(binding.mask());
+    out.writeBytes(binding.keys());
+  }
+
+  static Binding readBinding(ByteReader in) {
+    return new Binding(in.readCount(), in.readBytes());
+  }
+
+  static void writeCause(ByteWriter out, Cause cause) {
+    out.writeSigned(cause.types());
+    out.writeLong(cause.fromNs());
+    out.writeSigned(cause.untilNs() - cause.fromNs());
+  }
+
+  static Cause readCause(ByteReader in) {
+    long types = in.readSigned();
+    long fromNs = in.readLong();
+    return new Cause(types, fromNs, fromNs + in.readSigned());
+  }
+
+  private static void writeWorld(ByteWriter out, World world) {
+    Cause cause = world.cause();
+    out.writeSigned(world.state() * 2L + (cause == null ? 0 : 1));
+    if (cause != null) {
+      writeCause(out, cause);
+    }
+    writeValue(out, world.deadlineNs());
+    writeAll(out, List.of(world.variables()), DoubtCodec::writeValue);
+  }
+
+  private static World readWorld(ByteReader in) {
+    int head = (int) in.readSigned();
+    Cause cause = (head & 1) == 0 ? null : readCause(in);
+    Value deadlineNs = readValue(in);
+    Value[] variables = readAll(in, DoubtCodec::readValue).toArray(new Value[0]);
+    return new World(head >> 1, variables, deadlineNs, cause);
+  }
+
+  private static void writeValue(ByteWriter out, Value value) {
+    if (value.equals(World.NO_DEADLINE)) {
+      out.writeByte(NO_DEADLINE);
+    } else if (!value.text().isEmpty()) {
+      out.writeByte(TEXT);
+      out.writeString(value.text());
+    } else {
+      out.writeByte(value.isExact() ? EXACT_NUMBER : RANGE);
+      out.writeSigned(value.low());
+      if (!value.isExact()) {
+        out.writeVarint(value.high() - value.low());
+      }
+    }
+  }
+
+  private static Value readValue(ByteReader in) {
+    return switch (in.readByte()) {
+      case NO_DEADLINE -> World.NO_DEADLINE;
+      case TEXT -> Value.of(in.readString());
+      case EXACT_NUMBER -> Value.of(in.readSigned());
+      default -> {
+        long low = in.readSigned();
+        yield Value.between(low, low + in.readVarint());
+      }
+    };
+  }
+}

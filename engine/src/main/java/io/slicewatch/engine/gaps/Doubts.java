@@ -1,0 +1,284 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.GapHooks;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.GapNotice.Dismissed;
+import io.slicewatch.engine.gaps.GapNotice.Ended;
+import io.slicewatch.engine.gaps.GapNotice.Opened;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One engine's reasoning about gaps.
+ *
+ * <p>The engine's rows follow accepted events only. Beside them, for each binding that a gap may
+ * have touched, a {@link Case} holds the set of {@linkplain World worlds} that it could be in. A
+ * violation is reported when every world fails at the same step, whether or not the row does. A
+ * rule that no gap has touched has no {@link Tracker}, and costs the engine one array read.
+ *
+ * <p>Nothing here writes to a row, so when a gap proves empty the rows are already right, and all
+ * that is left to do is to report what was held back.
+ */
+public final class Doubts implements GapHooks {
+  private static final int FORMAT = 1;
+
+  /** The cases that one rule may have in all positions together, at some 300 bytes each. */
+  private static final int CASES_PER_RULE = 1 << 20;
+
+  private static final int LEAST_CASES_PER_ENGINE = 1 << 14;
+  private static final int REMEMBERED_REPORTS = 1 << 16;
+
+  /** A gap of dropped events that has been reported for a rule. */
+  private record Told(int rule, long gapId) {}
+
+  private final Engine engine;
+  private final VerdictSink sink;
+  private final int limit;
+  private final Ledger ledger = new Ledger();
+  private final Map<Integer, Tracker> trackers = new TreeMap<>();
+  private final BitSet started = new BitSet();
+  private final Set<Told> told = new HashSet<>();
+
+  /** Reasons for an engine, with that engine's share of the room for cases. */
+  public Doubts(Engine engine, VerdictSink sink) {
+    this(engine, sink, share(engine.range()));
+  }
+
+  /** Does the same with room for a given number of cases for each rule. */
+  public Doubts(Engine engine, VerdictSink sink, int limit) {
+    this.engine = engine;
+    this.sink = sink;
+    this.limit = limit;
+  }
+
+  private static int share(PositionRange range) {
+    long firstKeys = ((range.last() - range.first()) >>> Integer.SIZE) + 1;
+    return (int) Math.max(LEAST_CASES_PER_ENGINE, (firstKeys * CASES_PER_RULE) >>> Integer.SIZE);
+  }
+
+  @Override
+  public int interest(int rule) {
+    Tracker tracker = trackers.get(rule);
+    return !hasStarted(rule) ? EVENTS : tracker == null ? IDLE : tracker.interest();
+  }
+
+  @Override
+  public void foresee(GapNotice notice) {
+    ledger.add(notice, this::leastCutNs);
+  }
+
+  private long leastCutNs() {
+    return IntStream.range(0, engine.program().rules().size())
+        .mapToLong(engine::cutNs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  @Override
+  public void lost(Route route, EventBlock block, int event) {
+    Occasion.Event dropped = new Occasion.Event(route, engine.sources(), block, event);
+    RuleVersion rule = route.rule();
+    start(rule, dropped.timeNs());
+    Stretch drop = Drops.of(dropped);
+    if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
+      return;
+    }
+    Tracker tracker = tracker(rule);
+    if (drop.gap().reason() == Gap.Reason.LATE) {
+      tracker.late(dropped, drop);
+    } else {
+      tracker.lost(dropped, drop);
+    }
+    if (told.size() == REMEMBERED_REPORTS) {
+      told.clear();
+    }
+    if (!hasHandedOver(rule, drop) && told.add(new Told(rule.index(), drop.gapId()))) {
+      Stretch second = Drops.wholeSecond(drop, List.of());
+      tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
+    }
+  }
+
+  @Override
+  public void notice(int index, GapNotice notice) {
+    RuleVersion rule = engine.program().rule(index);
+    if (notice.atNs() < rule.fromNs() || notice.atNs() >= rule.untilNs()) {
+      return;
+    }
+    start(rule, notice.atNs());
+    Tracker tracker = find(index);
+    switch (notice) {
+      case Opened opened -> open(rule, new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN));
+      case Stretch stretch -> open(rule, stretch);
+      case Ended ended when tracker != null -> tracker.end(ended);
+      case Dismissed word when tracker != null -> tracker.dismiss(word.gapId(), word.atNs());
+      case Ended _, Dismissed _ -> {}
+    }
+  }
+
+  private void open(RuleVersion rule, Stretch stretch) {
+    if (Collections.disjoint(stretch.gap().types(), rule.eventNames())) {
+      return;
+    }
+    Tracker tracker = tracker(rule);
+    if (tracker.open(stretch, rule.fromNs())
+        && engine.range().contains(0)
+        && !hasHandedOver(rule, stretch)) {
+      tracker.judge.gap(stretch, stretch.atNs());
+    }
+  }
+
+  /** Whether a newer version of a rule reports a gap, so that this one need not. */
+  private boolean hasHandedOver(RuleVersion rule, Stretch stretch) {
+    return engine.program().rulesNamed(rule.name()).stream()
+        .anyMatch(newer ->
+            newer.index() > rule.index()
+                && newer.fromNs() <= stretch.gap().fromNs()
+                && newer.eventNames().containsAll(rule.eventNames()));
+  }
+
+  private boolean hasStarted(int rule) {
+    return started.get(rule) || engine.program().rule(rule).fromNs() == Engine.BEGINNING;
+  }
+
+  /** Gives a version whose time has come its past, and the gaps that are going on. */
+  private void start(RuleVersion rule, long timeNs) {
+    long fromNs = rule.fromNs();
+    if (hasStarted(rule.index()) || timeNs < fromNs || fromNs == Long.MAX_VALUE) {
+      return;
+    }
+    started.set(rule.index());
+    if (rule.pastIsGap()) {
+      List<String> types =
+          rule.eventNames().stream().filter(rule.pastGapTypes()::contains).toList();
+      long id = (rule.key() + fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
+      Gap past =
+          new Gap(
+              id, Explanations.SEVERAL_SOURCES, types, Presumption.BEGINNING_NS, Gap.Reason.PAST);
+      open(rule, new Stretch(fromNs, past, fromNs - 1));
+    }
+    ledger.reaching(fromNs).forEach(stretch -> open(rule, stretch));
+  }
+
+  @Override
+  public void beforeEvent(Route route, EventBlock block, int event) {
+    start(route.rule(), block.timeNs(event));
+    Tracker tracker = find(route.rule().index());
+    if (tracker != null) {
+      tracker.beforeEvent(new Occasion.Event(route, engine.sources(), block, event));
+    }
+  }
+
+  @Override
+  public void beforeTimer(Instance instance) {
+    tracker(instance.rule()).beforeTimer(instance);
+  }
+
+  @Override
+  public void raised(int rule, Binding binding, Verdict verdict, boolean owned) {
+    Tracker tracker = find(rule);
+    if (tracker != null && verdict.isViolation()) {
+      tracker.raised(binding, verdict, owned);
+    } else if (owned) {
+      sink.accept(verdict);
+    }
+  }
+
+  @Override
+  public void advanced(int index, long timeNs) {
+    RuleVersion rule = engine.program().rule(index);
+    start(rule, Math.min(timeNs, rule.untilNs() - 1));
+    Tracker tracker = find(index);
+    if (tracker != null) {
+      tracker.advanced(Math.min(timeNs, rule.untilNs() - 1));
+    }
+    if (timeNs >= rule.untilNs() && rule.untilNs() != Long.MAX_VALUE) {
+      trackers.remove(index);
+      started.set(index);
+    }
+  }
+
+  private @Nullable Tracker find(int rule) {
+    Tracker tracker = trackers.get(rule);
+    if (tracker != null) {
+      tracker.follow(engine.program().rule(rule));
+    }
+    return tracker;
+  }
+
+  private Tracker tracker(RuleVersion rule) {
+    Tracker tracker = find(rule.index());
+    if (tracker == null) {
+      tracker = new Tracker(engine.program().rule(rule.index()), engine, sink, limit);
+      trackers.put(rule.index(), tracker);
+    }
+    return tracker;
+  }
+
+  @Override
+  public byte[] snapshot(PositionRange part) {
+    ByteWriter out = new ByteWriter(64);
+    out.writeByte(FORMAT);
+    out.writeBytes(started.toByteArray());
+    ledger.write(out);
+    out.writeVarint(trackers.size());
+    trackers.forEach((rule, tracker) -> {
+      out.writeVarint(rule);
+      tracker.write(out, isIn(part, rule));
+    });
+    return out.toArray();
+  }
+
+  @Override
+  public void restore(byte[] saved) {
+    ByteReader in = new ByteReader(saved, 0, saved.length);
+    int format = in.readByte();
+    if (format != FORMAT) {
+      throw new IllegalArgumentException("gaps are saved in the unknown format " + format);
+    }
+    started.or(BitSet.valueOf(in.readBytes()));
+    ledger.read(in);
+    for (int left = in.readCount(); left > 0; left--) {
+      int rule = in.readCount();
+      if (rule >= engine.program().rules().size()) {
+        throw new IllegalArgumentException(
+            "the snapshot has gaps of a rule that the program lacks");
+      }
+      tracker(engine.program().rule(rule)).read(in, isIn(engine.range(), rule));
+    }
+  }
+
+  private Predicate<Binding> isIn(PositionRange part, int rule) {
+    RuleVersion version = engine.program().rule(rule);
+    return binding -> part.overlaps(binding.range(engine.program(), version));
+  }
+
+  @Override
+  public long digest(int rule) {
+    Tracker tracker = trackers.get(rule);
+    return tracker == null ? 0 : tracker.digest();
+  }
+
+  @Override
+  public long bytes() {
+    return trackers.values().stream().mapToLong(Tracker::bytes).sum();
+  }
+}

@@ -1,0 +1,46 @@
+package io.slicewatch.engine.gaps;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.List;
+
+/**
+ * Describes dropped events as gaps. All that one source drops in one second of event time is one
+ * gap, so engines that each see only some of the drops agree on its ID without a word.
+ */
+final class Drops {
+  private static final long SECOND_NS = 1_000_000_000;
+
+  private Drops() {}
+
+  /** The instant of one lost or late event. */
+  static Stretch of(Occasion.Event event) {
+    EventBlock block = event.block();
+    int source = block.source(event.index());
+    long timeNs = block.originalTimeNs(event.index());
+    boolean isLate = (block.flags(event.index()) & EventBlock.LATE) != 0;
+    long id =
+        Hashing.komihash5_0()
+            .hashLongLongLongToLong(
+                event.sources().fingerprint(source),
+                Math.floorDiv(timeNs, SECOND_NS),
+                isLate ? 1 : 0);
+    Gap gap =
+        new Gap(
+            id | 1,
+            event.sources().name(source),
+            List.of(event.route().type().name()),
+            timeNs,
+            isLate ? Gap.Reason.LATE : Gap.Reason.DROPPED);
+    return new Stretch(event.timeNs(), gap, timeNs);
+  }
+
+  /** The whole gap that a drop belongs to. */
+  static Stretch wholeSecond(Stretch drop, List<String> types) {
+    Gap gap = drop.gap();
+    long fromNs = gap.fromNs() - Math.floorMod(gap.fromNs(), SECOND_NS);
+    Gap whole = new Gap(gap.id(), gap.source(), types, fromNs, gap.reason());
+    return new Stretch(drop.atNs(), whole, Value.later(fromNs, SECOND_NS - 1));
+  }
+}

@@ -1,0 +1,84 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+
+/** Says in words which source, when, why, and what would settle it. */
+final class Explanations {
+  /** Stands for the source of the past, and of gaps that were merged. */
+  static final String SEVERAL_SOURCES = "*";
+
+  private Explanations() {}
+
+  /** The reason of an inconclusive verdict that hangs on these gaps. */
+  static String reason(List<Stretch> gaps) {
+    if (gaps.isEmpty()) {
+      return "events that a gap may have held could change this verdict";
+    }
+    Stretch first = gaps.getFirst();
+    String others = gaps.size() == 1 ? "" : " Other gaps bear on it too.";
+    return what(first) + ". " + remedy(first) + "." + others;
+  }
+
+  static List<Verdict.Gap> describe(List<Stretch> gaps) {
+    return gaps.stream()
+        .map(stretch ->
+            new Verdict.Gap(
+                Gap.formatId(stretch.gapId()),
+                stretch.gap().source(),
+                stretch.gap().fromNs(),
+                stretch.untilNs(),
+                stretch.gap().reason().name().toLowerCase(Locale.ROOT)))
+        .toList();
+  }
+
+  private static String what(Stretch stretch) {
+    Gap gap = stretch.gap();
+    String types = gap.types().isEmpty() ? "events" : String.join(" or ", gap.types());
+    if (gap.reason() == Gap.Reason.PAST) {
+      return "this version of the rule took effect at %s, and has not seen any %s before that"
+          .formatted(time(stretch.untilNs() + 1), types);
+    }
+    String who =
+        gap.source().equals(SEVERAL_SOURCES)
+            ? "more than one source"
+            : "source \"" + gap.source() + '"';
+    String when;
+    if (stretch.untilNs() == Timeline.OPEN) {
+      when = "since " + time(gap.fromNs());
+    } else if (stretch.untilNs() == gap.fromNs()) {
+      when = "at " + time(gap.fromNs());
+    } else {
+      when = "between " + time(gap.fromNs()) + " and " + time(stretch.untilNs());
+    }
+    String why =
+        gap.reason() == Gap.Reason.SILENT && stretch.untilNs() != Timeline.OPEN
+            ? "went silent and never accounted for that time"
+            : gap.reason().phrase();
+    return isKnownDrop(gap)
+        ? "%s %s (%s %s)".formatted(who, why, types, when)
+        : "%s %s, and may have emitted %s %s".formatted(who, why, types, when);
+  }
+
+  private static String remedy(Stretch stretch) {
+    String dismiss = "`slicewatch gaps dismiss " + Gap.formatId(stretch.gapId()) + "`";
+    if (stretch.untilNs() == Timeline.OPEN) {
+      return "This settles when the source returns. If it is gone for good, retire it with"
+          + " `slicewatch sources retire`; if the gap held nothing that matters, run "
+          + dismiss;
+    }
+    return "The doubt ends once what is missing has timed out or makes no difference, or with "
+        + dismiss;
+  }
+
+  private static boolean isKnownDrop(Gap gap) {
+    return gap.reason() == Gap.Reason.DROPPED || gap.reason() == Gap.Reason.LATE;
+  }
+
+  private static Instant time(long timeNs) {
+    return Instant.EPOCH.plusNanos(timeNs);
+  }
+}

@@ -1,0 +1,228 @@
+package io.slicewatch.engine.gaps;
+
+import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
+import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Instances;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.gaps.Case.Outcome;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Turns what happens to one rule's cases into verdicts.
+ *
+ * <p>Where the engine's row fails too, the engine's verdict has the better evidence. So the ruling
+ * waits here until the engine raises that, and then confirms it, weakens it or drops it.
+ */
+final class Judge implements Case.TimerListener {
+  private static final int MAX_GAPS_NAMED = 4;
+
+  /** A ruling, and the dropped events behind it. */
+  private record Decision(Ruling ruling, List<Stretch> drops) {}
+
+  final HeldBack heldBack;
+  private final Cases cases;
+  private final Instances rows;
+  private final VerdictSink sink;
+  private final Map<VerdictId, Decision> awaited = new HashMap<>();
+
+  Judge(Cases cases, Instances rows, VerdictSink sink, int limit) {
+    this.cases = cases;
+    this.rows = rows;
+    this.sink = sink;
+    this.heldBack = new HeldBack(cases.shape().masks, cases.timeline, limit);
+  }
+
+  @Override
+  public void fired(Case doubt, Outcome outcome, long deadlineNs) {
+    stepped(doubt, outcome, new Occasion.Deadline(rule(), deadlineNs));
+  }
+
+  /** Rules on a step that the engine takes too. */
+  void stepped(Case doubt, Outcome outcome, Occasion occasion) {
+    Ruling ruling = Ruling.on(outcome, doubt.reported);
+    Decision decision = new Decision(ruling, doubt.drops);
+    boolean isReader = occasion instanceof Occasion.Event event && event.route().isReader();
+    if (outcome.inRow().fails()) {
+      awaited.put(occasion.id(VIOLATION, doubt.binding), decision);
+    } else if (ruling.kind() != Ruling.Kind.SILENT && (isReader || owns(doubt.binding))) {
+      VerdictId id = occasion.id(VIOLATION, doubt.binding);
+      List<Evidence> evidence = List.of(occasion.evidence(ruling.move()));
+      carryOut(decision, doubt.binding, draft(id, doubt.binding, occasion.timeNs(), evidence));
+    }
+    doubt.reported |= ruling.kind() == Ruling.Kind.DOUBTFUL;
+    if (!isReader) {
+      drifted(doubt, occasion.timeNs());
+    }
+  }
+
+  /** Tells of a timer that may have failed at an unknown moment before this time. */
+  void drifted(Case doubt, long timeNs) {
+    if (doubt.mayHaveFailed && !doubt.reported && owns(doubt.binding)) {
+      VerdictId id = Verdicts.id(doubt.binding, rule(), timeNs, 0);
+      sink.accept(inconclusive(draft(id, doubt.binding, timeNs, List.of()), id, doubt.drops, ""));
+    }
+    doubt.reported |= doubt.mayHaveFailed;
+    doubt.mayHaveFailed = false;
+  }
+
+  /** Reports a binding if a dropped event was named by its state, or would have created it. */
+  void dropped(Case doubt, Outcome outcome, Occasion.Event event, Stretch drop) {
+    List<Move> moves = new ArrayList<>(outcome.moves());
+    moves.removeIf(move -> !move.to().isPlain());
+    moves.add(outcome.inRow());
+    moves.removeIf(move -> !matters(move, event.route().trigger()));
+    if (moves.isEmpty()) {
+      return;
+    }
+    doubt.reported = true;
+    if (event.route().isReader() || owns(doubt.binding)) {
+      Instance row = cases.rowOf(doubt.binding);
+      List<Evidence> evidence = new ArrayList<>(row == null ? List.of() : row.evidence());
+      evidence.add(event.evidence(moves.getFirst()));
+      VerdictId id = event.id(INCONCLUSIVE, doubt.binding);
+      Verdict draft = draft(id, doubt.binding, drop.gap().fromNs(), evidence);
+      Verdict told =
+          reworded(draft, "a dropped " + event.route().type().name() + " concerns this binding");
+      sink.accept(decidedAt(inconclusive(told, id, List.of(drop), ""), event.timeNs()));
+    }
+  }
+
+  private boolean matters(Move move, int trigger) {
+    if (move.isCopy()) {
+      return move.fails() || move.to().state() != World.ABSENT;
+    }
+    return move.from() >= 0 && cases.shape().lines(trigger, move.from()).length > 0;
+  }
+
+  /** Reports a gap for the rule as a whole. Every engine that does so gives the same verdict. */
+  void gap(Stretch stretch, long decidedNs) {
+    long timeNs = Math.max(stretch.gap().fromNs(), rule().fromNs());
+    VerdictId id = Verdicts.id(Binding.EMPTY, rule(), timeNs, stretch.gapId());
+    Verdict told = reworded(draft(id, Binding.EMPTY, timeNs, List.of()), "events may be missing");
+    sink.accept(decidedAt(inconclusive(told, id, List.of(stretch), ""), decidedNs));
+  }
+
+  boolean awaits(VerdictId id) {
+    return awaited.containsKey(id);
+  }
+
+  /** Takes a violation from the engine. With no ruling, its binding follows the presumption. */
+  void raised(Binding binding, Verdict violation, boolean owned) {
+    Decision decision = awaited.remove(violation.id());
+    if (!owned) {
+      return;
+    }
+    if (decision == null) {
+      boolean isExact = cases.presumption.isExact();
+      Ruling ruling =
+          new Ruling(
+              isExact ? Ruling.Kind.VIOLATION : Ruling.Kind.HELD_BACK,
+              Move.staying(World.NONE),
+              violation.message(),
+              isExact ? null : cases.presumption.causeAt(violation.timeNs()));
+      decision = new Decision(ruling, List.of());
+    }
+    carryOut(decision, binding, violation);
+  }
+
+  /** Whether the engine has yet to raise a violation that has been ruled on. */
+  boolean isWaiting() {
+    return !awaited.isEmpty();
+  }
+
+  /** Reports the violations that no gap holds back any longer. */
+  void release(long nowNs) {
+    heldBack.release().forEach(violation -> sink.accept(decidedAt(violation, nowNs)));
+  }
+
+  private void carryOut(Decision decision, Binding binding, Verdict draft) {
+    Ruling ruling = decision.ruling;
+    Verdict violation = reworded(draft, ruling.message());
+    if (ruling.kind() == Ruling.Kind.VIOLATION) {
+      sink.accept(violation);
+    } else if (ruling.kind() != Ruling.Kind.SILENT) {
+      Cause cause = ruling.cause();
+      boolean isHeld = ruling.kind() == Ruling.Kind.HELD_BACK;
+      List<Stretch> gaps = new ArrayList<>(isHeld ? List.of() : decision.drops);
+      String note = "";
+      if (cause != null) {
+        gaps.addAll(cases.timeline.blamedFor(cause, MAX_GAPS_NAMED));
+        // Dismissing the past says that it is over, not that nothing happened in it.
+        boolean isPast = gaps.stream().anyMatch(gap -> gap.gap().reason() == Gap.Reason.PAST);
+        if (isHeld && !isPast && !heldBack.hold(binding, violation, cause)) {
+          note = " Too many verdicts are waiting, so this one will not be looked at again.";
+        }
+      }
+      VerdictId id = Verdicts.id(binding, rule(), draft.timeNs(), draft.id().low());
+      sink.accept(inconclusive(violation, id, gaps, note));
+    }
+  }
+
+  private boolean owns(Binding binding) {
+    return rows.range().contains(binding.range(rows.program(), rule()).first());
+  }
+
+  private RuleVersion rule() {
+    return cases.shape().version;
+  }
+
+  private Verdict draft(VerdictId id, Binding binding, long timeNs, List<Evidence> evidence) {
+    Verdict.Rule about = Verdicts.rule(rows.program(), rule(), Math.max(timeNs, rule().fromNs()));
+    Map<String, String> keys = binding.toMap(rule());
+    return new Verdict(id, VIOLATION, about, keys, timeNs, timeNs, "", evidence, "", List.of());
+  }
+
+  private static Verdict inconclusive(Verdict v, VerdictId id, List<Stretch> gaps, String note) {
+    return new Verdict(
+        id,
+        INCONCLUSIVE,
+        v.rule(),
+        v.binding(),
+        v.timeNs(),
+        v.decidedNs(),
+        v.message(),
+        v.evidence(),
+        Explanations.reason(gaps) + note,
+        Explanations.describe(gaps));
+  }
+
+  private static Verdict reworded(Verdict v, String message) {
+    return new Verdict(
+        v.id(),
+        v.kind(),
+        v.rule(),
+        v.binding(),
+        v.timeNs(),
+        v.decidedNs(),
+        message,
+        v.evidence(),
+        v.reason(),
+        v.gaps());
+  }
+
+  private static Verdict decidedAt(Verdict v, long decidedNs) {
+    return new Verdict(
+        v.id(),
+        v.kind(),
+        v.rule(),
+        v.binding(),
+        v.timeNs(),
+        decidedNs,
+        v.message(),
+        v.evidence(),
+        v.reason(),
+        v.gaps());
+  }
+}

@@ -1,0 +1,78 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.gaps.GapNotice.Dismissed;
+import io.slicewatch.engine.gaps.GapNotice.Ended;
+import io.slicewatch.engine.gaps.GapNotice.Opened;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+
+/**
+ * The notices that a rule version which has not started yet may need. They may be given in any
+ * order and more than once.
+ */
+final class Ledger {
+  private static final int LEAST_SIZE_TO_PRUNE = 64;
+
+  private final TreeSet<GapNotice> notices = new TreeSet<>(GapNotice.ORDER);
+  private int pruneAtSize = LEAST_SIZE_TO_PRUNE;
+
+  /** Adds a notice. No rule version can still start at or before {@code passedNs}. */
+  void add(GapNotice notice, LongSupplier passedNs) {
+    if (notices.add(notice) && notices.size() >= pruneAtSize) {
+      prune(passedNs.getAsLong());
+      pruneAtSize = Math.max(LEAST_SIZE_TO_PRUNE, 2 * notices.size());
+    }
+  }
+
+  /** Dismissals are few, and stay so that a replayed notice cannot bring their gaps back. */
+  private void prune(long passedNs) {
+    Set<Long> over = new HashSet<>();
+    for (GapNotice notice : notices) {
+      long lastNs = notice instanceof Stretch stretch ? stretch.untilNs() : notice.atNs();
+      if (lastNs < passedNs && (notice instanceof Stretch || notice instanceof Ended)) {
+        over.add(notice.gapId());
+      }
+    }
+    notices.removeIf(notice -> !(notice instanceof Dismissed) && over.contains(notice.gapId()));
+  }
+
+  /** Returns the gaps that were announced before a time and last until then or longer. */
+  List<Stretch> reaching(long timeNs) {
+    Map<Long, Stretch> gaps = new LinkedHashMap<>();
+    for (GapNotice notice : notices) {
+      if (notice.atNs() >= timeNs) {
+        break;
+      }
+      switch (notice) {
+        case Opened opened ->
+            gaps.put(opened.gapId(), new Stretch(timeNs, opened.gap(), Timeline.OPEN));
+        case Stretch stretch ->
+            gaps.put(stretch.gapId(), new Stretch(timeNs, stretch.gap(), stretch.untilNs()));
+        case Ended ended ->
+            gaps.computeIfPresent(
+                ended.gapId(),
+                (_, open) ->
+                    ended.known() ? null : new Stretch(timeNs, open.gap(), ended.untilNs()));
+        case Dismissed dismissed ->
+            gaps.keySet().removeIf(id -> dismissed.gapId() == Gap.ALL || id == dismissed.gapId());
+      }
+    }
+    return gaps.values().stream().filter(stretch -> stretch.untilNs() >= timeNs).toList();
+  }
+
+  void write(ByteWriter out) {
+    DoubtCodec.writeAll(out, notices, DoubtCodec::writeNotice);
+  }
+
+  void read(ByteReader in) {
+    notices.addAll(DoubtCodec.readAll(in, DoubtCodec::readNotice));
+  }
+}

@@ -1,0 +1,177 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.gaps.Reckoner.Branches;
+import io.slicewatch.engine.gaps.Reckoner.Facts;
+import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Values;
+import io.slicewatch.wire.Varints;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event or a deadline, of which anything may be unknown, and the ways that it moves worlds.
+ *
+ * @param trigger the event's trigger, or {@link #TIMER}
+ * @param fields those that are known
+ * @param repeats whether it stands for any number of such steps
+ */
+record Step(
+    RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, boolean repeats) {
+  static final int TIMER = -1;
+
+  /** The step of an event, which has only its keys if it was dropped. */
+  static Step of(RuleShape shape, Route route, EventBlock block, int event) {
+    EventType type = route.type();
+    byte[] bytes = block.bytes(event);
+    Map<String, Value> fields = new HashMap<>();
+    if (shape.readsFields(route.trigger())) {
+      int[] offsets = new int[type.fieldTypes().length];
+      type.locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
+      for (int i = 0; i < offsets.length; i++) {
+        if (offsets[i] >= 0) {
+          fields.put(type.schema().fields().get(i).name(), read(type, i, bytes, offsets[i]));
+        }
+      }
+    }
+    return new Step(shape, route.trigger(), fields, Value.of(block.timeNs(event)), false);
+  }
+
+  private static Value read(EventType type, int field, byte[] bytes, int offset) {
+    return switch (type.fieldTypes()[field]) {
+      case KEY -> Value.of(Keys.unpack(bytes, offset));
+      case TEXT -> Value.of(Values.readText(bytes, offset));
+      case INT, DECIMAL -> Value.of(Varints.readSigned(bytes, offset));
+      case BOOL -> bytes[offset] == 0 ? Value.FALSE : Value.TRUE;
+    };
+  }
+
+  /**
+   * Adds the moves of one world of a binding.
+   *
+   * @param chain has what the binding would copy, at the levels before its own
+   */
+  void move(World world, int level, Belief[] chain, List<Move> moves) {
+    if (world.isLive()) {
+      moveLive(world, moves);
+    } else if (world.state() == World.ABSENT
+        && trigger != TIMER
+        && shape.mask(trigger) == shape.levels[level]) {
+      moveCopies(world.cause(), level - 1, chain, moves);
+    } else {
+      moves.add(Move.staying(world));
+    }
+  }
+
+  private void moveCopies(@Nullable Cause cause, int level, Belief[] chain, List<Move> moves) {
+    if (level < 0) {
+      long drainFromNs = shape.version.drainFromNs();
+      if (timeNs.low() < drainFromNs) {
+        moveCopy(shape.fresh.restingOn(cause), moves);
+      }
+      if (timeNs.high() >= drainFromNs) {
+        moves.add(Move.staying(World.NONE.restingOn(cause)));
+      }
+      return;
+    }
+    for (World original : chain[level].worlds()) {
+      // The result needs both causes, so either may stand for it.
+      Cause needed = cause != null ? cause : original.cause();
+      switch (original.state()) {
+        case World.ABSENT -> moveCopies(needed, level - 1, chain, moves);
+        case World.FROZEN -> moves.add(Move.staying(World.NONE.restingOn(needed)));
+        default -> moveCopy(original.restingOn(needed), moves);
+      }
+    }
+  }
+
+  private void moveCopy(World original, List<Move> moves) {
+    List<Move> tried = new ArrayList<>(2);
+    moveLive(original, tried);
+    tried.forEach(move -> moves.add(move.asCopy()));
+  }
+
+  private void moveLive(World world, List<Move> moves) {
+    int state = world.state();
+    Line[] lines =
+        trigger == TIMER ? shape.version.timer(state).lines() : shape.lines(trigger, state);
+    Reckoner reckoner = new Reckoner(timeNs);
+    Facts untaken = new Facts(world.variables(), fields);
+    for (int i = 0; i < lines.length && untaken != null; i++) {
+      Expr guard = lines[i].source().guard();
+      Branches branches =
+          guard == null ? new Branches(untaken, null) : reckoner.test(guard, untaken);
+      Facts facts = branches.ifTrue();
+      Move move = facts == null ? null : take(lines[i], world, facts, reckoner);
+      if (move != null) {
+        moves.add(move);
+      }
+      untaken = branches.ifFalse();
+    }
+    if (untaken != null) {
+      moves.add(
+          Move.staying(new World(state, untaken.variables(), world.deadlineNs(), world.cause())));
+    }
+    if (reckoner.mayOverflow()) {
+      moves.add(
+          new Move(state, null, Move.NO_MESSAGE, World.OVERFLOWED.restingOn(world.cause()), false));
+    }
+  }
+
+  /** Returns the move along a line, or null if it must overflow. */
+  private @Nullable Move take(Line line, World world, Facts facts, Reckoner reckoner) {
+    Value[] variables = line.sets() ? facts.variables().clone() : facts.variables();
+    for (Transition.Assignment assignment : line.source().assignments()) {
+      Value value = reckoner.valueAs(assignment.variable().type(), assignment.value(), facts);
+      if (value == null) {
+        return null;
+      }
+      variables[assignment.variable().index()] =
+          repeats ? shape.feedback.repeated(assignment, value) : value;
+    }
+    int target = line.target();
+    Value deadlineNs = target >= 0 ? deadlineNs(target, variables, reckoner) : world.deadlineNs();
+    if (deadlineNs == null) {
+      return null;
+    }
+    World to =
+        target == Line.DONE
+            ? World.NONE.restingOn(world.cause())
+            : new World(target >= 0 ? target : world.state(), variables, deadlineNs, world.cause());
+    List<Expr> failure = line.source().failure();
+    Value[] message =
+        failure == null
+            ? Move.NO_MESSAGE
+            : failure.stream().map(part -> reckoner.value(part, facts)).toArray(Value[]::new);
+    return new Move(world.state(), line, message, to, false);
+  }
+
+  private @Nullable Value deadlineNs(int state, Value[] variables, Reckoner reckoner) {
+    return switch (shape.version.rule().states().get(state).deadline()) {
+      case null -> World.NO_DEADLINE;
+      case Deadline.After after -> after(after.durationNs());
+      case Deadline.At at -> {
+        Value computed = reckoner.value(at.timeNs(), new Facts(variables, Map.of()));
+        Value least = after(trigger == TIMER ? Deadline.MIN_WAIT_AFTER_TIMER_NS : 0);
+        yield computed == null
+            ? null
+            : Value.between(
+                Math.max(computed.low(), least.low()), Math.max(computed.high(), least.high()));
+      }
+    };
+  }
+
+  private Value after(long durationNs) {
+    return Value.between(
+        Value.later(timeNs.low(), durationNs), Value.later(timeNs.high(), durationNs));
+  }
+}

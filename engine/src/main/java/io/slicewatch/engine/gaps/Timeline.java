@@ -1,0 +1,243 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gaps of one rule whose keys are not known, seen in two ways.
+ *
+ * <p>The <em>gaps</em> are those that still count. One leaves when it proves empty or is dismissed,
+ * and the worlds that rested on it go with it. The <em>windows</em> say when hidden events were
+ * thought possible, and never shrink. Beliefs are carried across windows lazily, so they must come
+ * out the same whether that is done before or after a gap leaves.
+ *
+ * <p>Closed gaps and windows are bounded by merging the oldest, which only adds doubt. Open gaps
+ * are bounded by the number of sources.
+ */
+final class Timeline {
+  static final long OPEN = Long.MAX_VALUE;
+  private static final int MAX_CLOSED_GAPS = 32;
+  private static final int MAX_WINDOWS = 8;
+
+  /** A gap, and the events that it may hold, of the types that can change an instance. */
+  private record Entry(Stretch stretch, Cause reach) {
+    static final Comparator<Entry> BY_START =
+        Comparator.<Entry>comparingLong(entry -> entry.reach.fromNs()).thenComparingLong(Entry::id);
+
+    long id() {
+      return stretch.gapId();
+    }
+  }
+
+  private final Map<Long, Entry> open = new HashMap<>();
+  private final Map<Long, TreeSet<Entry>> openByTypes = new TreeMap<>();
+  private final List<Entry> closed = new ArrayList<>();
+  private final List<Cause> windows = new ArrayList<>();
+
+  boolean has(long gapId) {
+    return open.containsKey(gapId) || closed.stream().anyMatch(entry -> entry.id() == gapId);
+  }
+
+  boolean hasOpenGap() {
+    return !open.isEmpty();
+  }
+
+  /** Adds a gap, which is open if it lasts until {@link #OPEN}, without a window. */
+  void add(Stretch stretch, long types) {
+    Entry entry = new Entry(stretch, new Cause(types, stretch.gap().fromNs(), stretch.untilNs()));
+    if (stretch.untilNs() == OPEN) {
+      open.put(entry.id(), entry);
+      openByTypes.computeIfAbsent(types, _ -> new TreeSet<>(Entry.BY_START)).add(entry);
+      return;
+    }
+    closed.add(entry);
+    closed.sort(
+        Comparator.<Entry>comparingLong(e -> e.reach.untilNs()).thenComparingLong(Entry::id));
+    if (closed.size() > MAX_CLOSED_GAPS) {
+      int oldest = closed.getFirst().stretch.gap().reason() == Gap.Reason.PAST ? 1 : 0;
+      closed.add(oldest, merge(closed.remove(oldest), closed.remove(oldest)));
+    }
+  }
+
+  /** The result has an ID of its own, so that dismissing one part does not dismiss the other. */
+  private static Entry merge(Entry first, Entry second) {
+    Gap one = first.stretch.gap();
+    Gap other = second.stretch.gap();
+    Cause reach = first.reach.join(second.reach);
+    Gap both =
+        new Gap(
+            (one.id() * 0x9E37_79B9_7F4A_7C15L + other.id()) | 1,
+            one.source().equals(other.source()) ? one.source() : Explanations.SEVERAL_SOURCES,
+            Stream.concat(one.types().stream(), other.types().stream()).distinct().toList(),
+            reach.fromNs(),
+            other.reason());
+    return new Entry(new Stretch(second.stretch.atNs(), both, reach.untilNs()), reach);
+  }
+
+  /** Gives an open gap an end. */
+  void close(long gapId, long atNs, long untilNs) {
+    Entry entry = removeOpen(gapId, Math.max(atNs, untilNs));
+    if (entry != null && untilNs >= entry.reach.fromNs()) {
+      addWindow(new Cause(entry.reach.types(), atNs, untilNs));
+      add(new Stretch(atNs, entry.stretch.gap(), untilNs), entry.reach.types());
+    }
+  }
+
+  /** Forgets an open gap, since all that it held is known. */
+  void clear(long gapId, long atNs) {
+    removeOpen(gapId, atNs);
+  }
+
+  /** Forgets a gap of any kind, or {@link Gap#ALL}. */
+  void dismiss(long gapId, long atNs) {
+    (gapId == Gap.ALL ? List.copyOf(open.keySet()) : List.of(gapId)).forEach(id -> clear(id, atNs));
+    closed.removeIf(entry -> gapId == Gap.ALL || entry.id() == gapId);
+  }
+
+  private @Nullable Entry removeOpen(long gapId, long endNs) {
+    Entry entry = open.remove(gapId);
+    if (entry != null) {
+      long types = entry.reach.types();
+      openByTypes.computeIfPresent(
+          types, (_, all) -> all.remove(entry) && all.isEmpty() ? null : all);
+      if (!openByTypes.containsKey(types)) {
+        windows.replaceAll(w ->
+            w.types() == types && w.untilNs() == OPEN ? new Cause(types, w.fromNs(), endNs) : w);
+      }
+    }
+    return entry;
+  }
+
+  /** Whether some gap could have held the event that a cause asks for. */
+  boolean allows(Cause cause) {
+    for (TreeSet<Entry> sameTypes : openByTypes.values()) {
+      if (sameTypes.first().reach.overlaps(cause)) {
+        return true;
+      }
+    }
+    return closedAllows(cause);
+  }
+
+  boolean closedAllows(Cause cause) {
+    for (Entry entry : closed) {
+      if (entry.reach.overlaps(cause)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether one gap could have held every event that a cause describes. */
+  boolean covers(Cause cause) {
+    return Stream.concat(closed.stream(), openByTypes.values().stream().map(TreeSet::first))
+        .anyMatch(entry -> entry.reach.covers(cause));
+  }
+
+  /** Returns the first few gaps that allow a cause, closed ones first. */
+  List<Stretch> blamedFor(Cause cause, int limit) {
+    List<Stretch> blamed = new ArrayList<>();
+    closed.stream().filter(e -> e.reach.overlaps(cause)).forEach(e -> blamed.add(e.stretch));
+    for (TreeSet<Entry> sameTypes : openByTypes.values()) {
+      sameTypes.stream()
+          .limit(limit)
+          .filter(entry -> entry.reach.overlaps(cause))
+          .forEach(entry -> blamed.add(entry.stretch));
+    }
+    return List.copyOf(blamed.subList(0, Math.min(limit, blamed.size())));
+  }
+
+  /** Returns a value that differs whenever {@link #allows} might. */
+  List<Cause> coverage() {
+    return Stream.concat(closed.stream(), openByTypes.values().stream().map(TreeSet::first))
+        .map(Entry::reach)
+        .toList();
+  }
+
+  void addWindow(Cause window) {
+    if (window.fromNs() > window.untilNs() || windows.stream().anyMatch(w -> absorbs(w, window))) {
+      return;
+    }
+    windows.add(window);
+    windows.sort(Comparator.comparingLong(Cause::untilNs).thenComparingLong(Cause::types));
+    if (windows.size() > MAX_WINDOWS && windows.get(1).untilNs() != OPEN) {
+      windows.addFirst(windows.removeFirst().join(windows.removeFirst()));
+    }
+  }
+
+  /** An open window may yet end at any time, so it stands only for another like it. */
+  private static boolean absorbs(Cause window, Cause other) {
+    return window.covers(other)
+        && (window.untilNs() != OPEN
+            || (other.untilNs() == OPEN && other.types() == window.types()));
+  }
+
+  /** Returns the types that may be hidden at a time, and until when that stays so. */
+  Cause segmentAt(long timeNs) {
+    long types = 0;
+    long untilNs = OPEN;
+    for (Cause window : windows) {
+      if (timeNs < window.fromNs()) {
+        untilNs = Math.min(untilNs, window.fromNs() - 1);
+      } else if (timeNs <= window.untilNs()) {
+        types |= window.types();
+        untilNs = Math.min(untilNs, window.untilNs());
+      }
+    }
+    return new Cause(types, timeNs, untilNs);
+  }
+
+  /** Returns the types of all windows, and the stretch from the first to the last. */
+  @Nullable Cause extent() {
+    return windows.stream().reduce(Cause::join).orElse(null);
+  }
+
+  /** Returns the last moment, up to a time, that is in a window, or {@code Long.MIN_VALUE}. */
+  long lastHiddenNs(long timeNs) {
+    long lastNs = Long.MIN_VALUE;
+    for (Cause window : windows) {
+      if (window.fromNs() <= timeNs) {
+        lastNs = Math.max(lastNs, Math.min(timeNs, window.untilNs()));
+      }
+    }
+    return lastNs;
+  }
+
+  void forgetWindows() {
+    windows.clear();
+  }
+
+  /** Returns a hash of the open gaps, which every engine sees alike. */
+  long digest() {
+    return open.keySet().stream().mapToLong(id -> id * 0x9E37_79B9_7F4A_7C15L).sum();
+  }
+
+  void write(ByteWriter out) {
+    List<Entry> entries = new ArrayList<>(closed);
+    openByTypes.values().forEach(entries::addAll);
+    DoubtCodec.writeAll(
+        out, entries.stream().map(Entry::stretch).toList(), DoubtCodec::writeNotice);
+    DoubtCodec.writeAll(out, windows, DoubtCodec::writeCause);
+  }
+
+  /** Adds what {@link #write} wrote to what is here. */
+  void read(ByteReader in, RuleShape shape) {
+    for (Stretch stretch : DoubtCodec.readAll(in, DoubtCodec::readStretch)) {
+      if (!has(stretch.gapId())) {
+        add(stretch, shape.writerBits(stretch.gap().types()));
+      }
+    }
+    DoubtCodec.readAll(in, DoubtCodec::readCause).stream()
+        .filter(window -> !windows.contains(window))
+        .forEach(windows::add);
+  }
+}

@@ -1,0 +1,86 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Values;
+
+/**
+ * What is known of a value: that a number (an int, a time, a decimal in millionths, or a bool as 0
+ * or 1) lies in a range, ends included, or that a text is this one, or nothing.
+ */
+record Value(long low, long high, String text) {
+  static final Value FALSE = of(0);
+  static final Value TRUE = of(1);
+
+  /** Either bool, and also any text. */
+  static final Value EITHER = between(0, 1);
+
+  private static final Value ANY_INT = between(Long.MIN_VALUE, Long.MAX_VALUE);
+  private static final Value ANY_DECIMAL = between(-Values.MAX_MILLIONTHS, Values.MAX_MILLIONTHS);
+
+  static Value of(long number) {
+    return between(number, number);
+  }
+
+  static Value of(String text) {
+    return new Value(0, 0, text);
+  }
+
+  static Value of(Expr.Literal literal) {
+    return switch (literal) {
+      case Expr.IntLiteral whole -> of(whole.value());
+      case Expr.DecimalLiteral decimal -> of(decimal.millionths());
+      case Expr.BoolLiteral bool -> bool.value() ? TRUE : FALSE;
+      case Expr.TextLiteral text -> of(text.value());
+    };
+  }
+
+  static Value between(long low, long high) {
+    return new Value(low, high, "");
+  }
+
+  static Value any(FieldType type) {
+    return switch (type) {
+      case INT -> ANY_INT;
+      case DECIMAL -> ANY_DECIMAL;
+      case KEY, TEXT, BOOL -> EITHER;
+    };
+  }
+
+  /** Adds a duration to a time, and stops at the end of time. */
+  static long later(long timeNs, long durationNs) {
+    return timeNs > Long.MAX_VALUE - durationNs ? Long.MAX_VALUE : timeNs + durationNs;
+  }
+
+  boolean isExact() {
+    return low == high;
+  }
+
+  boolean covers(Value other) {
+    return low <= other.low && other.high <= high && (!isExact() || text.equals(other.text));
+  }
+
+  /** Returns the least that covers both. */
+  Value join(Value other) {
+    if (covers(other)) {
+      return this;
+    }
+    return text.equals(other.text)
+        ? between(Math.min(low, other.low), Math.max(high, other.high))
+        : EITHER;
+  }
+
+  /** Returns the value as a message shows it. */
+  String show(FieldType type) {
+    if (!isExact()) {
+      return "?";
+    }
+    return switch (type) {
+      case KEY, TEXT -> text;
+      case INT -> Long.toString(low);
+      case DECIMAL -> RuleText.decimal(low);
+      case BOOL -> Boolean.toString(low != 0);
+    };
+  }
+}

@@ -1,0 +1,106 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Instance;
+import io.slicewatch.rules.program.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One way that an instance could be. Nobody changes the array.
+ *
+ * @param state the index of a state, {@link #ABSENT} or {@link #FROZEN}
+ * @param cause null for a <em>plain</em> world, which follows from accepted and known dropped
+ *     events alone. A <em>hidden</em> world needs an event that only a gap may have held
+ */
+record World(int state, Value[] variables, Value deadlineNs, @Nullable Cause cause) {
+  /** There is no instance. */
+  static final int ABSENT = -1;
+
+  /** A step overflowed, so the instance takes no more. */
+  static final int FROZEN = -2;
+
+  static final Value NO_DEADLINE = Value.of(Timer.NEVER);
+  static final World NONE = new World(ABSENT, new Value[0], NO_DEADLINE, null);
+  static final World OVERFLOWED = new World(FROZEN, new Value[0], NO_DEADLINE, null);
+
+  static World of(@Nullable Instance row) {
+    if (row == null || row.overflowed()) {
+      return row == null ? NONE : OVERFLOWED;
+    }
+    Value[] variables = new Value[row.numbers().length];
+    for (int i = 0; i < variables.length; i++) {
+      variables[i] =
+          row.rule().variables().isText(i)
+              ? Value.of(row.texts().get(i))
+              : Value.of(row.numbers()[i]);
+    }
+    return new World(row.state(), variables, Value.of(row.deadlineNs()), null);
+  }
+
+  boolean isLive() {
+    return state >= 0;
+  }
+
+  boolean isPlain() {
+    return cause == null;
+  }
+
+  boolean isExact() {
+    for (Value variable : variables) {
+      if (!variable.isExact()) {
+        return false;
+      }
+    }
+    return deadlineNs.isExact();
+  }
+
+  World restingOn(@Nullable Cause newCause) {
+    return new World(state, variables, deadlineNs, newCause);
+  }
+
+  /** Returns what is left of this world if its timer has not fired by a time, if anything is. */
+  @Nullable World outlasting(long timeNs) {
+    if (deadlineNs.low() > timeNs) {
+      return this;
+    }
+    return deadlineNs.high() <= timeNs
+        ? null
+        : new World(state, variables, Value.between(timeNs + 1, deadlineNs.high()), cause);
+  }
+
+  /** A set of worlds keeps one of each kind: that is what bounds it. */
+  boolean isSameKind(World other) {
+    return state == other.state && isPlain() == other.isPlain();
+  }
+
+  /** Whether this includes all that the other does, and for at least as long. */
+  boolean covers(World other) {
+    if (state != other.state
+        || !deadlineNs.covers(other.deadlineNs)
+        || (cause != null && (other.cause == null || !cause.covers(other.cause)))) {
+      return false;
+    }
+    for (int i = 0; i < variables.length; i++) {
+      if (!variables[i].covers(other.variables[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the least world that covers this one and another of its kind. */
+  World join(World other) {
+    return new World(
+        state,
+        join(variables, other.variables),
+        deadlineNs.join(other.deadlineNs),
+        cause == null || other.cause == null ? null : cause.join(other.cause));
+  }
+
+  static Value[] join(Value[] left, Value[] right) {
+    Value[] joined = left.clone();
+    for (int i = 0; i < joined.length; i++) {
+      joined[i] = left[i].join(right[i]);
+    }
+    return joined;
+  }
+}

@@ -1,0 +1,180 @@
+package io.slicewatch.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.gaps.Doubts;
+import io.slicewatch.engine.rows.RowEngine;
+import io.slicewatch.reference.Finding;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Engines that share the positions between them, and are all given the same inputs. With a source
+ * of randomness they are split, merged and restarted as they go, and get blocks of any size.
+ */
+public final class Fleet {
+  private static final int AMPLE_CASES = 1 << 20;
+
+  private final Program program;
+  private final @Nullable RandomGenerator random;
+  private final Sources sources = new Sources();
+  private final List<Engine> engines = new ArrayList<>();
+  private final Map<VerdictId, Verdict> verdicts = new LinkedHashMap<>();
+  private final BitSet allRules = new BitSet();
+  private final EventBlock block;
+  private int caseLimit = AMPLE_CASES;
+  private long bytesAtEnd;
+
+  private Fleet(Program program, @Nullable RandomGenerator random) {
+    this.program = program;
+    this.random = random;
+    this.block = new EventBlock(random == null ? 256 : 1 << random.nextInt(8));
+    allRules.set(0, program.rules().size());
+  }
+
+  /** One engine that is left alone. */
+  public static Fleet plain(Program program) {
+    return new Fleet(program, null);
+  }
+
+  public static Fleet restless(Program program, RandomGenerator random) {
+    return new Fleet(program, random);
+  }
+
+  public Fleet withCaseLimit(int limit) {
+    caseLimit = limit;
+    return this;
+  }
+
+  /** Returns one verdict for each ID, by time. Any that is repeated must be the same each time. */
+  public List<Verdict> run(Collection<? extends Input> inputs, long untilNs) {
+    engines.add(engine(PositionRange.ALL));
+    long lastNs = Long.MIN_VALUE;
+    for (Input input : inputs.stream().sorted(Input.ORDER).toList()) {
+      if (random != null && input.placeNs() > lastNs && random.nextInt(6) == 0) {
+        advance(random.nextBoolean() ? lastNs : input.placeNs() - 1);
+        reshape(random);
+      }
+      lastNs = input.placeNs();
+      give(input);
+    }
+    advance(untilNs);
+    bytesAtEnd = engines.stream().mapToLong(Engine::bytes).sum();
+    engines.forEach(Engine::close);
+    return verdicts.values().stream()
+        .sorted(Comparator.comparingLong(Verdict::timeNs).thenComparing(Verdict::id))
+        .toList();
+  }
+
+  /** The memory that the engines held when {@link #run} ended. */
+  public long bytesAtEnd() {
+    return bytesAtEnd;
+  }
+
+  public static Finding finding(Verdict v) {
+    return new Finding(v.isViolation(), v.rule().name(), v.binding(), v.timeNs(), v.message());
+  }
+
+  public static List<String> json(List<Verdict> verdicts) {
+    return verdicts.stream().map(Verdict::toJson).toList();
+  }
+
+  private void give(Input input) {
+    switch (input) {
+      case Input.Event event ->
+          program.typesNamed(event.event().type()).forEach(type -> add(event, type));
+      case Input.Notice news -> {
+        flush();
+        engines.forEach(engine -> engine.apply(news.notice(), allRules));
+      }
+    }
+  }
+
+  private void add(Input.Event input, EventType type) {
+    byte[] fields = input.event().encode(type.schema(), input.flags() != 0);
+    int source = sources.intern(input.event().source(), 0);
+    int index = block.add(type.index(), input.placeNs(), source, input.sequence(), fields, 0);
+    if (input.flags() == EventBlock.LOST) {
+      block.markLost(index);
+    } else if (input.flags() == EventBlock.LATE) {
+      block.markLate(index, input.event().timeNs());
+    }
+    if (block.isFull()) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    engines.forEach(engine -> engine.apply(block, allRules));
+    block.clear();
+  }
+
+  private void advance(long timeNs) {
+    flush();
+    engines.forEach(engine -> engine.advance(allRules, timeNs));
+  }
+
+  private void reshape(RandomGenerator dice) {
+    int index = dice.nextInt(engines.size());
+    PositionRange range = engines.get(index).range();
+    int choice = dice.nextInt(8);
+    if (choice < 3 && engines.size() < 6) {
+      long[] samples = engines.get(index).sampleRows(8);
+      long near = samples.length == 0 ? dice.nextLong() : samples[dice.nextInt(samples.length)];
+      // Half of the cuts fall among the bindings of one first key.
+      long cut = dice.nextBoolean() ? near : near ^ Integer.toUnsignedLong(dice.nextInt());
+      if (range.contains(cut) && cut != range.first()) {
+        replace(index, 1, List.of(range.below(cut), range.from(cut)));
+      }
+    } else if (choice == 3 && index + 1 < engines.size()) {
+      replace(index, 2, List.of(range.join(engines.get(index + 1).range())));
+    } else if (choice == 4) {
+      replace(index, 1, List.of(range));
+    }
+  }
+
+  private void replace(int index, int count, List<PositionRange> ranges) {
+    List<byte[]> chunks = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      try (Engine old = engines.remove(index);
+          Snapshot snapshot = old.snapshot(old.range())) {
+        for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
+          chunks.add(chunk);
+        }
+      }
+    }
+    for (PositionRange range : ranges.reversed()) {
+      engines.add(index, engine(range));
+      Restore restore = engines.get(index).restore();
+      chunks.forEach(restore::add);
+      restore.finish();
+    }
+  }
+
+  private Engine engine(PositionRange range) {
+    int familySize = random == null ? RowEngine.FAMILY_SIZE : random.nextInt(1, 4);
+    return new RowEngine(
+        program,
+        range,
+        sources,
+        this::take,
+        familySize,
+        (engine, sink) -> new Doubts(engine, sink, caseLimit));
+  }
+
+  private void take(Verdict verdict) {
+    Verdict earlier = verdicts.putIfAbsent(verdict.id(), verdict);
+    if (earlier != null) {
+      assertThat(verdict.toJson()).isEqualTo(earlier.toJson());
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.slicewatch.engine;
+
+import io.slicewatch.reference.RandomRules;
+import io.slicewatch.reference.RandomTraces;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Random rules and a random trace for them, from one seed. */
+public final class RandomCase {
+  public static final long START_NS = 1_800_000_000_000_000_000L;
+
+  public final SplittableRandom random;
+  public final long tickNs;
+  public final RandomRules writer;
+  public final String text;
+  public final RuleSet rules;
+  public final Program program;
+  public final RandomTraces traces;
+  public final List<TraceEvent> trace;
+  public final long endNs;
+
+  /** Long ticks let a short trace outlast the minute for which the engine remembers some things. */
+  public RandomCase(int seed, int ruleCount, int eventCount) {
+    random = new SplittableRandom(seed);
+    tickNs = random.nextBoolean() ? 1_000_000 : 7_000_000_000L;
+    writer = new RandomRules(random, tickNs);
+    text = writer.file(ruleCount);
+    rules = RuleSet.compile(text);
+    program = Program.of(List.of(AppliedRules.always(rules)), random.nextLong());
+    traces = new RandomTraces(random, tickNs, random.nextInt(1, 5));
+    trace = TraceEvent.inTraceOrder(traces.generate(rules, START_NS, eventCount));
+    endNs = trace.getLast().timeNs() + 40 * tickNs;
+  }
+
+  /** The seeds to run: a quick set, or those from {@code -DfirstSeed} on, {@code -Dseeds} many. */
+  public static IntStream seeds(int usually) {
+    int first = Integer.getInteger("firstSeed", 0);
+    return IntStream.range(first, first + Integer.getInteger("seeds", usually));
+  }
+
+  /** The time of some event. */
+  public long someTimeNs() {
+    return trace.get(random.nextInt(trace.size())).timeNs();
+  }
+}

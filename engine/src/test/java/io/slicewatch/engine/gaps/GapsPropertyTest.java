@@ -1,0 +1,254 @@
+package io.slicewatch.engine.gaps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Fleet;
+import io.slicewatch.engine.Input;
+import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.GapNotice.Dismissed;
+import io.slicewatch.engine.gaps.GapNotice.Ended;
+import io.slicewatch.engine.gaps.GapNotice.Opened;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.engine.gaps.RandomGaps.Fate;
+import io.slicewatch.reference.Finding;
+import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each promise about gaps, on random rules and traces. */
+class GapsPropertyTest {
+  private static final int RULES = 3;
+  private static final int EVENTS = 120;
+  private static final int IMAGINED_TRACES = 6;
+
+  static IntStream seeds() {
+    return RandomCase.seeds(100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void knownDropsAreReportedAndLeaveOtherBindingsExact(int seed) {
+    RandomCase given = new RandomCase(seed, RULES, EVENTS);
+    RandomGaps gaps = new RandomGaps(given);
+    gaps.add(Fate.KNOWN_DROPS);
+
+    List<Verdict> verdicts = runWithAnyCuts(given, given.program, gaps.inputs());
+
+    assertSound(given, gaps, verdicts);
+    List<Finding> found = findings(verdicts, _ -> true);
+    List<Finding> whole = interpret(given.rules, given.trace, given.endNs);
+    assertThat(unfounded(verdicts, whole)).as(given.text).isEmpty();
+    Predicate<Finding> isUntouched =
+        f -> !f.binding().isEmpty() && !isTouched(given, f, gaps.dropped());
+    assertThat(found.stream().filter(isUntouched).toList())
+        .as(given.text)
+        .isEqualTo(whole.stream().filter(isUntouched).toList());
+    Set<String> doubted =
+        found.stream()
+            .filter(f -> !f.isViolation())
+            .map(GapsPropertyTest::slice)
+            .collect(Collectors.toSet());
+    assertThat(whole)
+        .as("violations passed over in silence\n" + given.text)
+        .allMatch(f -> found.contains(f) || doubted.contains(slice(f)));
+    given.rules.rules().forEach(rule -> assertDropsReported(given, rule, gaps, found));
+  }
+
+  private static void assertDropsReported(
+      RandomCase given, Rule rule, RandomGaps gaps, List<Finding> found) {
+    Interpreter truth = new Interpreter(rule);
+    for (Input input : gaps.inputs()) {
+      Input.Event event = (Input.Event) input;
+      if (event.flags() != 0
+          && rule.triggers().stream().anyMatch(t -> t.event().equals(event.event().type()))) {
+        for (Map<String, String> binding : truth.concernedBy(event.event())) {
+          assertThat(found)
+              .as(given.text)
+              .contains(new Finding(false, rule.name(), binding, event.placeNs(), ""));
+        }
+        long secondNs = event.placeNs() - event.placeNs() % 1_000_000_000;
+        assertThat(found).contains(new Finding(false, rule.name(), Map.of(), secondNs, ""));
+      }
+      truth.apply(event.event());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aViolationHoldsWhateverTheGapsHeld(int seed) {
+    RandomCase given = new RandomCase(seed, RULES, EVENTS);
+    RandomGaps gaps = someGaps(given);
+
+    List<Verdict> verdicts = runWithAnyCuts(given, given.program, gaps.inputs());
+
+    assertSound(given, gaps, verdicts);
+    if (gaps.dropped().isEmpty()) {
+      assertThat(verdicts.stream().map(v -> step(Fleet.finding(v))).collect(Collectors.toSet()))
+          .as("a slice that would have failed is reported\n" + given.text)
+          .containsAll(
+              interpret(given.rules, gaps.accepted(), given.endNs).stream()
+                  .map(GapsPropertyTest::step)
+                  .toList());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andStillDoesWithNoRoomForCases(int seed) {
+    RandomCase given = new RandomCase(seed, RULES, EVENTS);
+    RandomGaps gaps = someGaps(given);
+
+    Fleet cramped = Fleet.restless(given.program, given.random).withCaseLimit(1 + seed % 4);
+
+    assertSound(given, gaps, cramped.run(gaps.inputs(), given.endNs));
+  }
+
+  private static RandomGaps someGaps(RandomCase given) {
+    RandomGaps gaps = new RandomGaps(given);
+    for (int i = given.random.nextInt(1, 4); i > 0; i--) {
+      gaps.add(Fate.values()[given.random.nextInt(Fate.values().length)]);
+    }
+    return gaps;
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void gapsThatDidNotMatterLeaveTheExactViolations(int seed) {
+    RandomCase given = new RandomCase(seed, RULES, EVENTS);
+    RandomGaps gaps = new RandomGaps(given);
+    for (int i = given.random.nextInt(1, 4); i > 0; i--) {
+      Gap gap = gaps.gap(given.someTimeNs());
+      long endNs = gap.fromNs() + given.random.nextInt(30) * given.tickNs;
+      switch (given.random.nextInt(3)) {
+        case 0 -> gaps.tell(new Opened(gap.fromNs(), gap), new Ended(endNs, gap.id(), endNs, true));
+        case 1 -> gaps.tell(new Opened(gap.fromNs(), gap), new Dismissed(endNs, gap.id()));
+        default ->
+            gaps.tell(
+                new Stretch(gap.fromNs(), gap, gap.fromNs() + given.tickNs),
+                new Dismissed(endNs, gap.id()));
+      }
+    }
+
+    List<Verdict> verdicts = runWithAnyCuts(given, given.program, gaps.inputs());
+
+    List<Verdict> exact = Fleet.plain(given.program).run(Input.accepted(given.trace), given.endNs);
+    assertThat(verdicts.stream().filter(Verdict::isViolation).map(Verdict::id).toList())
+        .as(given.text)
+        .isEqualTo(exact.stream().filter(Verdict::isViolation).map(Verdict::id).toList());
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aChangedRuleBlamesNoOneForThePastAndItsOldTextFinishes(int seed) {
+    RandomCase given = new RandomCase(seed, 1, EVENTS);
+    RuleSet edited = RuleSet.compile(given.writer.declarations() + given.writer.rule("r0"));
+    long changeNs = given.someTimeNs();
+    List<AppliedRules> history =
+        List.of(
+            AppliedRules.always(given.rules),
+            new AppliedRules(edited, changeNs, edited.events().keySet()));
+    Program program = Program.of(history, seed);
+    long oldVersion = program.rule(0).key();
+
+    List<Verdict> verdicts = runWithAnyCuts(given, program, Input.accepted(given.trace));
+
+    Interpreter old = new Interpreter(given.rules.rules().getFirst());
+    for (TraceEvent event : given.trace) {
+      if (event.timeNs() >= changeNs && program.rules().size() > 1) {
+        old.drain();
+      }
+      old.apply(event);
+    }
+    old.advance(given.endNs);
+    assertThat(findings(verdicts, v -> v.rule().version() == oldVersion))
+        .as(given.text)
+        .isEqualTo(old.findings().stream().sorted().toList());
+    List<Verdict> newer = verdicts.stream().filter(v -> v.rule().version() != oldVersion).toList();
+    assertThat(unfounded(newer, interpret(edited, given.trace, given.endNs)))
+        .as(edited.rules().getFirst().text())
+        .isEmpty();
+  }
+
+  private static List<Verdict> runWithAnyCuts(
+      RandomCase given, Program program, List<? extends Input> inputs) {
+    List<Verdict> whole = Fleet.plain(program).run(inputs, given.endNs);
+    List<Verdict> cut = Fleet.restless(program, given.random).run(inputs, given.endNs);
+    assertThat(Fleet.json(cut)).as(given.text).isEqualTo(Fleet.json(whole));
+    return whole;
+  }
+
+  /** Nothing can be sound about a loss that it has not been told of, so that time is left out. */
+  private static void assertSound(RandomCase given, RandomGaps gaps, List<Verdict> verdicts) {
+    List<Verdict> informed =
+        verdicts.stream().filter(v -> gaps.isAllToldAt(v.decidedNs())).toList();
+    for (int i = 0; i < IMAGINED_TRACES; i++) {
+      assertThat(unfounded(informed, interpret(given.rules, gaps.imagine(), given.endNs)))
+          .as(given.text)
+          .isEmpty();
+    }
+  }
+
+  /**
+   * Returns the violations that are not in the truth. A {@code ?} in a message matches anything.
+   */
+  private static List<Finding> unfounded(List<Verdict> verdicts, List<Finding> truth) {
+    List<Finding> left = new ArrayList<>(findings(verdicts, Verdict::isViolation));
+    left.removeAll(Set.copyOf(truth));
+    left.removeIf(f ->
+        f.message().endsWith("?")
+            && truth.stream()
+                .anyMatch(t ->
+                    step(t).equals(step(f))
+                        && t.message().startsWith(f.message().replace("?", ""))));
+    return left;
+  }
+
+  private static List<Finding> interpret(RuleSet rules, List<TraceEvent> ordered, long untilNs) {
+    List<Finding> all = new ArrayList<>();
+    for (Rule rule : rules.rules()) {
+      Interpreter interpreter = new Interpreter(rule);
+      ordered.forEach(interpreter::apply);
+      interpreter.advance(untilNs);
+      all.addAll(interpreter.findings());
+    }
+    return all.stream().sorted().toList();
+  }
+
+  private static boolean isTouched(RandomCase given, Finding finding, List<TraceEvent> dropped) {
+    return given.rules.rule(finding.rule()).orElseThrow().triggers().stream()
+        .anyMatch(trigger ->
+            dropped.stream()
+                .anyMatch(event ->
+                    event.type().equals(trigger.event())
+                        && event.timeNs() <= finding.timeNs()
+                        && finding
+                            .binding()
+                            .entrySet()
+                            .containsAll(event.binding(trigger).entrySet())));
+  }
+
+  private static List<Finding> findings(List<Verdict> verdicts, Predicate<Verdict> isWanted) {
+    return verdicts.stream().filter(isWanted).map(Fleet::finding).sorted().toList();
+  }
+
+  private static String slice(Finding finding) {
+    return finding.rule() + finding.binding();
+  }
+
+  private static String step(Finding finding) {
+    return slice(finding) + finding.timeNs();
+  }
+}
