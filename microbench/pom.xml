@@ -21,6 +21,14 @@
       <artifactId>slicewatch-engine</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-emitter</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.openjdk.jmh</groupId>
       <artifactId>jmh-core</artifactId>
       <version>${jmh.version}</version>

@@ -132,6 +132,7 @@ final class TcpConnection implements Platform.Connection {
 
   private void write() throws IOException {
     flushDue = false;
+    boolean wasCongested = isCongested();
     if (key != null && key.channel() instanceof SocketChannel channel && channel.isConnected()) {
       if (tls != null) {
         tls.encrypt(unsent, encrypted);
@@ -141,6 +142,9 @@ final class TcpConnection implements Platform.Connection {
       }
       encrypted.trim();
       key.interestOps(SelectionKey.OP_READ | (encrypted.size() > 0 ? SelectionKey.OP_WRITE : 0));
+    }
+    if (wasCongested && !isCongested()) {
+      loop.execute(() -> guarded(listener::drained));
     }
   }
 

@@ -187,6 +187,11 @@ final class LaneConnection implements Platform.Listener {
   }
 
   @Override
+  public void drained() {
+    sessions.values().forEach(session -> session.send(false));
+  }
+
+  @Override
   public void closed(String reason) {
     fail(reason);
   }

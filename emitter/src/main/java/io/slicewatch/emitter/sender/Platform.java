@@ -30,6 +30,9 @@ public interface Platform extends Spool.Allocator {
     /** One payload, whose bytes are valid only during the call. */
     void frame(byte[] bytes, int offset, int length);
 
+    /** The connection is no longer congested. */
+    default void drained() {}
+
     /** The connection could not be made, or has ended. */
     void closed(String reason);
   }
