@@ -33,15 +33,21 @@ import org.jspecify.annotations.Nullable;
  * long as it has worked, so that the lane's own work is never starved.
  */
 public final class Feed {
-  private static final int DELIVERY_BYTES = 1 << 20;
+  private static final int DELIVERY_BYTES = 2 << 20;
   private static final int READ_BYTES = 2 << 20;
   private static final long MAX_RECENT_BYTES = 48 << 20;
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long TAKEN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** The tick stretches by this much for each node, which caps the frames that a feed sends. */
-  private static final long TICK_NS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(200);
+  /**
+   * Waking a shard and warming its caches cost as much as hundreds of events, so every feed sends
+   * at the same multiples of this in cluster time, and a shard gets all its lanes at once.
+   */
+  private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The tick grows by its own length for this many nodes, which caps the frames of a feed. */
+  private static final int NODES_PER_TICK = 512;
 
   private final Context context;
   private final NodeServices services;
@@ -57,7 +63,6 @@ public final class Feed {
   private Context.@Nullable Timer tick;
   private Context.@Nullable Timer catchUp;
   private boolean reading;
-  private long tickedNs;
 
   /** The end of the log at the last tick. */
   private long liveOffset;
@@ -83,18 +88,19 @@ public final class Feed {
     this.countedOffset = liveOffset;
     this.recent =
         new RecentEntries(liveOffset, Math.min(MAX_RECENT_BYTES, services.memoryBytes() / 256));
-    this.tickedNs = context.monotonicNs();
-    this.takenAtNs = tickedNs;
+    this.takenAtNs = context.monotonicNs();
     this.upkeep = context.every(IDLE_NS, this::keepUp);
   }
 
   /** Takes the next entry of the log. */
   public void committed(long offset, byte[] entry) {
+    if (recent.wouldDrop(liveOffset, entry)) {
+      serveLive();
+    }
     recent.add(offset, entry);
     if (tick == null) {
-      // Through a timer even when it is due, so that the lane acknowledges first.
-      long dueNs = tickedNs + TICK_NS_PER_NODE * map.members().size();
-      tick = context.schedule(Math.max(0, dueNs - context.monotonicNs()), this::tick);
+      long tickNs = TICK_NS * (1 + map.members().size() / NODES_PER_TICK);
+      tick = context.schedule(tickNs - services.clock().nowNs() % tickNs, this::tick);
     }
   }
 
@@ -145,7 +151,10 @@ public final class Feed {
 
   private void tick() {
     tick = null;
-    tickedNs = context.monotonicNs();
+    serveLive();
+  }
+
+  private void serveLive() {
     long fromOffset = Math.max(liveOffset, recent.firstOffset());
     for (NavigableMap<Long, List<Subscriber>> live = waiting().tailMap(fromOffset, true);
         !live.isEmpty();

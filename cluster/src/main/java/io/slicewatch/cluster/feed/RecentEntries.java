@@ -31,6 +31,15 @@ final class RecentEntries {
     }
   }
 
+  /** Whether adding an entry might push out the one at an offset. */
+  boolean wouldDrop(long offset, byte[] entry) {
+    long keptBytes = entry.length;
+    for (long each = Math.max(offset, firstOffset); each < endOffset(); each++) {
+      keptBytes += entries.get((int) (each - firstOffset)).length;
+    }
+    return keptBytes > maxBytes || endOffset() - offset >= MAX_ENTRIES;
+  }
+
   long firstOffset() {
     return firstOffset;
   }

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * deliveries, checkpoints and the other copies on its thread are served in between.
  */
 final class Checker {
-  /** Deliveries from several lanes share a turn, because a turn starts with cold caches. */
-  private static final long TURN_GAP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** How often a copy looks whether the verdict log has made room. */
+  private static final long FULL_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A turn covers no more event time than this, which cuts a storm of timers into pieces. */
   private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -41,7 +41,6 @@ final class Checker {
   private final TwinDigests digests;
   private final LoadSample sample;
   private Context.@Nullable Timer turn;
-  private long turnedNs;
   private long lagNs;
   private boolean turnedAtEnd;
   private boolean closed;
@@ -55,14 +54,12 @@ final class Checker {
     for (Part part : state) {
       offsets.replaceAll((lane, offset) -> Math.min(offset, part.offsets().getOrDefault(lane, 0L)));
     }
-    this.turnedNs = home.context.monotonicNs();
     this.intake = new Intake(home, offsets, () -> turnAfter(0));
   }
 
-  void take(Delivery delivery) {
-    intake.take(delivery);
-    boolean live = delivery.toOffset() >= delivery.endOffset();
-    turnAfter(live ? turnedNs + TURN_GAP_NS - home.context.monotonicNs() : 0);
+  void take(List<Delivery> deliveries) {
+    deliveries.forEach(intake::take);
+    turnAfter(0);
   }
 
   void mapChanged() {
@@ -72,19 +69,18 @@ final class Checker {
 
   private void turnAfter(long delayNs) {
     if (turn == null && !closed) {
-      turn = home.context.schedule(Math.max(0, delayNs), () -> home.measured(this::turn));
+      turn = home.context.schedule(delayNs, () -> home.measured(this::turn));
     }
   }
 
   private void turn() {
     turn = null;
-    turnedNs = home.context.monotonicNs();
     Frontiers frontiers = intake.frontiers();
     long[] beforeNs = new long[home.program().rules().size()];
     Arrays.setAll(beforeNs, parts::cutNs);
     boolean merging = false;
     if (home.publisher.isFull()) {
-      turnAfter(TURN_GAP_NS);
+      turnAfter(FULL_WAIT_NS);
     } else {
       boolean few = parts.rows() < FEW_ROWS;
       for (Engine engine : parts.engines()) {

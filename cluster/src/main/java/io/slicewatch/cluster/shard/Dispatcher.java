@@ -12,6 +12,8 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.shard.ShardMessage.Following;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between a node's shards and the lanes, so that a lane and a node exchange one message a
- * tick however many shards the node has. The agent starts one on every node.
+ * tick however many shards the node has, and a shard wakes once a tick however many lanes there
+ * are. The agent starts one on every node.
  *
  * <p>It also repeats the shards' subscriptions, to whichever node is each lane's primary. So a
  * shard that is busy stays subscribed, and need not notice a failover.
@@ -36,12 +39,18 @@ public final class Dispatcher implements Actor {
   /** A new primary may take a moment to listen, so it is asked often until it answers. */
   private static final long SEEKING_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** How long the deliveries of one tick wait for a lane that is idle, slow or down. */
+  private static final long GATHER_NS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private final Context context;
   private final Map<Long, Following> byCopy = new TreeMap<>();
 
   /** Where each lane's last delivery came from. */
   private final Map<Integer, Address> feeds = new TreeMap<>();
 
+  private final Map<Long, List<Delivery>> gathered = new TreeMap<>();
+  private final BitSet lanesGathered = new BitSet();
+  private Context.@Nullable Timer gathering;
   private ClusterMap map;
   private Context.@Nullable Timer timer;
   private long dueNs;
@@ -61,12 +70,7 @@ public final class Dispatcher implements Actor {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Delivery delivery -> {
-        feeds.put(delivery.lane(), from);
-        for (Share share : delivery.shares()) {
-          context.send(Address.shard(context.self().node(), share.copy()), delivery.only(share));
-        }
-      }
+      case Delivery delivery -> gather(from, delivery);
       case Following following -> {
         byCopy.put(following.copy(), following);
         long routineNs = ROUTINE_NS + ROUTINE_NS_PER_NODE * map.members().size();
@@ -75,6 +79,33 @@ public final class Dispatcher implements Actor {
       case MapUpdate update -> follow(update.map());
       default -> {}
     }
+  }
+
+  private void gather(Address from, Delivery delivery) {
+    feeds.put(delivery.lane(), from);
+    for (Share share : delivery.shares()) {
+      gathered.computeIfAbsent(share.copy(), _ -> new ArrayList<>()).add(delivery.only(share));
+    }
+    if (delivery.toOffset() == delivery.endOffset()) {
+      lanesGathered.set(delivery.lane());
+    }
+    if (lanesGathered.cardinality() >= map.lanes().size()) {
+      dispatch();
+    } else if (gathering == null) {
+      gathering = context.schedule(GATHER_NS, this::dispatch);
+    }
+  }
+
+  private void dispatch() {
+    if (gathering != null) {
+      gathering.cancel();
+      gathering = null;
+    }
+    gathered.forEach((copy, deliveries) ->
+        context.send(
+            Address.shard(context.self().node(), copy), new ShardMessage.Input(deliveries)));
+    gathered.clear();
+    lanesGathered.clear();
   }
 
   private void follow(ClusterMap next) {

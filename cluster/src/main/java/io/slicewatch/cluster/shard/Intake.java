@@ -17,7 +17,7 @@ final class Intake {
   private static final int MEMORY_PARTS = 64;
 
   private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
-  private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long MIN_WINDOW_BYTES = 4 << 10;
   private static final long MAX_WINDOW_BYTES = 16 << 20;
 

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -92,9 +91,9 @@ public final class Shard implements Actor {
   private void receive(Running now, Address from, Message message) {
     Parts parts = now.checker.parts();
     switch (message) {
-      case Delivery delivery -> {
+      case ShardMessage.Input input -> {
         now.checkpoints.poll();
-        now.checker.take(delivery);
+        now.checker.take(input.deliveries());
       }
       case MapUpdate _ -> {
         now.checker.mapChanged();

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
@@ -7,6 +8,9 @@ import java.util.Map;
 
 /** What copies say to each other and to their node's dispatcher. */
 public interface ShardMessage extends Message {
+  /** What the lanes have sent for one copy, in the order in which it came. */
+  record Input(List<Delivery> deliveries) implements ShardMessage {}
+
   /**
    * A copy's subscriptions, by lane.
    *
