@@ -6,17 +6,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -54,10 +49,8 @@ final class DemoCommand implements Callable<Integer> {
     say(rules.substring(start, rules.indexOf("\n}", start) + 2).indent(4));
     say("Starting a cluster of three nodes...");
 
-    Path folder = Files.createTempDirectory("slicewatch-demo");
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteQuietly(folder)));
-    try (LocalCluster cluster =
-        LocalCluster.start(folder, NODES, port != null ? port : choosePorts())) {
+    try (ScratchCluster scratch = new ScratchCluster(NODES, port != null ? port : choosePorts())) {
+      LocalCluster cluster = scratch.cluster();
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       client.applyRules(Map.of(RULES, rules), false, false);
       String endpoints = String.join(",", cluster.endpoints());
@@ -73,7 +66,7 @@ final class DemoCommand implements Callable<Integer> {
           Objects.requireNonNullElse(
               seconds, isAttended() ? Integer.MAX_VALUE : UNATTENDED_SECONDS);
       try (DemoTraffic traffic =
-          new DemoTraffic(endpoints, folder.resolve("spools"), DemoCommand::narrate)) {
+          new DemoTraffic(endpoints, scratch.folder().resolve("spools"), DemoCommand::narrate)) {
         traffic.play(playSeconds, () -> cluster.processes().getLast().destroyForcibly());
         say(
             String.format(
@@ -113,18 +106,5 @@ final class DemoCommand implements Callable<Integer> {
 
   private static void say(String text) {
     System.err.println(text);
-  }
-
-  /** The nodes go first, or they would write into the folder as it is emptied. */
-  private static void deleteQuietly(Path folder) {
-    for (ProcessHandle node : ProcessHandle.current().children().toList()) {
-      node.destroyForcibly();
-      node.onExit().join();
-    }
-    try (Stream<Path> files = Files.walk(folder)) {
-      files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
-    } catch (IOException | UncheckedIOException e) {
-      say("Could not remove " + folder);
-    }
   }
 }

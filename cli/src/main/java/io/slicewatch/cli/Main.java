@@ -45,6 +45,7 @@ public final class Main {
           // Using a cluster.
           AlertsCommand.class,
           StatusCommand.class,
+          InspectCommand.class,
           SourcesCommand.class,
           GapsCommand.class,
           RulesCommand.class);

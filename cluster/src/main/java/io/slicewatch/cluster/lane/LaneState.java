@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,22 +93,30 @@ final class LaneState implements RecordSink {
     offset = entryOffset;
   }
 
-  /** Forgets the sources that ended before every entry that can still be read. */
-  void trim(long trimOffset) {
+  /** Forgets the sources that ended before every entry that can still be read, and lists them. */
+  List<Integer> trim(long trimOffset) {
     long spareRetired =
         byRef.values().stream().filter(s -> s.phase == Note.Phase.RETIRED).count()
             - REMEMBERED_RETIRED;
-    Set<Declarations> used = new HashSet<>();
-    for (Iterator<Source> all = byRef.values().iterator(); all.hasNext(); ) {
-      Source source = all.next();
+    List<Integer> refs = new ArrayList<>();
+    for (Source source : byRef.values()) {
       boolean unread = source.ended() && source.phaseOffset < trimOffset;
       if (unread && (source.phase == Note.Phase.CLOSED || spareRetired-- > 0)) {
-        all.remove();
-        byIdentity.remove(identityOf(source.info), source);
-      } else {
-        used.add(source.declarations);
+        refs.add(source.ref());
       }
     }
+    forget(refs);
+    return refs;
+  }
+
+  void forget(List<Integer> refs) {
+    for (int ref : refs) {
+      Source source = source(ref);
+      byRef.remove(ref);
+      byIdentity.remove(identityOf(source.info), source);
+    }
+    Set<Declarations> used = new HashSet<>();
+    byRef.values().forEach(source -> used.add(source.declarations));
     declarations.values().retainAll(used);
   }
 

@@ -47,6 +47,7 @@ final class Primary implements ClientListener {
   private final Watch watch;
   private final Registry registry;
   private final Intake intake;
+  private final Posts posts;
   private final Admission admission;
   private final ChangeMarks marks;
   private final Feed feed;
@@ -83,6 +84,7 @@ final class Primary implements ClientListener {
     watch = new Watch(draft.state(), gaps, clock, newLane);
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
+    posts = new Posts(draft, watch, registry, intake);
     marks = new ChangeMarks(context, clock, lane);
     feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
     admission =
@@ -112,6 +114,10 @@ final class Primary implements ClientListener {
       case LaneMessage.Dismiss dismiss -> {
         gaps.dismiss(dismiss.gapId());
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
+      }
+      case Post post -> {
+        LaneMessage answer = posts.take(post, clock.nowNs(), admission.horizonNs());
+        afterCommit(() -> context.send(from, answer));
       }
       case MapUpdate update -> {
         feed.receive(from, message);
@@ -200,8 +206,8 @@ final class Primary implements ClientListener {
   private void follow(ClusterMap newer) {
     long trimOffset = newer.log(lane).trimOffset();
     if (trimOffset > map.log(lane).trimOffset()) {
-      committed.trim(trimOffset);
-      draft.state().trim(trimOffset);
+      // The draft decides, because an entry in flight may have reopened a retired source.
+      committed.forget(draft.state().trim(trimOffset));
     }
     map = newer;
     marks.report(map, committed);

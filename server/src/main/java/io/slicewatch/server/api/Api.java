@@ -1,6 +1,12 @@
 package io.slicewatch.server.api;
 
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Route;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,11 +20,23 @@ public final class Api {
     return Stream.of(
             new StatusRoutes(cluster).routes(),
             new RuleRoutes(cluster).routes(),
+            new EventRoutes(cluster).routes(),
             new VerdictRoutes(cluster).routes(),
+            new InstanceRoutes(cluster).routes(),
+            new MetricRoutes(cluster).routes(),
+            List.of(Route.open("/v1/openapi.json", _ -> description())),
             new SourceRoutes(cluster).routes(),
             new NodeRoutes(cluster).routes(),
             new TokenRoutes(cluster).routes())
         .flatMap(List::stream)
         .toList();
+  }
+
+  private static Answer description() {
+    try (InputStream in = requireNonNull(Api.class.getResourceAsStream("openapi.json"))) {
+      return Answer.ok("application/json", in.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -47,6 +47,15 @@ public final class ClusterAccess {
     return (Reply.NodeView) view;
   }
 
+  /** The same, from a node that thinks that events can be accepted. */
+  public Reply.NodeView readyView() {
+    Reply.NodeView view = view();
+    if (view.notReady() != null) {
+      throw HttpFailure.unavailable("this node is not ready: " + view.notReady());
+    }
+    return view;
+  }
+
   /** The newest map that this node has. */
   public ClusterMap map() {
     ClusterMap map = maps.get();

@@ -27,12 +27,15 @@ final class RulesInForce {
 
   /** The rules that a node knows, which are none until it has a map. */
   static RulesInForce of(Reply.NodeView view) {
+    return new RulesInForce(ruleSetOf(view));
+  }
+
+  static RuleSet ruleSetOf(Reply.NodeView view) {
     ClusterMap map = view.map();
     NodeServices services = view.services();
-    return new RulesInForce(
-        map == null || services == null
-            ? RuleSet.EMPTY
-            : services.programs().of(map, map.inForce().number()).latest());
+    return map == null || services == null
+        ? RuleSet.EMPTY
+        : services.programs().of(map, map.inForce().number()).latest();
   }
 
   static List<String> typesOf(Rule rule) {

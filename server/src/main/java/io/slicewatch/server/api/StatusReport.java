@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.log.LogStatus;
@@ -64,7 +65,7 @@ record StatusReport(
       int shards,
       long instances,
       long instanceBytes,
-      @com.fasterxml.jackson.annotation.JsonUnwrapped @Nullable ProcessStatus process) {}
+      @JsonUnwrapped @Nullable ProcessStatus process) {}
 
   record LogRow(
       int id,

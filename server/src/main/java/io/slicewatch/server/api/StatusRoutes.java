@@ -37,10 +37,7 @@ final class StatusRoutes {
 
   /** The node has cluster time and a map, and every lane has a primary that answers. */
   private Answer readiness() {
-    String notReady = cluster.view().notReady();
-    if (notReady != null) {
-      throw HttpFailure.unavailable(notReady);
-    }
+    var _ = cluster.readyView();
     List<CompletableFuture<Message>> replies =
         cluster.mapWithLogs().lanes().stream()
             .map(lane -> cluster.ask(lane.primary(), new LaneMessage.Query(false), LANE_PATIENCE))

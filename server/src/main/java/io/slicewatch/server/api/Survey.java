@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.log.LogStatus;
@@ -38,6 +39,7 @@ record Survey(
     @Nullable ControllerStatus controller,
     Map<Integer, ProcessStatus> processes,
     Map<Integer, LaneStatus> lanes,
+    List<FeedMessage.Status> feeds,
     List<LogStatus> logs,
     Map<Long, ShardStatus> shards) {
   private static final Duration PATIENCE = Duration.ofMillis(1500);
@@ -60,6 +62,7 @@ record Survey(
         .forEach(
             member -> ask.accept(ProcessStatus.address(member.id()), new ProcessStatus.Query()));
     map.lanes().forEach(lane -> ask.accept(lane.primary(), new LaneMessage.Query(false)));
+    map.lanes().forEach(lane -> ask.accept(lane.primary(), new FeedMessage.Query()));
     for (LogChain log : map.logs()) {
       log.nodes().forEach(node -> ask.accept(Address.log(node, log.id()), new LogStatus.Query()));
     }
@@ -75,6 +78,7 @@ record Survey(
     ControllerStatus controller = null;
     Map<Integer, ProcessStatus> processes = new TreeMap<>();
     Map<Integer, LaneStatus> lanes = new TreeMap<>();
+    List<FeedMessage.Status> feeds = new ArrayList<>();
     List<LogStatus> logs = new ArrayList<>();
     Map<Long, ShardStatus> shards = new TreeMap<>();
     for (Question question : questions) {
@@ -82,12 +86,13 @@ record Survey(
         case ControllerStatus status -> controller = status;
         case ProcessStatus status -> processes.put(question.to().node(), status);
         case LaneStatus status -> lanes.put(status.lane(), status);
+        case FeedMessage.Status status -> feeds.add(status);
         case LogStatus status -> logs.add(status);
         case ShardStatus status -> shards.put(status.copy(), status);
         case null, default -> {}
       }
     }
-    return new Survey(view, map, controller, processes, lanes, logs, shards);
+    return new Survey(view, map, controller, processes, lanes, feeds, logs, shards);
   }
 
   /** Cluster time, or 0 until this node has it. */

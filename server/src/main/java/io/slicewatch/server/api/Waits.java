@@ -6,7 +6,9 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.shard.ShardStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Puts into words what the cluster is waiting for, and what looks wrong. */
@@ -37,6 +39,14 @@ final class Waits {
     if (notReady != null) {
       waits.add(Wait.onNodes(notReady, List.of(), ""));
     }
+    waits.addAll(ofControllerAndLogs(survey));
+    survey.map().lanes().forEach(lane -> addLane(waits, lane, survey.lanes().get(lane.id())));
+    sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
+    return waits.stream().distinct().toList();
+  }
+
+  static List<Wait> ofControllerAndLogs(Survey survey) {
+    List<Wait> waits = new ArrayList<>();
     if (survey.controller() != null) {
       survey
           .controller()
@@ -44,9 +54,7 @@ final class Waits {
           .forEach(wait -> waits.add(Wait.onNodes(wait.reason(), wait.nodes(), wait.command())));
     }
     survey.logs().forEach(log -> addLog(waits, log));
-    survey.map().lanes().forEach(lane -> addLane(waits, lane, survey.lanes().get(lane.id())));
-    sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
-    return waits.stream().distinct().toList();
+    return waits;
   }
 
   /** What does not hold the cluster up, but that an operator should know. */
@@ -58,6 +66,13 @@ final class Waits {
             "shard " + shard.copy() + " differs from its twin, which is a bug in Slicewatch");
       }
     }
+    Map<String, Long> malformed = new TreeMap<>();
+    survey
+        .feeds()
+        .forEach(feed ->
+            feed.malformedEvents()
+                .forEach((problem, count) -> malformed.merge(problem, count, Long::sum)));
+    malformed.forEach((problem, count) -> warnings.add(count + " events became gaps: " + problem));
     Set<String> declared = RuleView.declaredTypes(survey);
     if (declared.isEmpty() || survey.lanes().size() < survey.map().lanes().size()) {
       return warnings;

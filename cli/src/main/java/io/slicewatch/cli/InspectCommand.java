@@ -1,0 +1,79 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Terminal.pairs;
+import static io.slicewatch.cli.Terminal.text;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Shows live instances. */
+@Command(
+    name = "inspect",
+    description = "Show a live instance's state, variables, deadline and evidence.")
+final class InspectCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster;
+
+  @Parameters(index = "0", paramLabel = "RULE", description = "The rule's name.")
+  String rule = "";
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "KEY=VALUE",
+      description = "Values of its parameters. Some of them give every instance that has those.")
+  List<String> keys = List.of();
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Show at most this many, up to 1000. Default: 20.")
+  int limit = 20;
+
+  @Option(names = "--json", description = "Print each instance as one line of JSON.")
+  boolean json;
+
+  @Override
+  public Integer call() {
+    StringBuilder path =
+        new StringBuilder(
+            "/v1/instances?limit=" + limit + "&rule=" + URLEncoder.encode(rule, UTF_8));
+    keys.forEach(key -> path.append("&key=").append(URLEncoder.encode(key, UTF_8)));
+    JsonNode result = cluster.client().call("GET", path.toString(), null);
+    result
+        .path("instances")
+        .forEach(instance -> Terminal.println(json ? instance.toString() : describe(instance)));
+    if (result.path("instances").isEmpty()) {
+      System.err.println(
+          "No live instance has these keys: it is in the rule's first state, or is done.");
+    } else if (result.path("more").asBoolean()) {
+      System.err.println("There are more. Raise --limit, or give more keys.");
+    }
+    return 0;
+  }
+
+  private String describe(JsonNode instance) {
+    TextTable facts = new TextTable();
+    facts.add(
+        "state",
+        text(instance.path("state"))
+            + (instance.path("overflowed").asBoolean() ? ", stopped by an overflow" : ""));
+    if (!instance.path("variables").isEmpty()) {
+      facts.add("variables", pairs(instance.path("variables")));
+    }
+    facts.add("deadline", instance.has("deadline") ? text(instance.path("deadline")) : "none");
+    facts.add("as of", text(instance.path("as_of"))).add("version", text(instance.path("version")));
+    return Terminal.styled("bold", Terminal.safe(rule))
+        + " "
+        + pairs(instance.path("binding"))
+        + "\n"
+        + facts.render("  ")
+        + VerdictText.evidence(instance.path("evidence"));
+  }
+}

@@ -1,0 +1,151 @@
+package io.slicewatch.server.api;
+
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.shard.Inspection;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.Route;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up live instances by their keys. */
+final class InstanceRoutes {
+  record Step(
+      @Nullable String time,
+      @Nullable String event,
+      @Nullable String source,
+      @Nullable Boolean deadline,
+      String from,
+      String to) {}
+
+  record Found(
+      Map<String, String> binding,
+      String version,
+      String state,
+      Map<String, String> variables,
+      @Nullable String deadline,
+      boolean overflowed,
+      @Nullable String asOf,
+      List<Step> evidence) {}
+
+  record Instances(String rule, List<Found> instances, boolean more) {}
+
+  private static final int MAX_LIMIT = 1000;
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private final ClusterAccess cluster;
+
+  InstanceRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  List<Route> routes() {
+    return List.of(Route.read("/v1/instances", this::find));
+  }
+
+  private Answer find(Call call) {
+    String rule = Call.required(call.parameter("rule"), "rule");
+    Map<String, String> binding = new LinkedHashMap<>();
+    for (String pair : Call.required(call.query().get("key"), "key")) {
+      String[] parts = pair.split("=", 2);
+      if (parts.length < 2 || binding.put(parts[0], parts[1]) != null) {
+        throw HttpFailure.badRequest("give each key once, as PARAMETER=VALUE");
+      }
+    }
+    int limit = (int) call.number("limit", 20, MAX_LIMIT);
+    Map<String, Found> found = new TreeMap<>();
+    boolean more = false;
+    for (Inspection answer : askEachRange(new Inspection.Query(rule, binding, limit))) {
+      if (!answer.problem().isEmpty()) {
+        throw HttpFailure.badRequest(answer.problem());
+      }
+      more |= answer.more();
+      answer
+          .instances()
+          .forEach(instance ->
+              found.put(
+                  instance.binding().size() + " " + instance.binding() + instance.version(),
+                  describe(instance)));
+    }
+    return Answer.json(
+        new Instances(
+            rule, found.values().stream().limit(limit).toList(), more || found.size() > limit));
+  }
+
+  /** Asks one copy of each range, and its twin where that one cannot answer. */
+  private Collection<Inspection> askEachRange(Inspection.Query query) {
+    ClusterMap map = cluster.mapWithLogs();
+    List<ShardCopy> usable = new ArrayList<>(map.shards());
+    usable.removeIf(
+        copy -> Optional.ofNullable(map.member(copy.node())).filter(Member::up).isEmpty());
+    Map<ShardCopy, CompletableFuture<Message>> asked = new HashMap<>();
+    while (true) {
+      List<ShardCopy> cover = Survey.cover(usable);
+      if (!coversAll(cover)) {
+        throw HttpFailure.unavailable(
+            "a range of keys has no copy that answers; see 'slicewatch status'");
+      }
+      cover.forEach(copy ->
+          asked.computeIfAbsent(
+              copy, _ -> cluster.ask(Address.shard(copy.node(), copy.id()), query, PATIENCE)));
+      List<Inspection> answers = new ArrayList<>();
+      for (ShardCopy copy : cover) {
+        if (ClusterAccess.await(requireNonNull(asked.get(copy))) instanceof Inspection answer
+            && answer.running()) {
+          answers.add(answer);
+        } else {
+          usable.remove(copy);
+        }
+      }
+      if (answers.size() == cover.size()) {
+        return answers;
+      }
+    }
+  }
+
+  private static boolean coversAll(List<ShardCopy> cover) {
+    long next = 0;
+    for (ShardCopy copy : cover) {
+      if (Long.compareUnsigned(copy.firstPosition(), next) > 0) {
+        return false;
+      }
+      next = copy.lastPosition() + 1;
+    }
+    return !cover.isEmpty() && next == 0;
+  }
+
+  private static Found describe(Inspection.Found instance) {
+    return new Found(
+        instance.binding(),
+        instance.version(),
+        instance.state(),
+        instance.variables(),
+        Words.time(instance.deadlineNs()),
+        instance.overflowed(),
+        Words.time(instance.asOfNs()),
+        instance.evidence().stream().map(InstanceRoutes::describe).toList());
+  }
+
+  private static Step describe(Inspection.Step step) {
+    String time = Words.time(step.timeNs());
+    return step.event().isEmpty()
+        ? new Step(time, null, null, true, step.from(), step.to())
+        : new Step(time, step.event(), step.source(), null, step.from(), step.to());
+  }
+}

@@ -1,0 +1,187 @@
+package io.slicewatch.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.traces.Declarations;
+import io.slicewatch.traces.Events;
+import io.slicewatch.traces.TraceException;
+import io.slicewatch.traces.TraceReader;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** The events in a request's body, checked against the rules' declarations. */
+final class PostedEvents {
+  /** Stands for the event names that no rule file could declare. */
+  private static final String UNNAMEABLE = "undeclared";
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z]\\w{0,511}");
+  private static final int MAX_SOURCES = 1000;
+  private static final int MAX_UNDECLARED_TYPES = 64;
+
+  private final Events events;
+  private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
+  private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
+  private final Set<String> undeclared = new HashSet<>();
+  private int ignored;
+  private int lost;
+
+  /** Decodes a body, or refuses it. {@code source} is every event's, if it is given. */
+  PostedEvents(byte[] body, Declarations declared, @Nullable String source, boolean ownTimes) {
+    Sources names = new Sources();
+    try {
+      events = TraceReader.decodeJson(body, declared, names);
+    } catch (TraceException e) {
+      throw refusal(e);
+    }
+    List<String> eventNames = List.of();
+    for (int i = 0; i < events.size(); i++) {
+      String own = names.name(events.source(i));
+      check(i, own, source, ownTimes);
+      EventSchema schema;
+      if (events.type(i) == Events.UNDECLARED) {
+        eventNames = eventNames.isEmpty() ? eventNames(body) : eventNames;
+        schema = undeclaredType(i, i < eventNames.size() ? eventNames.get(i) : "");
+      } else {
+        schema = declared.schemas().get(events.type(i));
+        lost += events.isLost(i) ? 1 : 0;
+      }
+      boolean known = events.type(i) != Events.UNDECLARED;
+      Post.Line line =
+          new Post.Line(
+              i,
+              declare(schema),
+              events.timeNs(i),
+              events.tagNs(i),
+              known && events.isLost(i),
+              known ? events.traceOffset(i) : -1,
+              known ? events.offset(i) : 0,
+              known ? events.length(i) : 0);
+      linesBySource
+          .computeIfAbsent(source != null ? source : own, _ -> new ArrayList<>())
+          .add(line);
+    }
+  }
+
+  /** Adds a type to those that the post declares, and gives its index. */
+  int declare(EventSchema schema) {
+    return schemas.computeIfAbsent(schema, _ -> schemas.size());
+  }
+
+  Map<String, List<Post.Line>> linesBySource() {
+    return linesBySource;
+  }
+
+  Post toPost(List<Post.Part> parts) {
+    return new Post(List.copyOf(schemas.keySet()), parts, events.bytes());
+  }
+
+  int size() {
+    return events.size();
+  }
+
+  /** The events of types that no rule file declares. */
+  int ignored() {
+    return ignored;
+  }
+
+  /** The events that rehearse a drop. */
+  int lost() {
+    return lost;
+  }
+
+  long lineOf(int number) {
+    return events.line(number);
+  }
+
+  private void check(int event, String own, @Nullable String source, boolean ownTimes) {
+    boolean timed = events.timeNs(event) != Events.ABSENT;
+    if (timed && !ownTimes) {
+      throw refusal(
+          event,
+          "time",
+          "needs the parameters source, incarnation, sequence and promise. Or leave it out, and the event is stamped on arrival");
+    } else if (!timed && ownTimes) {
+      throw refusal(
+          event, "time", "is missing, and a source that gives promises gives every event a time");
+    } else if (source != null && !own.isEmpty() && !own.equals(source)) {
+      throw refusal(event, "source", "differs from the parameter source");
+    } else if (own.getBytes(UTF_8).length > Protocol.MAX_NAME_BYTES) {
+      throw refusal(event, "source", "is over " + Protocol.MAX_NAME_BYTES + " bytes");
+    } else if (linesBySource.size() >= MAX_SOURCES && !linesBySource.containsKey(own)) {
+      throw refusal(
+          event, "source", "is one too many: a request takes " + MAX_SOURCES + " sources");
+    } else if (events.type(event) != Events.UNDECLARED
+        && events.length(event) > Protocol.MAX_EVENT_BYTES) {
+      throw refusal(
+          event, "", "the event's values are over " + Protocol.MAX_EVENT_BYTES + " bytes");
+    }
+  }
+
+  /** An undeclared event is logged by its name alone, so that a later rule knows it has a past. */
+  private EventSchema undeclaredType(int event, String name) {
+    ignored++;
+    String type = NAME.matcher(name).matches() ? name : UNNAMEABLE;
+    if (undeclared.add(type) && undeclared.size() > MAX_UNDECLARED_TYPES) {
+      throw refusal(
+          event,
+          "event",
+          "is one undeclared type too many: a request takes " + MAX_UNDECLARED_TYPES);
+    }
+    return EventSchema.of(type);
+  }
+
+  private static List<String> eventNames(byte[] body) {
+    List<String> names = new ArrayList<>();
+    try (JsonParser json = Answer.JSON.createParser(body)) {
+      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+        if (token == JsonToken.START_OBJECT) {
+          names.add(eventName(json));
+        }
+      }
+    } catch (JacksonException e) {
+      throw refusal(
+          new TraceException(
+              Math.max(1, e.getLocation() == null ? 1 : e.getLocation().getLineNr()),
+              "",
+              "this is not valid JSON"));
+    }
+    return names;
+  }
+
+  private static String eventName(JsonParser json) {
+    String name = "";
+    for (String member = json.nextName(); member != null; member = json.nextName()) {
+      json.nextToken();
+      name = member.equals("event") ? json.getValueAsString("") : name;
+      json.skipChildren();
+    }
+    return name;
+  }
+
+  private HttpFailure refusal(int event, String field, String problem) {
+    return refusal(new TraceException(events.line(event), field, problem));
+  }
+
+  private static HttpFailure refusal(TraceException e) {
+    Map<String, Object> place =
+        e.field().isEmpty()
+            ? Map.of("line", e.line())
+            : Map.of("line", e.line(), "field", e.field());
+    return new HttpFailure(400, String.valueOf(e.getMessage()), place);
+  }
+}
