@@ -4,6 +4,7 @@ import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.Request.Ending;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -174,6 +175,21 @@ class DeliveryTest {
       assertThat(source.ending).isEqualTo(killed ? Ending.ADOPTED : Ending.CLEAN);
     }
     return stretches;
+  }
+
+  @Test
+  void aSpoolFromAnotherBootPromisesNothingAboutEventsThatNeverArrived() {
+    Emitter emitter = host.connect(Holds.source());
+    host.silent.addAll(VirtualHost.NODES);
+    long lostAtNs = emitter.clusterTimeNs();
+    hold(emitter, "sent, but not received").emit();
+    host.run(2000);
+    Spool.open(host.spools.get(0)).discardRecords();
+    host.silent.clear();
+    host.killAndAdopt();
+    host.run(2000);
+    assertThat(host.lane.only().ending).isEqualTo(Ending.UNKNOWN_TAIL);
+    assertThat(host.lane.only().promiseNs).isLessThan(lostAtNs);
   }
 
   @Test

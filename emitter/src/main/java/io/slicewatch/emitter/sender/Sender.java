@@ -58,7 +58,7 @@ public final class Sender {
     Spool spool = Spool.create(platform, layout, source, seeds);
     SourceClock clock = new SourceClock(time, source.ownTimes());
     if (!clock.isProvisional() && !source.ownTimes()) {
-      spool.raiseFloor(time.nowNs());
+      spool.startAt(time.nowNs());
     }
     Ring ring = new Ring(spool, clock::latestStamp, hurry);
     return start(new Session(this, spool, clock, ring, sharesConnection));

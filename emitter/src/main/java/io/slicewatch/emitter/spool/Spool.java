@@ -40,6 +40,7 @@ public final class Spool {
   private static final int FLOOR = 24;
   private static final int CLUSTER = 32;
   private static final int LANE = 40;
+  private static final int START = 48;
   private static final int CONSTANTS = 256;
   private static final int SIZES_BYTES = 24;
   private static final byte[] ZEROS = new byte[SpoolLayout.MIN_CHUNK_BYTES];
@@ -160,6 +161,12 @@ public final class Spool {
     return Words.getLong(buffer, FLOOR);
   }
 
+  /** Records that no event of the source will be earlier than this. */
+  public void startAt(long timeNs) {
+    Words.publishLong(buffer, START, timeNs);
+    raiseFloor(timeNs);
+  }
+
   public void raiseFloor(long timeNs) {
     if (timeNs > floorNs()) {
       Words.publishLong(buffer, FLOOR, timeNs);
@@ -205,8 +212,12 @@ public final class Spool {
     return at == end;
   }
 
-  /** Gives up every record, so that the source can only close with an unknown tail. */
+  /**
+   * Gives up every record, so that the source can only close with an unknown tail. The floor goes
+   * too: it may be past records that never arrived, and would promise that they do not exist.
+   */
   public void discardRecords() {
+    Words.publishLong(buffer, FLOOR, Words.getLong(buffer, START));
     zeroChunk(0);
     Words.publishLong(
         buffer, TAIL, Tail.with(Tail.movedTo(0, 0, layout.chunkBytes()), Tail.BLIND | Tail.CLOSED));
