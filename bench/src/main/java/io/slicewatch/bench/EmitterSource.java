@@ -5,21 +5,37 @@ import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterStats;
 import io.slicewatch.emitter.Event;
 import io.slicewatch.emitter.EventType;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A source that is a real emitter. */
 public final class EmitterSource implements Source {
-  private final Emitter emitter;
+  private final List<Emitter> incarnations = new CopyOnWriteArrayList<>();
+  private Emitter emitter;
+  private volatile Emitter newest;
   private @Nullable Event event;
 
   public EmitterSource(Emitter emitter) {
     this.emitter = emitter;
+    this.newest = emitter;
+    incarnations.add(emitter);
+  }
+
+  /** Restarts cleanly. The first event after the successor connects closes the old emitter. */
+  void restartAs(Emitter successor) {
+    incarnations.add(successor);
+    var _ = successor.connected().thenRun(() -> newest = successor);
   }
 
   @Override
   public Source event(EventType type) {
+    if (!emitter.equals(newest)) {
+      var _ = emitter.closeAsync();
+      emitter = newest;
+    }
     event = emitter.event(type);
     return this;
   }
@@ -65,16 +81,26 @@ public final class EmitterSource implements Source {
 
   @Override
   public CompletableFuture<?> flushAsync() {
-    return emitter.flushAsync();
+    return newest.flushAsync();
   }
 
   @Override
   public CompletableFuture<?> closeAsync() {
-    return emitter.closeAsync();
+    return CompletableFuture.allOf(
+        incarnations.stream().map(Emitter::closeAsync).toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
   public EmitterStats stats() {
-    return emitter.stats();
+    return incarnations.stream().map(Emitter::stats).reduce(EmitterSource::sum).orElseThrow();
+  }
+
+  private static EmitterStats sum(EmitterStats older, EmitterStats newer) {
+    return new EmitterStats(
+        older.accepted() + newer.accepted(),
+        older.dropped() + newer.dropped(),
+        older.refused() + newer.refused(),
+        newer.clockErrorNs(),
+        newer.problem());
   }
 }

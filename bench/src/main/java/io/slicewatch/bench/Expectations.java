@@ -28,12 +28,19 @@ final class Expectations {
     private final Moment time;
     private final Alert kind;
     private final long plannedNs;
+    private volatile long storyFromNs;
     private volatile boolean excused;
 
     private Expected(Moment time, Alert kind, long plannedNs) {
       this.time = time;
       this.kind = kind;
       this.plannedNs = plannedNs;
+      this.storyFromNs = plannedNs;
+    }
+
+    /** Says how long before the violation its story began. */
+    void beganBefore(long ageNs) {
+      storyFromNs = plannedNs - ageNs;
     }
 
     /** One of its events was dropped, so the cluster cannot be sure of it. */
@@ -43,6 +50,7 @@ final class Expectations {
   }
 
   private final long warmupNs;
+  private final Stalls stalls;
   private final Map<Identity, Expected> awaited = new HashMap<>();
   private final Map<Identity, Arrival> unexpected = new HashMap<>();
   private final Map<String, Arrival> seenIds = new HashMap<>();
@@ -55,7 +63,8 @@ final class Expectations {
   private long misstated;
   private long lastPlannedNs;
 
-  Expectations(long warmupNs) {
+  Expectations(long warmupNs, Stalls stalls) {
+    this.stalls = stalls;
     this.warmupNs = warmupNs;
   }
 
@@ -150,8 +159,22 @@ final class Expectations {
     long latencyUs = Math.max(0, arrival.arrivedNs - expected.plannedNs) / 1000;
     recent.recordValue(latencyUs);
     if (expected.plannedNs >= warmupNs) {
-      latencies.computeIfAbsent(expected.kind, _ -> Tally.newHistogram()).recordValue(latencyUs);
+      record(expected.kind, latencyUs);
     }
+    if (expected.plannedNs >= warmupNs && !stalls.all().isEmpty()) {
+      record(stalls.causeAt(expected.plannedNs), latencyUs);
+      long backNs =
+          stalls.heldUntilNs(arrival.identity.rule(), expected.storyFromNs, expected.plannedNs);
+      if (backNs < 0) {
+        record(Alert.UNAFFECTED, latencyUs);
+      } else {
+        record(Alert.AFTER_RETURN, Math.max(0, arrival.arrivedNs - backNs) / 1000);
+      }
+    }
+  }
+
+  private void record(Alert kind, long latencyUs) {
+    latencies.computeIfAbsent(kind, _ -> Tally.newHistogram()).recordValue(latencyUs);
   }
 
   private void note(String oddity) {

@@ -19,7 +19,12 @@ final class Fleet {
   final Pool closing;
   private final List<Source> all = new ArrayList<>();
 
-  Fleet(Workload workload, List<Team> teams, int player, Target target) {
+  /** Starts to connect a source that emits these types. */
+  interface Starter {
+    Source source(String name, List<EventType> types);
+  }
+
+  Fleet(Workload workload, List<Team> teams, int player, Starter starter) {
     int count = workload.sourcesOf(player);
     List<EventType> forHolding = workload.has(Profile.TIMERS) ? List.of(Team.LEASE) : List.of();
     List<EventType> forClosing = workload.hasAudit() ? List.of(Team.AUDIT) : List.of();
@@ -31,7 +36,7 @@ final class Fleet {
     double rate = workload.ratePerPlayer() / 2;
     if (count < roles.size()) {
       // Too few for a service each, so every source plays every part.
-      holding = new Pool(start(count, "all", player, roles, teams, target), teams.size(), rate);
+      holding = new Pool(start(count, "all", player, roles, teams, starter), teams.size(), rate);
       settling = holding;
       closing = holding;
       return;
@@ -40,15 +45,17 @@ final class Fleet {
     int holders = (count - closers) / 2;
     holding =
         new Pool(
-            start(holders, "auth", player, roles.subList(0, 1), teams, target), teams.size(), rate);
+            start(holders, "auth", player, roles.subList(0, 1), teams, starter),
+            teams.size(),
+            rate);
     settling =
         new Pool(
-            start(count - closers - holders, "pay", player, roles.subList(1, 2), teams, target),
+            start(count - closers - holders, "pay", player, roles.subList(1, 2), teams, starter),
             teams.size(),
             rate);
     closing =
         new Pool(
-            start(closers, "accounts", player, roles.subList(2, 3), teams, target),
+            start(closers, "accounts", player, roles.subList(2, 3), teams, starter),
             teams.size(),
             0);
   }
@@ -60,7 +67,7 @@ final class Fleet {
   private record Role(Function<Team, List<EventType>> types, List<EventType> more) {}
 
   private Source[] start(
-      int count, String service, int player, List<Role> roles, List<Team> teams, Target target) {
+      int count, String service, int player, List<Role> roles, List<Team> teams, Starter starter) {
     Source[] started = new Source[count];
     int classes = Math.min(count, teams.size());
     for (int i = 0; i < count; i++) {
@@ -74,7 +81,7 @@ final class Fleet {
       String name =
           "%s-%d-%d.host-%d"
               .formatted(service, player, i / SOURCES_PER_SERVICE, i % SOURCES_PER_SERVICE);
-      started[i] = target.source(name, types);
+      started[i] = starter.source(name, types);
       all.add(started[i]);
     }
     return started;

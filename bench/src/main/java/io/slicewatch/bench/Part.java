@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** One load process's share of a run: its sources, its players, and the verdicts on its keys. */
 public final class Part {
@@ -40,6 +41,7 @@ public final class Part {
   private final List<Fleet> fleets = new ArrayList<>();
   private final List<Source> sources = new ArrayList<>();
   private final Expectations expectations;
+  private final @Nullable Stragglers stragglers;
   private final Tally tally = new Tally();
   private long startNanos;
 
@@ -50,12 +52,17 @@ public final class Part {
     this.target = target;
     this.log = log;
     this.teams = Team.all(workload);
-    this.expectations = new Expectations(workload.warmupNs());
+    this.expectations = new Expectations(workload.warmupNs(), Stalls.of(workload));
+    this.stragglers =
+        workload.has(Profile.STRAGGLERS)
+            ? new Stragglers(workload, index, target.destination())
+            : null;
+    Fleet.Starter starter = stragglers == null ? target::source : stragglers::source;
     if (index == 0) {
       target.applyRules(Team.rules(workload));
     }
     for (int i = 0; i < workload.playersPerPart(); i++) {
-      fleets.add(new Fleet(workload, teams, playerNumber(i), target));
+      fleets.add(new Fleet(workload, teams, playerNumber(i), starter));
       sources.addAll(fleets.getLast().sources());
     }
     if (!awaitAll(sources.stream().map(Source::connected).toList())) {
@@ -80,9 +87,15 @@ public final class Part {
         playing.add(inBackground("player-" + i, () -> player.play(startNanos, clusterStartNs)));
       }
       CompletableFuture<Void> metering = inBackground("meter", () -> meter(players));
+      if (stragglers != null) {
+        stragglers.play(startNanos, log);
+      }
       probeUntilDone(playing);
       tally.add(Count.MAX_PLAYED_MS, Math.max(workload.endNs(), nowNs()) / MILLISECOND_NS);
       metering.join();
+      if (stragglers != null) {
+        stragglers.finish();
+      }
       closeSources();
       awaitVerdicts();
     }

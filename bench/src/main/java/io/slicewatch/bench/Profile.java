@@ -4,6 +4,8 @@ import java.util.Locale;
 
 /** A change to the standard workload. Several may be combined. */
 public enum Profile {
+  /** Sources pause, are cut off, are killed and restart. */
+  STRAGGLERS,
   /** Once a minute, an account with very many open holds closes. The first time, all violate. */
   FANOUT,
   /** Fifteen pending timers for each event a second, a third of them due from 60 s to 70 s. */

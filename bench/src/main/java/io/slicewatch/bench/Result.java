@@ -2,7 +2,6 @@ package io.slicewatch.bench;
 
 import io.slicewatch.bench.Tally.Count;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
@@ -84,7 +83,7 @@ public record Result(Workload workload, Tally tally) {
 
   private void putLatencies(ObjectNode json) {
     Histogram all = Tally.newHistogram();
-    Arrays.stream(Alert.values()).map(tally::latency).forEach(all::add);
+    Alert.byOrigin().stream().map(tally::latency).forEach(all::add);
     json.put("alert_p50_ms", millis(all, 50));
     json.put("alert_p99_ms", millis(all, 99));
     json.put("alert_p999_ms", millis(all, 99.9));
@@ -96,6 +95,25 @@ public record Result(Workload workload, Tally tally) {
             millis(tally.latency(kind), 99));
       }
     }
+    if (workload.has(Profile.STRAGGLERS)) {
+      putStalls(json, all);
+    }
+  }
+
+  private void putStalls(ObjectNode json, Histogram all) {
+    Histogram unaffected = tally.latency(Alert.UNAFFECTED);
+    json.put("unaffected_alert_p50_ms", millis(unaffected, 50));
+    json.put("unaffected_alert_p999_ms", millis(unaffected, 99.9));
+    json.put("unaffected_share", rounded(ratio(unaffected.getTotalCount(), all.getTotalCount())));
+    ObjectNode slowest = json.putObject("slowest_percent");
+    for (Alert cause : Alert.byStall()) {
+      Histogram some = tally.latency(cause);
+      long fromUs = all.getValueAtPercentile(99);
+      slowest.put(
+          cause.name().toLowerCase(Locale.ROOT),
+          fromUs > some.getMaxValue() ? 0 : some.getCountBetweenValues(fromUs, some.getMaxValue()));
+    }
+    json.put("not_played", "wrong host clocks, which emitters never read");
   }
 
   static long millis(Histogram latenciesUs, double percentile) {

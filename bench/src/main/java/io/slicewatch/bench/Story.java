@@ -15,6 +15,7 @@ final class Story {
   private final int team;
   private final long account;
   private final List<Expectations.Expected> expected = new ArrayList<>();
+  private long firstNs;
   private long lastNs;
   private boolean damaged;
 
@@ -68,6 +69,7 @@ final class Story {
     Expectations.Identity identity =
         new Expectations.Identity(rule + payments.suffixOf(team), binding, message);
     Expectations.Expected violation = expectations.expect(identity, time, counted, plannedNs);
+    violation.beganBefore(time.latestNs() - firstNs);
     expected.add(violation);
     if (damaged) {
       violation.excuse();
@@ -79,6 +81,7 @@ final class Story {
     long droppedBefore = payments.dropped();
     long earliestNs = payments.clusterTimeNs();
     lastNs = emit.getAsLong();
+    firstNs = firstNs == 0 ? lastNs : firstNs;
     if (payments.dropped() > droppedBefore && !damaged) {
       damaged = true;
       expected.forEach(Expectations.Expected::excuse);

@@ -1,6 +1,7 @@
 package io.slicewatch.bench;
 
 import io.slicewatch.emitter.EventType;
+import io.slicewatch.emitter.host.Destination;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
@@ -15,6 +16,11 @@ public interface Target {
 
   /** Starts to connect a source that emits these types. */
   Source source(String name, List<EventType> types);
+
+  /** Where real emitters send, for a profile that must come between them and their sockets. */
+  default Destination destination() {
+    throw new UnsupportedOperationException("this target takes no Slicewatch emitters");
+  }
 
   /** Makes this file the cluster's rules, with no past. */
   void applyRules(String text);

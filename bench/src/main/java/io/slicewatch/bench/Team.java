@@ -154,7 +154,7 @@ record Team(
     text.append("event ").append(type).append('\n');
   }
 
-  private static Team of(String suffix, boolean settlesByAccount) {
+  static Team of(String suffix, boolean settlesByAccount) {
     Function<String, EventType> ofAccount = name -> EventType.named(name + suffix).key("account");
     Function<String, EventType> settling =
         settlesByAccount ? ofAccount : name -> EventType.named(name + suffix);

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class ExpectationsTest {
   private static final Identity PLANTED = new Identity("rule", "hold=a", "broken");
 
-  private final Expectations expectations = new Expectations(0);
+  private final Expectations expectations = new Expectations(0, Stalls.NONE);
 
   private List<String> failures() {
     Tally part = new Tally();

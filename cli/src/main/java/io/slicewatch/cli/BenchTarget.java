@@ -6,6 +6,7 @@ import io.slicewatch.bench.Target;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.EventType;
+import io.slicewatch.emitter.host.Destination;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,11 @@ final class BenchTarget implements Target {
   public Source source(String name, List<EventType> types) {
     EmitterBuilder builder = Emitter.builder(name).declare(types).credentials(credentials);
     return new EmitterSource(builder.cluster(String.join(",", endpoints)).start());
+  }
+
+  @Override
+  public Destination destination() {
+    return Destination.of(String.join(",", endpoints), credentials, null);
   }
 
   @Override

@@ -1,0 +1,158 @@
+package io.slicewatch.bench;
+
+import static io.slicewatch.bench.Workload.SECOND_NS;
+
+import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EventType;
+import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.HostSenders;
+import io.slicewatch.emitter.sender.Sender;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Makes one part's sources straggle, as {@link Stalls} plans, and restarts some of them.
+ *
+ * <p>A paused or cut-off source goes on emitting, and only its frames wait. Wrong host clocks are
+ * not played, since an emitter never reads its host's wall clock.
+ */
+final class Stragglers {
+  private static final long RESTART_EVERY_NS = 3 * SECOND_NS;
+  private static final long VICTIM_LIFE_NS = 8 * SECOND_NS;
+
+  private record Member(String name, List<EventType> types, EmitterSource source) {}
+
+  private final Workload workload;
+  private final int part;
+  private final Destination destination;
+  private final StallingPlatform platform;
+  private final Sender sender;
+  private final SplittableRandom random;
+  private final List<Member> members = new ArrayList<>();
+  private final Map<Stalls.Service, List<Member>> services = new EnumMap<>(Stalls.Service.class);
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+  private final List<CompletableFuture<?>> mischief = new ArrayList<>();
+
+  Stragglers(Workload workload, int part, Destination destination) {
+    this.workload = workload;
+    this.part = part;
+    this.destination = destination;
+    this.platform = new StallingPlatform(HostSenders.of(destination).platform());
+    this.sender = new Sender(platform, destination.seeds());
+    this.random = new SplittableRandom(workload.seed() + part + 1);
+  }
+
+  Source source(String name, List<EventType> types) {
+    Member member = new Member(name, types, new EmitterSource(start(name, types)));
+    members.add(member);
+    services.computeIfAbsent(serviceOf(types), _ -> new ArrayList<>()).add(member);
+    return member.source();
+  }
+
+  private static Stalls.Service serviceOf(List<EventType> types) {
+    String first = types.getFirst().schema().name();
+    if (first.startsWith("hold")) {
+      return Stalls.Service.HOLDING;
+    }
+    return first.startsWith("capture") ? Stalls.Service.SETTLING : Stalls.Service.CLOSING;
+  }
+
+  private Emitter start(String name, List<EventType> types) {
+    return Emitter.builder(name).declare(types).start(sender);
+  }
+
+  /** Schedules everything for a run that starts at this reading of the host's clock. */
+  void play(long startNanos, Consumer<String> log) {
+    for (Stalls.Stall stall : Stalls.of(workload).all()) {
+      if (stall.part() == part && stall.cause() == Stalls.Cause.KILL) {
+        mischief.add(
+            at(startNanos + stall.fromNs() - VICTIM_LIFE_NS)
+                .thenApply(_ -> startVictim())
+                .thenAcceptBoth(at(startNanos + stall.fromNs()), (victim, _) -> kill(victim)));
+      } else if (stall.part() == part) {
+        String name = any(services.getOrDefault(stall.service(), members)).name();
+        mischief.add(at(startNanos + stall.fromNs()).thenRun(() -> begin(stall, name, log)));
+      }
+    }
+    long stepNs = RESTART_EVERY_NS * workload.parts();
+    for (long atNs = RESTART_EVERY_NS * part; atNs < workload.endNs() - SECOND_NS; atNs += stepNs) {
+      Member member = any(members);
+      mischief.add(
+          at(startNanos + atNs)
+              .thenRun(() -> member.source().restartAs(start(member.name(), member.types()))));
+    }
+  }
+
+  /** Throws if any of the mischief could not be done, since the run was then too easy. */
+  void finish() {
+    mischief.forEach(CompletableFuture::join);
+    timer.shutdown();
+  }
+
+  private void begin(Stalls.Stall stall, String name, Consumer<String> log) {
+    platform.stall(name, stall.cause().lengthNs);
+    if (stall.cause() == Stalls.Cause.CUT_OFF) {
+      log.accept("%4d s  cutting off %s".formatted(stall.fromNs() / SECOND_NS, name));
+    }
+  }
+
+  private Member any(List<Member> among) {
+    return among.get(random.nextInt(among.size()));
+  }
+
+  private CompletableFuture<Boolean> at(long nanos) {
+    CompletableFuture<Boolean> due = new CompletableFuture<>();
+    var _ =
+        timer.schedule(() -> due.complete(true), nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    return due;
+  }
+
+  private Process startVictim() {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx64m",
+            "-XX:+UseSerialGC",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Victim.class.getName(),
+            Team.all(workload).getFirst().suffix(),
+            Boolean.toString(!workload.has(Profile.HOLD_ONLY)));
+    builder.environment().put("SLICEWATCH_CLUSTER", String.join(",", destination.seeds()));
+    if (destination.credentials() != null) {
+      builder.environment().put(Credentials.VARIABLE, destination.credentials().toString());
+    }
+    try {
+      return builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void kill(Process victim) {
+    try {
+      victim.getOutputStream().write('\n');
+      victim.getOutputStream().flush();
+      if (victim.inputReader().readLine() == null) {
+        throw new IOException("the process that was to be killed failed by itself");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      victim.destroyForcibly();
+    }
+  }
+}

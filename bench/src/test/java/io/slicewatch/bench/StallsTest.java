@@ -1,0 +1,36 @@
+package io.slicewatch.bench;
+
+import static io.slicewatch.bench.Workload.SECOND_NS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.bench.Stalls.Cause;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class StallsTest {
+  private final Stalls stalls =
+      Stalls.of(new Workload(1000, 100, 600, 0, 1, Set.of(Profile.STRAGGLERS), 3));
+
+  @Test
+  void tenMinutesHaveTheStatedStalls() {
+    assertThat(stalls.all().stream().collect(groupingBy(Stalls.Stall::cause, counting())))
+        .isEqualTo(Map.of(Cause.PAUSE, 300L, Cause.CUT_OFF, 10L, Cause.KILL, 10L));
+  }
+
+  @Test
+  void aCutOffSourceHoldsUpOnlyWhatItsEventsCouldChange() {
+    // No pause is under way at these times. Holds are cut off from 20 s, and settlements from 80 s.
+    long noHoldsNs = 61 * SECOND_NS / 2;
+    long noSettlementsNs = 181 * SECOND_NS / 2;
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noHoldsNs)).isEqualTo(-1);
+    assertThat(stalls.heldUntilNs("capture_within_hold", 15 * SECOND_NS, noHoldsNs)).isEqualTo(-1);
+    assertThat(stalls.heldUntilNs("capture_within_hold", 25 * SECOND_NS, noHoldsNs))
+        .isEqualTo(40 * SECOND_NS);
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noSettlementsNs))
+        .isEqualTo(100 * SECOND_NS);
+    assertThat(stalls.heldUntilNs("no_hold_on_closed_account", 0, noSettlementsNs)).isEqualTo(-1);
+  }
+}
