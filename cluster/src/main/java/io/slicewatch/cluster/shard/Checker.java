@@ -54,7 +54,7 @@ final class Checker {
     for (Part part : state) {
       offsets.replaceAll((lane, offset) -> Math.min(offset, part.offsets().getOrDefault(lane, 0L)));
     }
-    this.intake = new Intake(home, offsets, () -> turnAfter(0));
+    this.intake = new Intake(home, offsets, () -> turnAfter(0), parts::foresee);
   }
 
   void take(List<Delivery> deliveries) {

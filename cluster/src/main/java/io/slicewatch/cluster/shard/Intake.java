@@ -4,11 +4,13 @@ import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.rules.program.Program;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 
 /** A copy's input: its subscriptions to all the lanes, and the inbox that they fill. */
@@ -23,6 +25,7 @@ final class Intake {
 
   private final Home home;
   private final DiskSpill spill;
+  private final Consumer<GapNotice> notices;
   private final Map<Integer, LaneInput> lanes = new TreeMap<>();
   private Inbox inbox;
   private Program program;
@@ -36,14 +39,21 @@ final class Intake {
   private long bytesLastSecond;
 
   /** Starts to read each lane from an offset. {@code loaded} runs when spilled input is back. */
-  Intake(Home home, Map<Integer, Long> offsets, Runnable loaded) {
+  Intake(Home home, Map<Integer, Long> offsets, Runnable loaded, Consumer<GapNotice> notices) {
     this.home = home;
+    this.notices = notices;
     this.spill = new DiskSpill(home.context, home.folder(), loaded);
     this.change = home.change();
     this.program = home.program();
-    this.inbox = new Inbox(program, home.services.sources(), spill);
+    this.inbox = newInbox();
     this.secondStartNs = home.context.monotonicNs();
     openLanes(offsets);
+  }
+
+  private Inbox newInbox() {
+    Inbox empty = new Inbox(program, home.services.sources(), spill);
+    empty.onNotice(notices);
+    return empty;
   }
 
   private void openLanes(Map<Integer, Long> offsets) {
@@ -103,7 +113,7 @@ final class Intake {
       Shard.LOG.warn("{} found its spilled input damaged, and reads it again", home);
       lanes.values().forEach(lane -> lane.rewind(offset(lane)));
       inbox.clear();
-      inbox = new Inbox(program, home.services.sources(), spill);
+      inbox = newInbox();
     }
     long maxBytes = shareBytes + busyBytes();
     inbox.release(cutNs, maxBytes);

@@ -3,8 +3,10 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class Parts {
     final Engine whole;
     final Restore restore;
     final List<Snapshot> snapshots = new ArrayList<>();
+    final List<GapNotice> missed = new ArrayList<>();
 
     Pouring(Engine whole, List<Engine> parts) {
       this.whole = whole;
@@ -61,6 +64,14 @@ final class Parts {
         stopPouring();
         engine.setProgram(program);
       }
+    }
+  }
+
+  /** Passes on a notice as it arrives, for the rules that a later change may add. */
+  void foresee(GapNotice notice) {
+    engines.forEach(engine -> engine.apply(notice, new BitSet()));
+    if (pouring != null) {
+      pouring.missed.add(notice);
     }
   }
 
@@ -105,7 +116,9 @@ final class Parts {
       pouring.restore.finish();
       engines.forEach(Engine::close);
       engines = List.of(pouring.whole);
+      List<GapNotice> missed = pouring.missed;
       pouring = null;
+      missed.forEach(this::foresee);
     }
     return true;
   }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class Inbox {
   private final EventBlock block = new EventBlock(BLOCK_EVENTS);
   private final Map<Integer, Input> inputs = new HashMap<>();
   private final List<GapNotice> notices = new ArrayList<>();
+  private Consumer<GapNotice> arrivals = _ -> {};
   private Program program;
   private boolean noticesSorted = true;
 
@@ -73,6 +75,11 @@ public final class Inbox {
     this.sources = inputSources.sources();
     this.held = new HeldEvents(spill);
     this.window = new Window(sources);
+  }
+
+  /** Also shows each notice to a listener as it is added, whether or not a rule will get it. */
+  public void onNotice(Consumer<GapNotice> listener) {
+    arrivals = listener;
   }
 
   /** Moves to the program for a longer history. What is held stays valid, as indexes only grow. */
@@ -94,6 +101,7 @@ public final class Inbox {
     long maxNs = batch.maxNs;
     for (GapNotice notice : batch.notices()) {
       notices.add(notice);
+      arrivals.accept(notice);
       noticesSorted = false;
       maxNs = Math.max(maxNs, notice.atNs());
     }
