@@ -1,6 +1,7 @@
 package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Option;
     description = "Runs whole clusters under faults, one for each seed. Exits 1 if any seed fails.")
 public final class Simulate implements Callable<Integer> {
   private static final int DETAIL_CHARS = 900;
+  private static final Duration SLOW = Duration.ofSeconds(10);
 
   @Option(names = "--seed", description = "Replay this seed, and print what happens in it.")
   private @Nullable Long seed;
@@ -82,7 +84,7 @@ public final class Simulate implements Callable<Integer> {
           for (long one = next.getAndIncrement();
               one < from + count && failures.get() < maxFailures;
               one = next.getAndIncrement()) {
-            Outcome outcome = new Simulation(one, allowed, _ -> {}).run();
+            Outcome outcome = runTimed(one, allowed);
             outcomes.add(outcome);
             if (!outcome.passed()) {
               failures.incrementAndGet();
@@ -98,6 +100,17 @@ public final class Simulate implements Callable<Integer> {
     }
     summarize(outcomes, System.nanoTime() - startNs);
     return failures.get() == 0 && outcomes.size() == count ? 0 : 1;
+  }
+
+  /** A seed that is far slower than the rest has usually found something that lacks a bound. */
+  private static Outcome runTimed(long seed, Set<Fault> faults) {
+    long startNs = System.nanoTime();
+    Outcome outcome = new Simulation(seed, faults, _ -> {}).run();
+    Duration took = Duration.ofNanos(System.nanoTime() - startNs);
+    if (took.compareTo(SLOW) > 0) {
+      System.out.println("slow: seed " + seed + " took " + took.toSeconds() + " s");
+    }
+    return outcome;
   }
 
   private static String shortened(String report) {

@@ -113,7 +113,7 @@ public final class Simulation {
       return outcome(null, "");
     } catch (Invariant.Broken broken) {
       return outcome(broken.invariant(), String.valueOf(broken.getMessage()));
-    } catch (RuntimeException | AssertionError crash) {
+    } catch (RuntimeException | AssertionError | VirtualMachineError crash) {
       StringWriter trace = new StringWriter();
       crash.printStackTrace(new PrintWriter(trace));
       return outcome(

@@ -1,0 +1,271 @@
+package io.slicewatch.simulator;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that users of other systems have reported, each played out on a whole cluster. */
+class OutagesTest {
+  private static final String RULES =
+      """
+      event hold(hold: key)
+      event capture(hold: key)
+      event refund(payment: key, amount: int)
+      event loan(loan: key)
+
+      rule settled per hold {
+        state start { on hold -> open }
+        state open  { on capture -> done
+                      after 30s fail "unsettled" -> done }
+      }
+      rule refunds_within_100 per payment {
+        var total: int = 0
+        state start { on refund if total + amount > 100 fail f"refunded {total} and {amount}"
+                      on refund set total = total + amount }
+      }
+      rule repaid per loan {
+        state start { on loan -> open }
+        state open  { after 24h fail "not repaid" -> done }
+      }
+      """;
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
+  private final Subscriber subscriber = new Subscriber(cluster);
+  private final Operator operator = new Operator(cluster);
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @Test
+  void timeMovesWithoutTraffic() {
+    connect("capture");
+    emit(connect("hold"), "hold", 0, 1);
+    run(29);
+    assertThat(subscriber.verdicts()).isEmpty();
+    run(2);
+    assertOnlyUnsettled(0, 1);
+  }
+
+  @Test
+  void aSourceThatIsHeldBackIsNotTakenForIdle() {
+    Application captures = connect("capture");
+    emit(connect("hold"), "hold", 0, 100);
+    run(5);
+    cluster.hosts().forEach(host -> host.disk().setCapacity(16 << 20));
+    run(5);
+    emit(captures, "capture", 1, 100);
+    run(80);
+    assertThat(subscriber.verdicts()).isEmpty();
+    assertThat(laneStatuses()).anyMatch(lane -> lane.pressure() == LaneStatus.Pressure.DISK);
+
+    cluster.hosts().forEach(host -> host.disk().setCapacity(100L << 30));
+    run(10);
+    assertOnlyUnsettled(0, 1);
+  }
+
+  @Test
+  void aSourceThatIsCutOffForLongIsNotBlamed() {
+    Application captures = connect("capture");
+    emit(connect("hold"), "hold", 0, 100);
+    run(5);
+    world.network().resetConnectionsOf(captures.host());
+    run(0.001);
+    world.network().isolate(captures.host().id());
+    run(5);
+    emit(captures, "capture", 10, 100);
+    run(80);
+    assertThat(subscriber.violations()).isEmpty();
+
+    world.network().healAll();
+    run(10);
+    assertThat(holdsIn(subscriber.violations())).isEqualTo(numbers(0, 10));
+  }
+
+  @Test
+  void ourOwnOutageBlamesNobody() {
+    Application captures = connect("capture");
+    emit(connect("hold"), "hold", 0, 1_000);
+    run(2);
+    cluster.hosts().forEach(Host::losePower);
+    run(10);
+    emit(captures, "capture", 10, 1_000);
+    run(110);
+    cluster.hosts().forEach(cluster::boot);
+    run(15);
+    assertOnlyUnsettled(0, 10);
+  }
+
+  @Test
+  void aSourceBornInAnOutageIsWaitedFor() {
+    emit(connect("hold"), "hold", 0, 1_000);
+    run(2);
+    cluster.hosts().forEach(Host::losePower);
+    run(10);
+    emit(start("capture"), "capture", 10, 1_000);
+    run(110);
+    cluster.hosts().forEach(cluster::boot);
+    run(15);
+    assertOnlyUnsettled(0, 10);
+  }
+
+  @Test
+  void aRetryIsNotCountedTwice() {
+    Application refunds = connect("refund");
+    cluster.hosts().forEach(host -> world.network().cut(host.id(), refunds.host().id()));
+    refunds.emit("refund", Map.of("payment", "p", "amount", 60L));
+    run(0.4);
+    List<LaneStatus> accepted =
+        laneStatuses().stream().filter(lane -> lane.accepted() == 1).toList();
+    assertThat(accepted).hasSize(1);
+    world.host(cluster.map().log(accepted.getFirst().lane()).primary().node()).kill();
+    world.network().healAll();
+    run(5);
+    assertThat(subscriber.verdicts()).isEmpty();
+
+    refunds.emit("refund", Map.of("payment", "p", "amount", 60L));
+    run(3);
+    assertThat(subscriber.verdicts())
+        .extracting(Verdict::message)
+        .containsExactly("refunded 60 and 60");
+  }
+
+  @Test
+  void timersFireAfterARestoreWithNoFurtherEvents() {
+    connect("capture");
+    emit(connect("hold"), "hold", 0, 1_000);
+    run(20);
+    cluster.hosts().forEach(Host::losePower);
+    cluster.hosts().forEach(cluster::boot);
+    run(9);
+    assertThat(subscriber.verdicts()).isEmpty();
+    run(3);
+    assertOnlyUnsettled(0, 1_000);
+  }
+
+  @Test
+  void aDeadlineDoesNotRestartWithTheNodes() {
+    Application loans = connect("loan");
+    loans.emit("loan", Map.of("loan", "l"));
+    long deadlineNs = loans.tag() + HOURS.toNanos(24);
+    loans.close();
+    for (int hour = 0; hour < 24; hour++) {
+      run(10);
+      cluster.hosts().forEach(Host::kill);
+      world.runFor(Duration.ofHours(1).minusSeconds(hour == 23 ? 20 : 10));
+      cluster.hosts().forEach(cluster::boot);
+    }
+    run(9);
+    assertThat(subscriber.verdicts()).isEmpty();
+    run(3);
+    assertThat(subscriber.verdicts()).extracting(Verdict::timeNs).containsExactly(deadlineNs);
+  }
+
+  @Test
+  void anAlertThatIsPublishedAgainKeepsItsId() {
+    List<Verdict> published = new ArrayList<>();
+    world
+        .network()
+        .addObserver((_, _, message) -> {
+          if (message instanceof VerdictMessage.Publish publish) {
+            published.addAll(Subscriber.decode(publish.batch()));
+          }
+        });
+    emit(connect("hold"), "hold", 0, 1);
+    assertThat(world.runUntil(() -> !subscriber.verdicts().isEmpty(), Duration.ofSeconds(35)))
+        .isTrue();
+    cluster.hosts().forEach(Host::losePower);
+    published.clear();
+    cluster.hosts().forEach(cluster::boot);
+    run(15);
+    assertOnlyUnsettled(0, 1);
+    assertThat(published)
+        .extracting(Verdict::id)
+        .containsOnly(subscriber.verdicts().getFirst().id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void anOldOwnerThatWakesRaisesNothingFalse(int node) {
+    Application captures = connect("capture");
+    emit(connect("hold"), "hold", 0, 100);
+    run(10);
+    world.host(node).pause();
+    run(15);
+    emit(captures, "capture", 1, 100);
+    run(7);
+    assertOnlyUnsettled(0, 1);
+    run(8);
+    world.host(node).resume();
+    run(10);
+    assertOnlyUnsettled(0, 1);
+  }
+
+  private Application start(String type) {
+    return new Application(
+        cluster, type + "s", List.of(RuleSet.compile(RULES).event(type)), 1 << 20, 100);
+  }
+
+  private Application connect(String type) {
+    Application application = start(type);
+    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(10))).isTrue();
+    return application;
+  }
+
+  private static void emit(Application application, String type, int firstHold, int endHold) {
+    numbers(firstHold, endHold)
+        .forEach(hold -> application.emit(type, Map.of("hold", hold.toString())));
+  }
+
+  private void run(double seconds) {
+    world.runFor(Duration.ofMillis(Math.round(1_000 * seconds)));
+  }
+
+  private List<LaneStatus> laneStatuses() {
+    return cluster.map().lanes().stream()
+        .map(lane ->
+            operator.await(lane.primary(), new LaneMessage.Query(true), Duration.ofSeconds(1)))
+        .map(reply -> (LaneStatus) reply.orElseThrow())
+        .toList();
+  }
+
+  private void assertOnlyUnsettled(int firstHold, int endHold) {
+    assertThat(subscriber.verdicts()).allMatch(Verdict::isViolation);
+    assertThat(holdsIn(subscriber.verdicts())).isEqualTo(numbers(firstHold, endHold));
+  }
+
+  private static List<Integer> holdsIn(List<Verdict> verdicts) {
+    return verdicts.stream()
+        .map(verdict -> Integer.valueOf(verdict.binding().getOrDefault("hold", "")))
+        .sorted()
+        .toList();
+  }
+
+  private static List<Integer> numbers(int first, int end) {
+    return IntStream.range(first, end).boxed().toList();
+  }
+}
