@@ -16,7 +16,6 @@ import java.util.List;
  * <p>A merged shard is far below every limit at which it would split, so the two cannot alternate.
  */
 public final class Balancer {
-  static final long MOST_ROWS = 2_000_000;
 
   /** A shard has one thread, and needs room to catch up after a stall. */
   static final double MOST_CORES = 0.55;
@@ -26,7 +25,10 @@ public final class Balancer {
 
   static final int SECONDS_COLD_TO_MERGE = 60;
 
-  private static final long MOST_ROWS_MERGED = MOST_ROWS * 2 / 5;
+  /** A node holds two dozen full shards, so that it has room to split or take in a few. */
+  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 2_048;
+
+  private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
   private static final double LEAST_CORES_TO_SPLIT = 0.15;
   private static final double SEQUENTIAL_SHARE = 0.5;
   private static final double LEAST_CORES_BESIDE_A_SLICE = 0.03;
@@ -35,6 +37,7 @@ public final class Balancer {
   private final Plan plan;
   private final List<Range> ranges;
   private final int leastRanges;
+  private final long mostRows;
   private int count;
 
   private Balancer(Plan plan) {
@@ -42,6 +45,13 @@ public final class Balancer {
     this.ranges = Range.of(plan.map());
     this.leastRanges = Sizing.leastRanges(plan.map());
     this.count = ranges.size();
+    this.mostRows = mostRows(plan.nodes);
+  }
+
+  /** The rows at which a shard is split. */
+  static long mostRows(List<Member> nodes) {
+    long memoryBytes = nodes.stream().mapToLong(Member::memoryBytes).min().orElseThrow();
+    return Math.clamp(memoryBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 1_000_000, 8_000_000);
   }
 
   /** Adds to a plan what can be started now. */
@@ -63,17 +73,28 @@ public final class Balancer {
     int cores = plan.nodes.stream().mapToInt(Member::cores).sum();
     long busyThreads = 2 * ranges.stream().filter(r -> load(r).cores() > MOST_CORES / 2).count();
     for (Range range : descending(Comparator.comparingDouble(RangeLoad::cores))) {
-      if (load(range).cores() > MOST_CORES && busyThreads < 2L * cores && splitByLoad(range)) {
+      if (load(range).hotSeconds() >= SECONDS_TO_JUDGE
+          && busyThreads < 2L * cores
+          && splitByLoad(range)) {
         busyThreads += 2;
       }
     }
   }
 
+  /** A split copies every row, so one that will soon be needed is made while there are few. */
   private void splitLarge() {
     for (Range range : descending(Comparator.comparingLong(RangeLoad::rows))) {
       RangeLoad load = load(range);
-      if (load.rows() > MOST_ROWS && load.measuredSeconds() > 0 && split(range, load.rowSplit())) {
-        plan.note("split shard %s, which has %d rows".formatted(range.name(), load.rows()));
+      boolean full = load.rows() > mostRows && load.measuredSeconds() > 0;
+      boolean filling =
+          load.rows() < mostRows / 4
+              && count < 4 * leastRanges
+              && load.measuredSeconds() >= SECONDS_TO_JUDGE
+              && load.rowsPerSecond() * SECONDS_OF_GROWTH_FORESEEN > (double) mostRows;
+      if ((full || filling) && split(range, load.rowSplit())) {
+        plan.note(
+            "split shard %s, which has %d rows%s"
+                .formatted(range.name(), load.rows(), full ? "" : " and grows fast"));
       }
     }
   }
@@ -113,7 +134,7 @@ public final class Balancer {
       Range upper = ranges.get(i);
       if (isCold(lower)
           && isCold(upper)
-          && load(lower).rows() + load(upper).rows() < MOST_ROWS_MERGED
+          && load(lower).rows() + load(upper).rows() < mostRows * 2 / 5
           && plan.merge(lower, upper)) {
         count--;
         plan.note("merge shards %s and %s, which are cold".formatted(lower.name(), upper.name()));

@@ -104,12 +104,16 @@ public final class LoadHistory {
     return new RangeLoad(
         cores,
         now.rows(),
+        old.measuredSeconds() == 0
+            ? 0
+            : smooth(old.rowsPerSecond(), (double) (now.rows() - old.rows())),
         now.bytes(),
         now.loadSplit(),
         now.rowSplit(),
         now.hotPosition(),
         now.hotPositionShare(),
         old.measuredSeconds() + 1,
+        cores > Balancer.MOST_CORES ? old.hotSeconds() + 1 : 0,
         cores < COLD_CORES ? old.coldSeconds() + 1 : 0);
   }
 

@@ -15,21 +15,24 @@ public record Loads(Map<PositionRange, RangeLoad> ranges, Map<Integer, LaneLoad>
    * @param rowSplit the same for rows
    * @param hotShare the share of the work that is at the one position {@code hotPosition}
    * @param measuredSeconds 0 while this is a guess from the ranges that it was made from
+   * @param hotSeconds for how long it has had too much work for one thread
    * @param coldSeconds for how long it has had next to no work
    */
   public record RangeLoad(
       double cores,
       long rows,
+      double rowsPerSecond,
       long bytes,
       long loadSplit,
       long rowSplit,
       long hotPosition,
       double hotShare,
       int measuredSeconds,
+      int hotSeconds,
       int coldSeconds) {
 
     static RangeLoad guess(double cores, long rows, long bytes) {
-      return new RangeLoad(cores, rows, bytes, 0, 0, 0, 0, 0, 0);
+      return new RangeLoad(cores, rows, 0, bytes, 0, 0, 0, 0, 0, 0, 0);
     }
   }
 

@@ -33,7 +33,7 @@ public final class Plan {
   /** How much dearer a node is for a copy if it already has all the twins of the other's. */
   private static final double SAME_TWIN_PENALTY = 0.1;
 
-  private static final double FULL_SHARD_BYTES = 70.0 * Balancer.MOST_ROWS;
+  private static final double LARGE_SHARD_BYTES = 256e6;
   private static final double LEAST_EFFORT = 0.25;
 
   private record Part(PositionRange positions, Weight weight) {}
@@ -115,10 +115,10 @@ public final class Plan {
         <= Math.clamp(node.cores() / 2, 1, 4);
   }
 
-  /** The work of loading a copy and catching up, where 1 is that for a full or a busy shard. */
+  /** The work of loading a copy and catching up, where 1 is that for a large or a busy shard. */
   private static double effort(Weight weight) {
     return Math.clamp(
-        Math.max(weight.bytes() / FULL_SHARD_BYTES, weight.cores() / Balancer.MOST_CORES),
+        Math.max(weight.bytes() / LARGE_SHARD_BYTES, weight.cores() / Balancer.MOST_CORES),
         LEAST_EFFORT,
         1);
   }

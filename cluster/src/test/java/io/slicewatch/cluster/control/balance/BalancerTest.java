@@ -64,13 +64,24 @@ class BalancerTest {
     model.spread(ALL, 1, 140e6);
     model.addHotAccount(0.4, 60e6);
     model.run(240);
-    assertThat(Range.of(model.map)).allMatch(r -> model.rows(r.positions()) <= Balancer.MOST_ROWS);
+    assertThat(Range.of(model.map))
+        .allMatch(r -> model.rows(r.positions()) <= Balancer.mostRows(model.map.members()));
     assertThat(model.decisionsIn(100)).isEmpty();
 
     model.clearLoad();
     model.run(400);
     assertThat(Range.of(model.map)).hasSize(first);
     assertThat(model.decisionsIn(100)).isEmpty();
+  }
+
+  @Test
+  void aShardThatGrowsFastIsSplitWhileThatIsCheap() {
+    Model model = new Model(1, 4, 4, 4);
+    for (int second = 0; second < 20; second++) {
+      model.spread(ALL, 0, 2e6);
+      model.run(1);
+    }
+    assertThat(Range.of(model.map)).hasSize(32);
   }
 
   @Test
