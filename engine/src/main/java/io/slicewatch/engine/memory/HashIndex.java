@@ -40,11 +40,12 @@ public final class HashIndex {
     this.slabs = slabs;
   }
 
-  /** Returns the slot where the search for a hash starts, or 0 if the index has no memory. */
+  public boolean isEmpty() {
+    return size == 0;
+  }
+
+  /** Returns the slot where the search for a hash starts. The index must not be empty. */
   public long home(int hash) {
-    if (blocks.length == 0) {
-      return 0;
-    }
     int at = blockOf(hash, blocks.length);
     return slotIn(at < drained ? rebuilt[blockOf(hash, rebuilt.length)] : blocks[at], hash);
   }
@@ -56,12 +57,13 @@ public final class HashIndex {
 
   /** Returns the next slot with the same hash, or 0. */
   public static long next(long slot, int hash) {
-    return search(after(slot), hash);
+    return isHome(after(slot), hash) ? 0 : search(after(slot), hash);
   }
 
   /** Returns the first slot with this hash from a slot on, or 0. */
   public static long search(long from, int hash) {
-    for (long slot = from; ; slot = after(slot)) {
+    long slot = from;
+    do {
       long entry = Memory.getLong(slot);
       if (entry == 0) {
         return 0;
@@ -69,7 +71,9 @@ public final class HashIndex {
       if ((int) (entry >>> 32) == hash) {
         return slot;
       }
-    }
+      slot = after(slot);
+    } while (!isHome(slot, hash));
+    return 0;
   }
 
   public static int value(long slot) {
@@ -95,6 +99,7 @@ public final class HashIndex {
   /** Removes a value that is present, and shifts later entries back so that no tombstone stays. */
   public void remove(int hash, int value) {
     long hole = slotOf(hash, value);
+    Memory.putLong(hole, 0);
     for (long slot = after(hole); ; slot = after(slot)) {
       long entry = Memory.getLong(slot);
       if (entry == 0) {
@@ -103,10 +108,10 @@ public final class HashIndex {
       long fromHome = (slot - (entry >>> 32) * Long.BYTES) & IN_BLOCK;
       if (fromHome >= ((slot - hole) & IN_BLOCK)) {
         Memory.putLong(hole, entry);
+        Memory.putLong(slot, 0);
         hole = slot;
       }
     }
-    Memory.putLong(hole, 0);
     size--;
     resizeSomewhat();
   }
@@ -181,18 +186,13 @@ public final class HashIndex {
     drained = 0;
   }
 
-  /** Refuses the last empty slot of a block, because that is what ends every search. */
   private static boolean insert(long home, long entry) {
     long slot = home;
     while (Memory.getLong(slot) != 0) {
       slot = after(slot);
-    }
-    long spare = after(slot);
-    while (Memory.getLong(spare) != 0) {
-      spare = after(spare);
-    }
-    if (spare == slot) {
-      return false;
+      if (slot == home) {
+        return false;
+      }
     }
     Memory.putLong(slot, entry);
     return true;
@@ -200,15 +200,19 @@ public final class HashIndex {
 
   private long slotOf(int hash, int value) {
     long wanted = entry(hash, value);
-    for (long slot = home(hash); ; slot = after(slot)) {
-      long entry = Memory.getLong(slot);
-      if (entry == wanted) {
-        return slot;
-      }
-      if (entry == 0) {
+    long home = home(hash);
+    long slot = home;
+    while (Memory.getLong(slot) != wanted) {
+      slot = after(slot);
+      if (slot == home) {
         throw new IllegalStateException("a row is missing from its index");
       }
     }
+    return slot;
+  }
+
+  private static boolean isHome(long slot, int hash) {
+    return ((slot ^ (long) hash * Long.BYTES) & IN_BLOCK) == 0;
   }
 
   private int emptyBlock() {

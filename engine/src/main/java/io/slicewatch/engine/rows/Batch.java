@@ -14,26 +14,16 @@ import java.util.BitSet;
 
 /**
  * A few dozen events, matched to the routes that touch the engine's range, with their keys hashed
- * once for all rules and their rows already in the cache.
- *
- * <p>A look-up in a large table is two cache misses, one after the other: the index slot, then the
- * row. Java has no prefetch, but the processor overlaps the loads of a tight loop that depend on
- * nothing. So a batch first loads all of its slots, and then all the rows that they name. Nothing
- * found is kept: the steps look again, now in the cache, and see each other's changes.
+ * once for all rules and their rows {@linkplain Prefetch already in the cache}.
  */
 final class Batch {
   private static final int MAX_EVENTS = 64;
-  private static final int MAX_LOOKUPS = 256;
+  
 
   private final RowEngine engine;
-  private final RowStore store;
+  private final Prefetch prefetch;
   private final int[][] fieldOffsets = new int[MAX_EVENTS][];
   private final long[][] fieldHashes = new long[MAX_EVENTS][];
-  private final long[] addresses = new long[2 * MAX_LOOKUPS];
-  private final long[] homes = new long[MAX_LOOKUPS];
-  private final int[] hashes = new int[MAX_LOOKUPS];
-  private final int[] keyOffsets = new int[MAX_LOOKUPS];
-  private int lookups;
   private int firstEvent;
 
   /** Of the event being matched: bit i is set once field i is hashed. */
@@ -45,25 +35,22 @@ final class Batch {
   private int[] matchRoutes = new int[MAX_EVENTS];
   private int matches;
 
-  /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
-  long touched;
-
-  Batch(RowEngine engine, RowStore store) {
+  Batch(RowEngine engine, Prefetch prefetch) {
     this.engine = engine;
-    this.store = store;
+    this.prefetch = prefetch;
   }
 
   /** Takes events from an index on, and returns the index after the last one taken. */
   int fill(EventBlock block, int from, BitSet rules) {
     firstEvent = from;
     matches = 0;
-    lookups = 0;
+    
     int event = from;
     int end = Math.min(block.size(), from + MAX_EVENTS);
-    for (; event < end && lookups < MAX_LOOKUPS; event++) {
+    for (; event < end && !prefetch.isFull(); event++) {
       match(block, event, rules);
     }
-    warm();
+    prefetch.fetchLookups();
     return event;
   }
 
@@ -169,44 +156,12 @@ final class Batch {
 
   private void addLookups(Route route, long[] byField) {
     RuleRun.Reach reach = engine.run(route.rule().index()).reachByTrigger[route.trigger()];
-    for (int i = 0; i < reach.masks.length && lookups < MAX_LOOKUPS; i++) {
+    for (int i = 0; i < reach.masks.length ; i++) {
       long hash = 0;
       for (int rest = reach.masks[i]; rest != 0; rest &= rest - 1) {
         hash = BoundKeys.combine(hash, byField[route.fieldOf(Integer.numberOfTrailingZeros(rest))]);
       }
-      long home = reach.indexes[i].home((int) hash);
-      if (home != 0) {
-        homes[lookups] = home;
-        hashes[lookups] = (int) hash;
-        keyOffsets[lookups++] = reach.keyOffsets[i];
-      }
+      prefetch.add(reach.tables[i], reach.indexes[i], (int) hash);
     }
-  }
-
-  private void warm() {
-    touch(homes, lookups);
-    int count = 0;
-    for (int i = 0; i < lookups; i++) {
-      long slot = HashIndex.search(homes[i], hashes[i]);
-      int ref = slot == 0 ? RowStore.NONE : HashIndex.value(slot);
-      long page = ref == RowStore.NONE || RowStore.isTag(ref) ? 0 : near(ref);
-      if (page != 0) {
-        addresses[count++] = page + RowStore.offsetOf(ref);
-        addresses[count++] = page + RowStore.offsetOf(ref) + keyOffsets[i] + Long.BYTES;
-      }
-    }
-    touch(addresses, count);
-  }
-
-  private long near(int ref) {
-    return store.pages.addressIfNear(RowStore.pageOf(ref));
-  }
-
-  private void touch(long[] targets, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += Memory.getByte(targets[i]);
-    }
-    touched += sum;
   }
 }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * One rule's timers: a binary heap of pages and groups by their earliest deadline.
+ * One rule's timers: a heap of pages and groups by their earliest deadline.
  *
  * <p>No row has an entry of its own. Events come in time order, so the rows that enter a state fill
  * its pages in order of deadline, and a page needs only a cursor. Ending a row cancels its timer,
@@ -13,7 +13,13 @@ import java.util.function.Consumer;
  * rarely changes.
  */
 final class DueQueue {
+  private static final int FAN_OUT = 4;
+
   private Due[] heap = new Due[2];
+
+  /** Each entry's time, so that comparing reads no entry. */
+  private long[] timesNs = new long[2];
+
   private int size;
   private long firstDueNs = Timer.NEVER;
 
@@ -33,6 +39,7 @@ final class DueQueue {
       if (index < 0) {
         if (size == heap.length) {
           heap = Arrays.copyOf(heap, 2 * size);
+          timesNs = Arrays.copyOf(timesNs, 2 * size);
         }
         index = size++;
       }
@@ -43,7 +50,7 @@ final class DueQueue {
         sift(heap[size], index);
       }
     }
-    firstDueNs = size == 0 ? Timer.NEVER : heap[0].dueNs;
+    firstDueNs = size == 0 ? Timer.NEVER : timesNs[0];
   }
 
   /** Visits the entries that may have a row due by a time. */
@@ -54,34 +61,38 @@ final class DueQueue {
   private void visit(int index, long untilNs, Consumer<Due> visitor) {
     if (index < size && heap[index].dueNs <= untilNs) {
       visitor.accept(heap[index]);
-      visit(2 * index + 1, untilNs, visitor);
-      visit(2 * index + 2, untilNs, visitor);
-    }
+      for (int child = 1; child <= FAN_OUT; child++) {
+        visit(FAN_OUT * index + child, untilNs, visitor);
+      }
+}
   }
 
   private void sift(Due entry, int from) {
+    long dueNs = entry.dueNs;
     int index = from;
-    while (index > 0 && heap[(index - 1) / 2].dueNs > entry.dueNs) {
-      put(heap[(index - 1) / 2], index);
-      index = (index - 1) / 2;
+    while (index > 0 && timesNs[(index - 1) / FAN_OUT] > dueNs) {
+      index = lift((index - 1) / FAN_OUT, index);
     }
-    for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
-      if (child + 1 < size && heap[child + 1].dueNs < heap[child].dueNs) {
-        child++;
+    for (int first = FAN_OUT * index + 1; first < size; first = FAN_OUT * index + 1) {
+      int earliest = first;
+      for (int child = first + 1; child < Math.min(first + FAN_OUT, size); child++) {
+        earliest = timesNs[child] < timesNs[earliest] ? child : earliest;
       }
-      if (heap[child].dueNs >= entry.dueNs) {
+      if (timesNs[earliest] >= dueNs) {
         break;
       }
-      put(heap[child], index);
-      index = child;
+      index = lift(earliest, index);
     }
-    if (entry.heapIndex != index) {
-      put(entry, index);
-    }
+    heap[index] = entry;
+    timesNs[index] = dueNs;
+    entry.heapIndex = index;
   }
 
-  private void put(Due entry, int index) {
-    heap[index] = entry;
-    entry.heapIndex = index;
+  /** Moves an entry into the vacant place, and returns the place that it left. */
+  private int lift(int from, int vacant) {
+    heap[vacant] = heap[from];
+    timesNs[vacant] = timesNs[from];
+    heap[vacant].heapIndex = vacant;
+    return from;
   }
 }

@@ -22,7 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class Kin {
   static final int LINK_BYTES = 12;
 
-  /** A list is measured when its bound reaches this many times the size of a family. */
+  /**
+   * A parent's event turns a list of the family size into a family, since it walks it anyway.
+   * Without one, a list must be this many times longer: adding to a family that is not in the cache
+   * costs several misses that cannot be overlapped.
+   */
+  private static final int UNASKED_FACTOR = 16;
+
+  /** A list is measured when its bound is this many times what would make it a family. */
   private static final int MEASURE_FACTOR = 8;
 
   final Table table;
@@ -30,7 +37,7 @@ final class Kin {
   final HashIndex index;
   final Groups groups;
   private final RowStore store;
-  private final int linkOffset;
+  final int linkOffset;
   private final int familySize;
   private final Numbered<Family> families = new Numbered<>();
 
@@ -111,21 +118,22 @@ final class Kin {
       index.replace(keys.hash(mask), found, ref);
     }
     setLinks(address, NONE, found, bound);
-    if (bound >= MEASURE_FACTOR * familySize) {
-      promoteIfLong(ref, keys);
+    if (bound / (MEASURE_FACTOR * UNASKED_FACTOR) >= familySize) {
+      promote(ref, keys, UNASKED_FACTOR * familySize);
     }
   }
 
   /** Measures a plain list, and makes it a family if it is long. Returns what find now would. */
   int promoteIfLong(int first, BoundKeys keys) {
-    if (mark(store.address(first)) < familySize) {
-      return first;
-    }
+    return mark(store.address(first)) < familySize ? first : promote(first, keys, familySize);
+  }
+
+  private int promote(int first, BoundKeys keys, int minLength) {
     int length = 0;
     for (int ref = first; ref != NONE; ref = next(store.address(ref))) {
       length++;
     }
-    if (length < familySize) {
+    if (length < minLength) {
       setMark(store.address(first), length);
       return first;
     }

@@ -78,7 +78,7 @@ public final class RowEngine implements Engine {
     this.watchers = new Watchers(gapHooks.apply(this, sink));
     this.stepper = new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller);
     this.timers = new Timers(store, stepper, spiller);
-    this.batch = new Batch(this, store);
+    this.batch = new Batch(this, store.prefetch);
     setProgram(program);
   }
 

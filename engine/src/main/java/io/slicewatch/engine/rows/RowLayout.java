@@ -40,6 +40,10 @@ final class RowLayout {
   final int mask;
   final int keysOffset;
   final int linksOffset;
+
+  /** The size of the row that was last made, as a guess at how much of one to fetch. */
+  int usualBytes = 1;
+
   private final int changedOffset;
   private final int deadlineOffset;
   private final int numbersOffset;

@@ -23,6 +23,7 @@ final class RowStore implements AutoCloseable {
 
   final Slabs slabs = new Slabs();
   final Pages pages = new Pages(slabs);
+  final Prefetch prefetch = new Prefetch(this);
 
   /** Open snapshots, which must copy a page before its rows change. */
   final List<SnapshotWriter> snapshots = new ArrayList<>();
@@ -70,6 +71,12 @@ final class RowStore implements AutoCloseable {
     return pages.address(pageOf(ref)) + offsetOf(ref);
   }
 
+  /** Returns a row's address, or 0 if its page is cold or large. */
+  long addressIfNear(int ref) {
+    long page = pages.addressIfNear(pageOf(ref));
+    return page == 0 ? 0 : page + offsetOf(ref);
+  }
+
   /** Call before changing anything in a stored row but its links to other rows. */
   void beforeChange(int page) {
     for (int i = 0; i < snapshots.size(); i++) {
@@ -98,6 +105,7 @@ final class RowStore implements AutoCloseable {
       pageObjects++;
     }
     page.reset(table, shelf);
+    prefetch.fetchBlock(pages.address(id));
     return page;
   }
 

@@ -18,8 +18,8 @@ final class RuleRun {
     /** For each index, the parameters whose keys make its hash. */
     final int[] masks;
 
-    /** For each index, where the keys are in the rows that it names. */
-    final int[] keyOffsets;
+    /** For each index, the table whose rows it names. */
+    final Table[] tables;
 
     private record Lookup(HashIndex index, int mask, Table table) {}
 
@@ -39,8 +39,8 @@ final class RuleRun {
       this.kins = below.toArray(new Kin[0]);
       this.indexes = lookups.stream().map(Lookup::index).toArray(HashIndex[]::new);
       this.masks = lookups.stream().mapToInt(Lookup::mask).toArray();
-      this.keyOffsets = lookups.stream().mapToInt(each -> each.table().layout.keysOffset).toArray();
-    }
+      this.tables = lookups.stream().map(Lookup::table).toArray(Table[]::new);
+}
   }
 
   final int index;

@@ -249,7 +249,10 @@ final class Stepper {
   }
 
   private void stepMembers(Table table, @Nullable Route route) {
-    for (int i = 0; i < members.size(); i++) {
+    for (int i = 0, fetched = 0; i < members.size(); i++) {
+      if (i == fetched) {
+        fetched = store.prefetch.fetchListed(table, members, i);
+      }
       stepRow(table, members.get(i), null, route);
       spiller.relieve();
     }

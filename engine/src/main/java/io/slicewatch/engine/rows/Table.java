@@ -120,7 +120,9 @@ final class Table {
   /** Adds an instance whose keys have no row. */
   void insert(BoundKeys keys, Row row, Frame frame) {
     int hash = keys.hash(mask);
-    int ref = shelves.append(layout.size(keys, frame), row.state, row.deadlineNs, row.openedNs);
+    int size = layout.size(keys, frame);
+    layout.usualBytes = size;
+    int ref = shelves.append(size, row.state, row.deadlineNs, row.openedNs);
     long address = store.address(ref);
     keys.store(address + layout.keysOffset, mask);
     layout.write(address, row, frame);

@@ -78,6 +78,7 @@ final class Tidier {
 
   private void evacuate(RowPage page) {
     Table table = page.table;
+    store.prefetch.fetchPage(page, store.pages.address(page.id));
     table.forEachRow(page, addRef);
     for (int i = 0; i < refs.size(); i++) {
       table.evacuate(refs.get(i), keys);

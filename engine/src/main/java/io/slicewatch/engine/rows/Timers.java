@@ -7,18 +7,14 @@ import java.util.List;
 
 /** Finds the rows and groups whose deadlines have come, in order, and has them stepped. */
 final class Timers {
-  private static final int MOST_ROWS_IN_A_PAGE = 128;
+  
 
   private final RowStore store;
   private final Stepper stepper;
   private final Spiller spiller;
   private final BoundKeys keys = new BoundKeys();
-  private final long[] slots = new long[MOST_ROWS_IN_A_PAGE];
-
-  /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
-  long touched;
-
-  Timers(RowStore store, Stepper stepper, Spiller spiller) {
+  
+Timers(RowStore store, Stepper stepper, Spiller spiller) {
     this.store = store;
     this.stepper = stepper;
     this.spiller = spiller;
@@ -47,7 +43,8 @@ final class Timers {
       }
     }
     if (!page.warmed) {
-      warm(page, base);
+      page.warmed = true;
+      store.prefetch.fetchPage(page, base);
     }
     int ref = RowStore.ref(page.id, offset);
     if (table.movedGroup(base + offset) != null) {
@@ -90,21 +87,4 @@ final class Timers {
     return order;
   }
 
-  /** Fetches the index slots of a page's rows together, so that their cache misses overlap. */
-  private void warm(RowPage page, long base) {
-    Table table = page.table;
-    int count = 0;
-    for (int offset = 0; offset < page.usedBytes; offset += table.layout.size(base + offset)) {
-      if (!RowLayout.isEnded(base + offset)) {
-        table.loadKeys(base + offset, keys);
-        slots[count++] = table.index.home(keys.hash(table.mask));
-      }
-    }
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += Memory.getLong(slots[i]);
-    }
-    touched += sum;
-    page.warmed = true;
   }
-}
