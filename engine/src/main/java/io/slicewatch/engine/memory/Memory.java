@@ -3,9 +3,9 @@ package io.slicewatch.engine.memory;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -16,8 +16,13 @@ import java.nio.ByteOrder;
  */
 public final class Memory {
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final ValueLayout.OfLong LONG =
+      JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Up to this size, three words that may overlap cover a value with no loop. */
+  private static final int THREE_WORDS = 3 * Long.BYTES;
 
   /** Up to this size a loop over words beats a call to the bulk copy. */
   private static final int SHORT_COPY_BYTES = 64;
@@ -37,22 +42,11 @@ public final class Memory {
   }
 
   public static long getLong(long address) {
-    return ALL.get(JAVA_LONG_UNALIGNED, address);
+    return ALL.get(LONG, address);
   }
 
   public static void putLong(long address, long value) {
-    ALL.set(JAVA_LONG_UNALIGNED, address, value);
-  }
-
-  /** Reads an unsigned number of six bytes. */
-  public static long get48(long address) {
-    long high = ALL.get(JAVA_SHORT_UNALIGNED, address + 4) & 0xFFFFL;
-    return high << 32 | Integer.toUnsignedLong(getInt(address));
-  }
-
-  public static void put48(long address, long value) {
-    putInt(address, (int) value);
-    ALL.set(JAVA_SHORT_UNALIGNED, address + 4, (short) (value >>> 32));
+    ALL.set(LONG, address, value);
   }
 
   public static void zero(long address, int length) {
@@ -65,46 +59,80 @@ public final class Memory {
 
   /** Copies from memory into an array. */
   public static void read(long address, byte[] bytes, int offset, int length) {
-    if (length < Long.BYTES || length > SHORT_COPY_BYTES) {
-      MemorySegment.copy(ALL, JAVA_BYTE, address, bytes, offset, length);
+    int last = length - Long.BYTES;
+    if (last < 0 || length > SHORT_COPY_BYTES) {
+      readAnyLength(address, bytes, offset, length);
       return;
     }
-    int last = length - Long.BYTES;
-    for (int i = 0; i < last; i += Long.BYTES) {
-      WORD.set(bytes, offset + i, getLong(address + i));
+    int start = 0;
+    for (; length - start > THREE_WORDS; start += Long.BYTES) {
+      WORD.set(bytes, offset + start, getLong(address + start));
     }
+    int middle = (start + last) >>> 1;
+    WORD.set(bytes, offset + start, getLong(address + start));
+    WORD.set(bytes, offset + middle, getLong(address + middle));
     WORD.set(bytes, offset + last, getLong(address + last));
   }
 
   /** Copies from an array into memory. */
   public static void write(long address, byte[] bytes, int offset, int length) {
-    if (length < Long.BYTES || length > SHORT_COPY_BYTES) {
-      MemorySegment.copy(bytes, offset, ALL, JAVA_BYTE, address, length);
+    int last = length - Long.BYTES;
+    if (last < 0 || length > THREE_WORDS) {
+      writeAnyLength(address, bytes, offset, length);
       return;
     }
-    int last = length - Long.BYTES;
-    for (int i = 0; i < last; i += Long.BYTES) {
-      putLong(address + i, (long) WORD.get(bytes, offset + i));
-    }
-    putLong(address + last, (long) WORD.get(bytes, offset + last));
+    putLong(address, word(bytes, offset));
+    putLong(address + (last >>> 1), word(bytes, offset + (last >>> 1)));
+    putLong(address + last, word(bytes, offset + last));
   }
 
   /** Compares from the front, and reads at most seven bytes past the first that differs. */
   public static boolean matches(long address, byte[] bytes, int offset, int length) {
-    if (length < Long.BYTES) {
-      for (int i = 0; i < length; i++) {
-        if (getByte(address + i) != bytes[offset + i]) {
-          return false;
-        }
-      }
-      return true;
-    }
     int last = length - Long.BYTES;
-    for (int i = 0; i < last; i += Long.BYTES) {
-      if (getLong(address + i) != (long) WORD.get(bytes, offset + i)) {
+    if (last < 0 || length > THREE_WORDS) {
+      return matchesAnyLength(address, bytes, offset, length);
+    }
+    return getLong(address) == word(bytes, offset)
+        && getLong(address + (last >>> 1)) == word(bytes, offset + (last >>> 1))
+        && getLong(address + last) == word(bytes, offset + last);
+  }
+
+  private static void readAnyLength(long address, byte[] bytes, int offset, int length) {
+    if (length >= Long.BYTES) {
+      MemorySegment.copy(ALL, JAVA_BYTE, address, bytes, offset, length);
+      return;
+    }
+    for (int i = 0; i < length; i++) {
+      bytes[offset + i] = getByte(address + i);
+    }
+  }
+
+  private static void writeAnyLength(long address, byte[] bytes, int offset, int length) {
+    if (length >= Long.BYTES) {
+      MemorySegment.copy(bytes, offset, ALL, JAVA_BYTE, address, length);
+      return;
+    }
+    for (int i = 0; i < length; i++) {
+      ALL.set(JAVA_BYTE, address + i, bytes[offset + i]);
+    }
+  }
+
+  private static boolean matchesAnyLength(long address, byte[] bytes, int offset, int length) {
+    int i = 0;
+    for (; i + Long.BYTES <= length; i += Long.BYTES) {
+      if (getLong(address + i) != word(bytes, offset + i)) {
         return false;
       }
     }
-    return getLong(address + last) == (long) WORD.get(bytes, offset + last);
+    for (; i < length; i++) {
+      if (getByte(address + i) != bytes[offset + i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long word(byte[] bytes, int offset) {
+    return (long) WORD.get(bytes, offset);
   }
 }

@@ -18,16 +18,17 @@ import org.jspecify.annotations.Nullable;
  * reach a cold row without knowing that it is cold: asking for its address brings the page back.
  * Pages leave or move only when the owner says so, and addresses stay good until then.
  *
- * <p>A page is one block, unless a single row needs more. Each has a count for its owner, kept
- * beside the block's number so that one cache line serves both.
+ * <p>A page is one block, unless a single row needs more. Each has a count for its owner, kept in
+ * the low bits of its address so that one load serves both. It is at most 255.
  */
 public final class Pages implements AutoCloseable {
   /** Page numbers fit 22 bits, which is 16 GiB of rows. Page 0 is never used. */
   public static final int MAX_PAGES = 1 << 22;
 
-  private static final int LARGE = -1;
-  private static final int COLD = -2;
-  private static final int TOUCHED = 1 << 30;
+  private static final int NO_BLOCK = -1;
+  private static final long COUNT = 0xFF;
+  private static final long TOUCHED = 0x100;
+  private static final long ADDRESS = -Slabs.BLOCK_BYTES;
 
   private final Slabs slabs;
   private final BitSet used = new BitSet();
@@ -35,8 +36,11 @@ public final class Pages implements AutoCloseable {
   private final Map<Integer, MemorySegment> large = new HashMap<>();
   private final Map<Integer, Integer> coldLargeBytes = new HashMap<>();
 
-  /** For each page: its block, LARGE or COLD; then its count and the TOUCHED bit. */
-  private int[] table = new int[16];
+  /** For each page: its address, or 0 if it is cold, plus TOUCHED and its count. */
+  private long[] table = new long[8];
+
+  /** For each page in memory: its block, unless it is large. */
+  private int[] blocks = new int[8];
 
   private int lowestFree = 1;
   private int residentPages;
@@ -56,13 +60,14 @@ public final class Pages implements AutoCloseable {
     if (page >= MAX_PAGES) {
       throw new IllegalStateException("one engine cannot hold more than 16 GiB of rows");
     }
-    if (2 * page >= table.length) {
-      table = Arrays.copyOf(table, 2 * (page + page / 2));
+    if (page >= table.length) {
+      table = Arrays.copyOf(table, page + page / 2);
+      blocks = Arrays.copyOf(blocks, table.length);
     }
     used.set(page);
     lowestFree = page + 1;
+    table[page] = TOUCHED;
     place(page, bytes);
-    table[2 * page + 1] = TOUCHED;
     return page;
   }
 
@@ -78,22 +83,19 @@ public final class Pages implements AutoCloseable {
 
   /** Returns where a page is, bringing it back first if it is cold. */
   public long address(int page) {
-    int block = table[2 * page];
-    table[2 * page + 1] |= TOUCHED;
-    return block >= 0 ? slabs.address(block) : unusualAddress(page);
+    long entry = table[page];
+    return (entry & TOUCHED) != 0 ? entry & ADDRESS : touch(page);
   }
 
-  /** Returns where an ordinary page is if it is in memory, and otherwise 0. */
+  /** Returns where a page is if it is in memory, and otherwise 0. */
   public long addressIfNear(int page) {
-    int block = table[2 * page];
-    return block >= 0 ? slabs.address(block) : 0;
+    return table[page] & ADDRESS;
   }
 
   /** Returns where a page can be read until the next call of this. A cold page stays cold. */
   public long peek(int page) {
     if (!isCold(page)) {
-      int block = table[2 * page];
-      return block >= 0 ? slabs.address(block) : unusualAddress(page);
+      return addressIfNear(page);
     }
     int bytes = bytes(page);
     if (window.byteSize() < bytes) {
@@ -112,19 +114,19 @@ public final class Pages implements AutoCloseable {
   }
 
   public int count(int page) {
-    return table[2 * page + 1] & ~TOUCHED;
+    return (int) (table[page] & COUNT);
   }
 
   /** Changes a page's count, and returns the new one. */
   public int addToCount(int page, int change) {
-    table[2 * page + 1] += change;
+    table[page] += change;
     return count(page);
   }
 
   /** Tells whether {@link #address} was asked for the page since the last call of this. */
   public boolean takeTouched(int page) {
-    boolean touched = (table[2 * page + 1] & TOUCHED) != 0;
-    table[2 * page + 1] &= ~TOUCHED;
+    boolean touched = (table[page] & TOUCHED) != 0;
+    table[page] &= ~TOUCHED;
     return touched;
   }
 
@@ -144,8 +146,9 @@ public final class Pages implements AutoCloseable {
 
   /** See {@link Slabs#settle}. */
   public void settle(int page) {
-    if (table[2 * page] >= 0) {
-      table[2 * page] = slabs.settle(table[2 * page]);
+    if (!isCold(page) && blocks[page] != NO_BLOCK) {
+      blocks[page] = slabs.settle(blocks[page]);
+      table[page] = slabs.address(blocks[page]) | (table[page] & ~ADDRESS);
     }
   }
 
@@ -158,7 +161,7 @@ public final class Pages implements AutoCloseable {
   }
 
   public boolean isCold(int page) {
-    return table[2 * page] == COLD;
+    return addressIfNear(page) == 0;
   }
 
   /** Moves a page that is in memory to the store. */
@@ -167,7 +170,7 @@ public final class Pages implements AutoCloseable {
     Memory.read(peek(page), transfer(bytes), 0, bytes);
     requireNonNull(store).put(page, transfer);
     displace(page);
-    table[2 * page] = COLD;
+    table[page] &= COUNT;
     coldBytes += bytes;
     if (bytes > Slabs.BLOCK_BYTES) {
       coldLargeBytes.put(page, bytes);
@@ -176,7 +179,7 @@ public final class Pages implements AutoCloseable {
 
   /** Returns the size of the pages that are in memory but not in slabs, and of the page table. */
   public long otherBytes() {
-    return largeBytes + (long) table.length * Integer.BYTES;
+    return largeBytes + (long) table.length * (Long.BYTES + Integer.BYTES);
   }
 
   public long coldBytes() {
@@ -192,23 +195,23 @@ public final class Pages implements AutoCloseable {
   }
 
   private int bytes(int page) {
-    return switch (table[2 * page]) {
-      case LARGE -> (int) requireNonNull(large.get(page)).byteSize();
-      case COLD -> coldLargeBytes.getOrDefault(page, Slabs.BLOCK_BYTES);
-      default -> Slabs.BLOCK_BYTES;
-    };
+    if (isCold(page)) {
+      return coldLargeBytes.getOrDefault(page, Slabs.BLOCK_BYTES);
+    }
+    return blocks[page] == NO_BLOCK
+        ? (int) requireNonNull(large.get(page)).byteSize()
+        : Slabs.BLOCK_BYTES;
   }
 
-  private long unusualAddress(int page) {
-    if (table[2 * page] == LARGE) {
-      return requireNonNull(large.get(page)).address();
+  private long touch(int page) {
+    if (isCold(page)) {
+      int bytes = bytes(page);
+      place(page, bytes);
+      fetch(page, addressIfNear(page), bytes);
+      leaveStore(page);
     }
-    int bytes = bytes(page);
-    place(page, bytes);
-    long address = peek(page);
-    fetch(page, address, bytes);
-    leaveStore(page);
-    return address;
+    table[page] |= TOUCHED;
+    return addressIfNear(page);
   }
 
   private void fetch(int page, long address, int bytes) {
@@ -226,10 +229,13 @@ public final class Pages implements AutoCloseable {
     resident.set(page);
     residentPages++;
     if (bytes <= Slabs.BLOCK_BYTES) {
-      table[2 * page] = slabs.allocate();
+      blocks[page] = slabs.allocate();
+      table[page] |= slabs.address(blocks[page]);
     } else {
-      table[2 * page] = LARGE;
-      large.put(page, Arena.ofAuto().allocate(bytes));
+      MemorySegment memory = Arena.ofAuto().allocate(bytes, Slabs.BLOCK_BYTES);
+      blocks[page] = NO_BLOCK;
+      table[page] |= memory.address();
+      large.put(page, memory);
       largeBytes += bytes;
     }
   }
@@ -237,10 +243,10 @@ public final class Pages implements AutoCloseable {
   private void displace(int page) {
     resident.clear(page);
     residentPages--;
-    if (table[2 * page] == LARGE) {
+    if (blocks[page] == NO_BLOCK) {
       largeBytes -= requireNonNull(large.remove(page)).byteSize();
     } else {
-      slabs.free(table[2 * page]);
+      slabs.free(blocks[page]);
     }
   }
 

@@ -14,8 +14,8 @@ import java.util.Arrays;
 final class BoundKeys {
   private static final long MIX = 0x9E37_79B9_7F4A_7C15L;
 
-  final int[] offsets = new int[Rule.MAX_PARAMETERS];
-  final int[] lengths = new int[Rule.MAX_PARAMETERS];
+  private final int[] offsets = new int[Rule.MAX_PARAMETERS];
+  private final int[] lengths = new int[Rule.MAX_PARAMETERS];
   final long[] hashes = new long[Rule.MAX_PARAMETERS];
   private byte[] own = {};
   private byte[] bytes = own;
@@ -25,6 +25,12 @@ final class BoundKeys {
     bytes = array;
   }
 
+  void set(int parameter, int offset, int length, long hash) {
+    offsets[parameter] = offset;
+    lengths[parameter] = length;
+    hashes[parameter] = hash;
+  }
+
   /** Looks at keys that follow one another in an array, and returns the offset after them. */
   int view(byte[] array, int start, int mask, Program program) {
     view(array);
@@ -32,9 +38,7 @@ final class BoundKeys {
     for (int rest = mask; rest != 0; rest &= rest - 1) {
       int parameter = Integer.numberOfTrailingZeros(rest);
       int length = Keys.length(array, offset);
-      offsets[parameter] = offset;
-      lengths[parameter] = length;
-      hashes[parameter] = program.hashKey(array, offset, length);
+      set(parameter, offset, length, program.hashKey(array, offset, length));
       offset += length;
     }
     return offset;
@@ -52,8 +56,8 @@ final class BoundKeys {
 
   /** Returns the hash that indexes use. Keys in one shard share high bits, so these are the low. */
   int hash(int mask) {
-    long hash = 0;
-    for (int rest = mask; rest != 0; rest &= rest - 1) {
+    long hash = hashes[Integer.numberOfTrailingZeros(mask)];
+    for (int rest = mask & (mask - 1); rest != 0; rest &= rest - 1) {
       hash = combine(hash, hashes[Integer.numberOfTrailingZeros(rest)]);
     }
     return (int) hash;

@@ -22,9 +22,15 @@ final class DueQueue {
 
   private int size;
   private long firstDueNs = Timer.NEVER;
+  private long secondDueNs = Timer.NEVER;
 
   long firstDueNs() {
     return firstDueNs;
+  }
+
+  /** Returns the earliest time of all entries but the first. */
+  long secondDueNs() {
+    return secondDueNs;
   }
 
   Due first() {
@@ -51,6 +57,10 @@ final class DueQueue {
       }
     }
     firstDueNs = size == 0 ? Timer.NEVER : timesNs[0];
+    secondDueNs = Timer.NEVER;
+    for (int child = Math.min(FAN_OUT, size - 1); child > 0; child--) {
+      secondDueNs = Math.min(secondDueNs, timesNs[child]);
+    }
   }
 
   /** Visits the entries that may have a row due by a time. */
@@ -64,7 +74,7 @@ final class DueQueue {
       for (int child = 1; child <= FAN_OUT; child++) {
         visit(FAN_OUT * index + child, untilNs, visitor);
       }
-}
+    }
   }
 
   private void sift(Due entry, int from) {

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
+import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import java.util.function.IntConsumer;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * removal would have to fetch.
  */
 final class Kin {
+  static final int PREVIOUS = 0;
+  static final int NEXT = 4;
+  private static final int MARK = 8;
   static final int LINK_BYTES = 12;
 
   /**
@@ -37,7 +41,7 @@ final class Kin {
   final HashIndex index;
   final Groups groups;
   private final RowStore store;
-  final int linkOffset;
+  private final int linkOffset;
   private final int familySize;
   private final Numbered<Family> families = new Numbered<>();
 
@@ -57,9 +61,16 @@ final class Kin {
 
   /** Returns NONE, the first row of a plain list, or a {@linkplain RowStore#tag tagged} family. */
   int find(BoundKeys keys) {
+    if (index.isEmpty()) {
+      return NONE;
+    }
     int hash = keys.hash(mask);
-    for (long slot = index.first(hash); slot != 0; slot = HashIndex.next(slot, hash)) {
-      int found = HashIndex.value(slot);
+    long home = index.home(hash);
+    for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
+      int found = Buckets.value(home, hash, bits);
+      if (found == NONE) {
+        continue;
+      }
       if (RowStore.isTag(found)
           ? keys.matches(family(found).binding)
           : keys.matches(mask, store.address(found) + table.layout.keysOffset, table.mask)) {
@@ -229,27 +240,27 @@ final class Kin {
   }
 
   int previous(long address) {
-    return Memory.getInt(address + linkOffset);
+    return Memory.getInt(address + linkOffset + PREVIOUS);
   }
 
   int next(long address) {
-    return Memory.getInt(address + linkOffset + 4);
+    return Memory.getInt(address + linkOffset + NEXT);
   }
 
   int mark(long address) {
-    return Memory.getInt(address + linkOffset + 8);
+    return Memory.getInt(address + linkOffset + MARK);
   }
 
   void setPrevious(long address, int ref) {
-    Memory.putInt(address + linkOffset, ref);
+    Memory.putInt(address + linkOffset + PREVIOUS, ref);
   }
 
   void setNext(long address, int ref) {
-    Memory.putInt(address + linkOffset + 4, ref);
+    Memory.putInt(address + linkOffset + NEXT, ref);
   }
 
   void setMark(long address, int mark) {
-    Memory.putInt(address + linkOffset + 8, mark);
+    Memory.putInt(address + linkOffset + MARK, mark);
   }
 
   void setLinks(long address, int previous, int next, int mark) {

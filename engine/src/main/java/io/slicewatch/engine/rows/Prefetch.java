@@ -2,6 +2,8 @@ package io.slicewatch.engine.rows;
 
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.memory.Slabs;
@@ -9,27 +11,27 @@ import io.slicewatch.engine.memory.Slabs;
 /**
  * Brings into the cache what some steps are about to need.
  *
- * <p>A step follows a chain of cache misses: an index slot, the page table, the row, and then the
- * page table and the links of its neighbours. One after another each costs 150 ns or more. Java has
- * no prefetch, but the processor overlaps the loads of a tight loop that do not depend on each
- * other, and then each costs about 10 ns. So this takes a few hundred chains one link at a time.
- * Nothing found is kept: the steps look again, now in the cache, and see each other's changes.
+ * <p>A step follows a chain of cache misses: the event, an index bucket, the page table, the row,
+ * and then the page table and the links of its neighbours. One after another each costs 150 ns or
+ * more. Java has no prefetch, but the processor overlaps the loads of a tight loop that do not
+ * depend on each other, and then each costs about 10 ns. So this takes a few hundred chains one
+ * link at a time. Nothing found is kept: the steps look again, now in the cache, and see each
+ * other's changes.
  */
 final class Prefetch {
-  static final int CAPACITY = 256;
-
+  private static final int CAPACITY = 384;
   private static final int LINE_BYTES = 64;
   private static final int LAST_IN_BLOCK = Slabs.BLOCK_BYTES - 1;
 
   private final RowStore store;
   private final BoundKeys keys = new BoundKeys();
-  private final HashIndex[] indexes = new HashIndex[CAPACITY];
-  private final int[] hashes = new int[CAPACITY];
-  private final Table[] tables = new Table[CAPACITY];
-  private final int[] refs = new int[CAPACITY];
   private final long[] addresses = new long[CAPACITY];
-  private final int[] neighbours = new int[CAPACITY];
-  private final int[] linkOffsets = new int[CAPACITY];
+  private final int[] hashes = new int[CAPACITY];
+  private final RowLayout[] layouts = new RowLayout[CAPACITY];
+  private final int[] refs = new int[CAPACITY];
+  private final int[] owners = new int[CAPACITY];
+  private final int[] neighbours = new int[CAPACITY + 1];
+  private final int[] linkOffsets = new int[CAPACITY + 1];
   private int lookups;
   private int neighbourCount;
 
@@ -40,28 +42,41 @@ final class Prefetch {
     this.store = store;
   }
 
-  boolean isFull() {
-    return lookups == CAPACITY;
+  boolean hasRoom() {
+    return lookups < CAPACITY - 16;
   }
 
-  /** Adds a look-up in one of a table's indexes, unless there is no room. */
-  void add(Table table, HashIndex index, int hash) {
+  /** Adds a look-up, unless there is no room. The index must not change until it is fetched. */
+  void add(HashIndex index, int hash, RowLayout layout) {
     if (lookups < CAPACITY && !index.isEmpty()) {
-      tables[lookups] = table;
-      indexes[lookups] = index;
+      addresses[lookups] = index.home(hash);
+      layouts[lookups] = layout;
       hashes[lookups++] = hash;
     }
   }
 
-  /** Fetches the look-ups' slots, the rows that they name, and those rows' neighbours. */
+  /** Fetches the start of some events, which sorting has left scattered. */
+  void fetchEvents(EventBlock block, int from, int to) {
+    long sum = 0;
+    for (int event = from; event < to; event++) {
+      byte[] bytes = block.bytes(event);
+      int last = bytes.length - 1;
+      if (last >= 0) {
+        int offset = block.offset(event);
+        sum += bytes[Math.min(offset, last)] + bytes[Math.min(offset + 40, last)];
+      }
+    }
+    touched += sum;
+  }
+
+  /** Fetches the look-ups' buckets, the rows that they name, and those rows' neighbours. */
   void fetchLookups() {
-    fetchSlots();
+    fetchBuckets();
     int rows = 0;
     for (int i = 0; i < lookups; i++) {
-      long slot = HashIndex.search(addresses[i], hashes[i]);
-      int ref = slot == 0 ? NONE : HashIndex.value(slot);
+      int ref = Buckets.anyValue(addresses[i], hashes[i]);
       if (ref != NONE && !RowStore.isTag(ref)) {
-        tables[rows] = tables[i];
+        owners[rows] = i;
         refs[rows++] = ref;
       }
     }
@@ -69,7 +84,7 @@ final class Prefetch {
     fetchRows(rows);
     for (int i = 0; i < rows; i++) {
       if (addresses[i] != 0) {
-        addNeighbours(tables[i], addresses[i]);
+        addNeighbours(layouts[owners[i]], addresses[i]);
       }
     }
     fetchNeighbours();
@@ -77,15 +92,17 @@ final class Prefetch {
 
   /** Fetches what it takes to change some of the listed rows. Returns the index after the last. */
   int fetchListed(Table table, IntStack listed, int from) {
-    int rows = Math.min(listed.size() - from, CAPACITY / 2);
+    int rows = Math.min(listed.size() - from, CAPACITY / 4);
+    layouts[0] = table.layout;
     for (int i = 0; i < rows; i++) {
-      tables[i] = table;
+      owners[i] = 0;
       refs[i] = listed.get(from + i);
     }
     fetchRows(rows);
     for (int i = 0; i < rows; i++) {
-      if (addresses[i] != 0) {
-        addRow(table, addresses[i]);
+      long row = store.addressIfNear(refs[i]);
+      if (row != 0) {
+        addRow(table, row);
       }
     }
     finishRows();
@@ -115,31 +132,25 @@ final class Prefetch {
 
   private void addRow(Table table, long row) {
     table.loadKeys(row, keys);
-    add(table, table.index, keys.hash(table.mask));
+    add(table.index, keys.hash(table.mask), table.layout);
     for (Kin kin : table.kins) {
       if (kin.previous(row) == NONE) {
-        add(table, kin.index, keys.hash(kin.mask));
+        add(kin.index, keys.hash(kin.mask), table.layout);
       }
     }
-    addNeighbours(table, row);
+    addNeighbours(table.layout, row);
   }
 
   private void finishRows() {
-    fetchSlots();
+    fetchBuckets();
     lookups = 0;
     fetchNeighbours();
   }
 
-  /** A search often runs on into the next cache line, so that is fetched too. */
-  private void fetchSlots() {
-    for (int i = 0; i < lookups; i++) {
-      addresses[i] = indexes[i].home(hashes[i]);
-    }
+  private void fetchBuckets() {
     long sum = 0;
     for (int i = 0; i < lookups; i++) {
-      long home = addresses[i];
-      long further = (home & ~LAST_IN_BLOCK) | ((home + LINE_BYTES - 1) & LAST_IN_BLOCK);
-      sum += Memory.getByte(home) + Memory.getByte(further);
+      sum += Memory.getByte(addresses[i]) + Memory.getByte(Buckets.other(addresses[i], hashes[i]));
     }
     touched += sum;
   }
@@ -153,25 +164,25 @@ final class Prefetch {
     for (int i = 0; i < rows; i++) {
       long row = addresses[i];
       if (row != 0) {
-        long last = Math.min(row + tables[i].layout.usualBytes - 1, row | LAST_IN_BLOCK);
+        long last = Math.min(row + layouts[owners[i]].usualBytes - 1, row | LAST_IN_BLOCK);
         sum += Memory.getByte(row) + Memory.getByte((row + last) >>> 1) + Memory.getByte(last);
       }
     }
     touched += sum;
   }
 
-  private void addNeighbours(Table table, long row) {
-    for (Kin kin : table.kins) {
-      addNeighbour(kin, kin.previous(row));
-      addNeighbour(kin, kin.next(row));
+  private void addNeighbours(RowLayout layout, long row) {
+    for (int link = layout.linksOffset; link != layout.keysOffset; link += Kin.LINK_BYTES) {
+      addNeighbour(Memory.getInt(row + link + Kin.PREVIOUS), link);
+      addNeighbour(Memory.getInt(row + link + Kin.NEXT), link);
     }
   }
 
-  private void addNeighbour(Kin kin, int ref) {
-    if (ref != NONE && neighbourCount < CAPACITY) {
-      linkOffsets[neighbourCount] = kin.linkOffset;
-      neighbours[neighbourCount++] = ref;
-    }
+  /** Whether a row has a neighbour cannot be predicted, so this counts it without a branch. */
+  private void addNeighbour(int ref, int link) {
+    linkOffsets[neighbourCount] = link;
+    neighbours[neighbourCount] = ref;
+    neighbourCount = Math.min(CAPACITY, neighbourCount + ((ref | -ref) >>> 31));
   }
 
   private void fetchNeighbours() {

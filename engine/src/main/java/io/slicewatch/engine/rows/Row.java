@@ -67,7 +67,6 @@ final class Row {
   }
 
   static long digestFactor(int state, long deadlineNs) {
-    long mixed = (deadlineNs + state * 0x9E37_79B9_7F4A_7C15L) * 0xD6E8_FEB8_6659_FD93L;
-    return mixed ^ (mixed >>> 32);
+    return 2 * deadlineNs + 1 + state * 0x9E37_79B9_7F4A_7C16L;
   }
 }

@@ -16,7 +16,6 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.Timer;
@@ -86,10 +85,12 @@ public final class RowEngine implements Engine {
   public void apply(EventBlock block, BitSet rules) {
     requireOpen();
     try {
+      stepper.startBlock();
       for (int next = 0; next < block.size(); ) {
+        long batchStartNs = block.timeNs(next);
         next = batch.fill(block, next, rules);
         for (int match = 0; match < batch.matches(); match++) {
-          apply(block, batch.event(match), batch.route(block, match));
+          apply(block, batch.event(match), batch.plan(match), batchStartNs);
         }
         tidier.afterSteps(batch.matches());
         spiller.relieve();
@@ -99,28 +100,42 @@ public final class RowEngine implements Engine {
     }
   }
 
-  private void apply(EventBlock block, int event, Route route) {
-    int rule = route.rule().index();
-    RuleRun run = run(rule);
+  /**
+   * A timer that cannot affect an event need not fire before it. So where an event touches one row,
+   * timers wait for the next batch, and then fire together in one tight loop.
+   */
+  private void apply(EventBlock block, int event, Plan plan, long batchStartNs) {
+    RuleRun run = plan.run;
     long timeNs = block.timeNs(event);
-    if (timeNs <= cutsNs[rule]) {
-      throw new IllegalArgumentException(
-          "an event at %d is not after the cut of %s, %d"
-              .formatted(timeNs, run.rule, cutsNs[rule]));
-    }
-    if (run.timers.firstDueNs() < timeNs) {
-      timers.fire(run, timeNs - 1);
+    if (timeNs <= cutsNs[run.index]) {
+      throw new IllegalArgumentException("an event is not after the cut of " + run.rule);
     }
     run.matches++;
+    boolean watched = block.flags(event) != 0 || watchers.interest(run.index) != GapHooks.IDLE;
+    long fireBeforeNs = plan.touchesOneRow && !watched ? batchStartNs : timeNs;
+    if (run.timers.firstDueNs() < fireBeforeNs) {
+      timers.fire(run, fireBeforeNs - 1);
+    }
+    if (watched && !tellHooks(block, event, plan.route)) {
+      return;
+    }
+    batch.bind(block, event, plan, keys);
+    while (!stepper.applyEvent(plan, keys, block, event)) {
+      timers.fire(run, timeNs - 1);
+    }
+  }
+
+  /** Shows an event to the gap hooks, and tells whether it is one to apply. */
+  private boolean tellHooks(EventBlock block, int event, Route route) {
+    int rule = route.rule().index();
     if (block.flags(event) != 0) {
       watchers.tell(rule, hooks -> hooks.lost(route, block, event));
-      return;
+      return false;
     }
     if (watchers.interest(rule) != GapHooks.IDLE) {
       watchers.tell(rule, hooks -> hooks.beforeEvent(route, block, event));
     }
-    batch.bind(block, event, route, keys);
-    stepper.applyEvent(run, route, keys, block, event);
+    return true;
   }
 
   @Override
@@ -171,6 +186,7 @@ public final class RowEngine implements Engine {
       }
       started.remove(run);
       runs[rule] = null;
+      batch.forgetPlans();
     }
   }
 
@@ -192,6 +208,7 @@ public final class RowEngine implements Engine {
     runs = Arrays.copyOf(runs, rules);
     growCuts(rules);
     watchers.reset(rules);
+    batch.forgetPlans();
   }
 
   @Override
@@ -339,10 +356,6 @@ public final class RowEngine implements Engine {
     if (!open) {
       throw new IllegalStateException("the engine is closed");
     }
-  }
-
-  EventType type(int index) {
-    return program.type(index);
   }
 
   RuleRun run(int rule) {

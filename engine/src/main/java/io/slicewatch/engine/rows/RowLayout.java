@@ -28,9 +28,10 @@ import java.util.stream.IntStream;
 final class RowLayout {
   private static final int ENTERED_NS = 0;
   private static final int HEAD = 8;
-  private static final int OPENED_NS = 16;
-  private static final int OPENED_CAUSE = 24;
+  private static final int OPENED_CAUSE = 16;
+  private static final int OPENED_NS = 22;
   private static final int OPTIONAL = 30;
+  private static final int CAUSE_BYTES = 6;
   private static final int STATE_SHIFT = 48;
   private static final long ENDED = 1L << 63;
   private static final long OVERFLOWED = 1L << 62;
@@ -50,10 +51,12 @@ final class RowLayout {
   private final int[] numbers;
   private final int[] texts;
   private final Timer[] timers;
+  private final boolean hasVariables;
 
   RowLayout(RuleVersion rule, int mask, int kins) {
     Variables variables = rule.variables();
     this.mask = mask;
+    this.hasVariables = variables.count() > 0;
     this.numbers =
         IntStream.range(0, variables.count()).filter(i -> !variables.isText(i)).toArray();
     this.texts = IntStream.range(0, variables.count()).filter(variables::isText).toArray();
@@ -135,12 +138,22 @@ final class RowLayout {
     into.enteredNs = Memory.getLong(row + ENTERED_NS);
     into.enteredCause = head & Cause.MASK;
     into.openedNs = Memory.getLong(row + OPENED_NS);
-    into.openedCause = Memory.get48(row + OPENED_CAUSE);
-    into.changedNs = changedOffset == ABSENT ? Row.NO_TIME : Memory.getLong(row + changedOffset);
-    into.changedCause = changedOffset == ABSENT ? 0 : Memory.get48(row + changedOffset + 8);
+    into.openedCause = Memory.getLong(row + OPENED_CAUSE) & Cause.MASK;
+    if (changedOffset == ABSENT) {
+      into.changedNs = Row.NO_TIME;
+    } else {
+      into.changedCause = Memory.getLong(row + changedOffset) & Cause.MASK;
+      into.changedNs = Memory.getLong(row + changedOffset + CAUSE_BYTES);
+    }
   }
 
   void readVariables(long row, Frame into) {
+    if (hasVariables) {
+      readEachVariable(row, into);
+    }
+  }
+
+  private void readEachVariable(long row, Frame into) {
     for (int i = 0; i < numbers.length; i++) {
       into.setNumber(numbers[i], Memory.getLong(row + numbersOffset + (long) i * Long.BYTES));
     }
@@ -159,15 +172,22 @@ final class RowLayout {
     long flags = from.overflowed ? OVERFLOWED : 0;
     Memory.putLong(row + ENTERED_NS, from.enteredNs);
     Memory.putLong(row + HEAD, flags | (long) from.state << STATE_SHIFT | from.enteredCause);
+    // A cause is written as a whole word, of which the time that follows takes the top.
+    Memory.putLong(row + OPENED_CAUSE, from.openedCause);
     Memory.putLong(row + OPENED_NS, from.openedNs);
-    Memory.put48(row + OPENED_CAUSE, from.openedCause);
     if (changedOffset != ABSENT) {
-      Memory.putLong(row + changedOffset, from.changedNs);
-      Memory.put48(row + changedOffset + 8, from.changedCause);
+      Memory.putLong(row + changedOffset, from.changedCause);
+      Memory.putLong(row + changedOffset + CAUSE_BYTES, from.changedNs);
     }
     if (deadlineOffset != ABSENT) {
       Memory.putLong(row + deadlineOffset, from.deadlineNs);
     }
+    if (hasVariables) {
+      writeVariables(row, frame);
+    }
+  }
+
+  private void writeVariables(long row, Frame frame) {
     for (int i = 0; i < numbers.length; i++) {
       Memory.putLong(row + numbersOffset + (long) i * Long.BYTES, frame.number(numbers[i]));
     }
@@ -184,30 +204,32 @@ final class RowLayout {
 
   /** Returns an odd hash of a row's keys and variables: its weight in the table's digest. */
   long weight(long row, int keysHash) {
-    long weight = mix(keysHash);
-    for (int i = 0; i < numbers.length; i++) {
-      weight = mix(weight + Memory.getLong(row + numbersOffset + (long) i * Long.BYTES));
+    long weight = 2L * keysHash + 1;
+    return hasVariables ? weight * (2 * hashVariables(row) + 1) : weight;
+  }
+
+  private long hashVariables(long row) {
+    long hash = 0;
+    for (long number = row + numbersOffset; number != row + linksOffset; number += Long.BYTES) {
+      hash = (hash + Memory.getLong(number)) * MIX;
     }
     if (hasTexts()) {
       long text = textsAddress(row);
       for (int i = 0; i < texts.length; i++) {
         long end = text + Integer.BYTES + Memory.getInt(text);
-        for (; text < end; text++) {
-          weight = weight * 31 + Memory.getByte(text);
+        for (; end - text >= Long.BYTES; text += Long.BYTES) {
+          hash = (hash + Memory.getLong(text)) * MIX;
         }
-        weight = mix(weight);
+        for (; text < end; text++) {
+          hash = (hash + Memory.getByte(text)) * MIX;
+        }
       }
     }
-    return weight | 1;
+    return hash;
   }
 
   private long textsAddress(long row) {
     return row + keysOffset + BoundKeys.storedLength(row + keysOffset, mask);
-  }
-
-  private static long mix(long value) {
-    long mixed = value * MIX;
-    return mixed ^ (mixed >>> 32);
   }
 
   private static int padded(int size) {

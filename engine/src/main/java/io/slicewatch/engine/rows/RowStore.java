@@ -71,7 +71,7 @@ final class RowStore implements AutoCloseable {
     return pages.address(pageOf(ref)) + offsetOf(ref);
   }
 
-  /** Returns a row's address, or 0 if its page is cold or large. */
+  /** Returns a row's address, or 0 if its page is cold. */
   long addressIfNear(int ref) {
     long page = pages.addressIfNear(pageOf(ref));
     return page == 0 ? 0 : page + offsetOf(ref);

@@ -30,6 +30,10 @@ final class Stepper {
   private final IntConsumer addMember = this::addMember;
   private final List<Group> moving = new ArrayList<>();
   private final IntStack targets = new IntStack();
+
+  /** The event of the current block that the frame holds, for all of its routes. */
+  private int framedEvent = -1;
+
   private long timeNs;
   private long cause;
 
@@ -39,24 +43,39 @@ final class Stepper {
     this.spiller = spiller;
   }
 
-  /** Applies one event through one route. Earlier timers must have fired. */
-  void applyEvent(RuleRun run, Route route, BoundKeys keys, EventBlock block, int event) {
+  /**
+   * Applies one event through one route. Earlier timers must have fired, unless the plan touches
+   * one row: then this does nothing, and returns false, if that row's own timer is overdue.
+   */
+  boolean applyEvent(Plan plan, BoundKeys keys, EventBlock block, int event) {
+    Route route = plan.route;
     timeNs = block.timeNs(event);
     cause = Cause.of(block.source(event), route.trigger(), 0);
-    frame.event(route.type(), block.bytes(event), block.offset(event), timeNs);
-    reporter.setEvent(block, event);
+    if (event != framedEvent) {
+      framedEvent = event;
+      frame.event(route.type(), block.bytes(event), block.offset(event), timeNs);
+      reporter.setEvent(block, event);
+    }
     if (route.isLevel()) {
-      Table table = run.tables[route.level()];
+      Table table = plan.run.tables[route.level()];
       int ref = findLive(table, keys);
-      if (ref != NONE) {
-        stepRow(table, ref, keys, route);
-      } else {
+      if (ref == NONE) {
         stepCopy(table, keys, route);
+      } else if (plan.touchesOneRow && table.layout.deadlineNs(store.address(ref)) < timeNs) {
+        return false;
+      } else {
+        stepRow(table, ref, keys, route);
       }
     }
-    for (Kin kin : run.reachByTrigger[route.trigger()].kins) {
+    for (Kin kin : plan.kins) {
       stepKin(kin, keys, route);
     }
+    return true;
+  }
+
+  /** Call before the first event of a block. */
+  void startBlock() {
+    framedEvent = -1;
   }
 
   /** Fires the timer of one row. */
@@ -85,6 +104,7 @@ final class Stepper {
     timeNs = deadlineNs;
     cause = Cause.of(Cause.TIMER, 0, 0);
     frame.timer(deadlineNs);
+    framedEvent = -1;
   }
 
   /** Finds an instance. A row whose group has ended is in the way of a new one, and is removed. */

@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.program.Frame;
@@ -77,10 +78,15 @@ final class Table {
 
   /** Returns the row with these keys, or NONE. It may belong to a group that has ended. */
   int find(BoundKeys keys) {
+    if (index.isEmpty()) {
+      return RowStore.NONE;
+    }
     int hash = keys.hash(mask);
-    for (long slot = index.first(hash); slot != 0; slot = HashIndex.next(slot, hash)) {
-      int ref = HashIndex.value(slot);
-      if (keys.matches(mask, store.address(ref) + layout.keysOffset, mask)) {
+    long home = index.home(hash);
+    for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
+      int ref = Buckets.value(home, hash, bits);
+      if (ref != RowStore.NONE
+          && keys.matches(mask, store.address(ref) + layout.keysOffset, mask)) {
         return ref;
       }
     }

@@ -1,20 +1,18 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.memory.Memory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
 /** Finds the rows and groups whose deadlines have come, in order, and has them stepped. */
 final class Timers {
-  
 
   private final RowStore store;
   private final Stepper stepper;
   private final Spiller spiller;
   private final BoundKeys keys = new BoundKeys();
-  
-Timers(RowStore store, Stepper stepper, Spiller spiller) {
+
+  Timers(RowStore store, Stepper stepper, Spiller spiller) {
     this.store = store;
     this.stepper = stepper;
     this.spiller = spiller;
@@ -24,35 +22,39 @@ Timers(RowStore store, Stepper stepper, Spiller spiller) {
   void fire(RuleRun run, long untilNs) {
     while (run.timers.firstDueNs() <= untilNs) {
       switch (run.timers.first()) {
-        case RowPage page -> fireFirstRow(run, page, untilNs);
+        case RowPage page -> fireRows(run, page, untilNs);
         case Group group -> stepper.fireGroup(group);
       }
     }
   }
 
-  /** A row whose timer fires always leaves its page, so the next one is the first still there. */
-  private void fireFirstRow(RuleRun run, RowPage page, long untilNs) {
+  /**
+   * Fires a page's rows until another entry's turn comes. A row whose timer fires always leaves its
+   * page, so the next one is the first that is still there.
+   */
+  private void fireRows(RuleRun run, RowPage page, long untilNs) {
     Table table = page.table;
-    long base = store.pages.address(page.id);
-    int offset = page.sorted ? firstInPlace(page, base) : firstInOrder(page, base);
-    long deadlineNs = table.layout.deadlineNs(base + offset);
-    if (deadlineNs > page.dueNs) {
-      run.timers.schedule(page, deadlineNs);
-      if (deadlineNs > untilNs || page.heapIndex != 0) {
+    for (boolean more = true; more; ) {
+      long base = store.pages.address(page.id);
+      int offset = page.sorted ? firstInPlace(page, base) : firstInOrder(page, base);
+      long deadlineNs = table.layout.deadlineNs(base + offset);
+      if (deadlineNs > untilNs || deadlineNs > run.timers.secondDueNs()) {
+        run.timers.schedule(page, deadlineNs);
         return;
       }
+      if (!page.warmed) {
+        page.warmed = true;
+        store.prefetch.fetchPage(page, base);
+      }
+      more = store.pages.count(page.id) > 1;
+      int ref = RowStore.ref(page.id, offset);
+      if (table.movedGroup(base + offset) != null) {
+        table.evacuate(ref, keys);
+      } else {
+        stepper.fireRow(table, ref, deadlineNs);
+      }
+      spiller.relieve();
     }
-    if (!page.warmed) {
-      page.warmed = true;
-      store.prefetch.fetchPage(page, base);
-    }
-    int ref = RowStore.ref(page.id, offset);
-    if (table.movedGroup(base + offset) != null) {
-      table.evacuate(ref, keys);
-    } else {
-      stepper.fireRow(table, ref, deadlineNs);
-    }
-    spiller.relieve();
   }
 
   private static int firstInPlace(RowPage page, long base) {
@@ -86,5 +88,4 @@ Timers(RowStore store, Stepper stepper, Spiller spiller) {
     }
     return order;
   }
-
-  }
+}

@@ -1,0 +1,170 @@
+package io.slicewatch.engine.memory;
+
+/**
+ * One block of a {@link HashIndex}: a small cuckoo table of 64 buckets, each one cache line.
+ *
+ * <pre>
+ * bucket = 8 tags of one byte, 0 for an empty slot; then 8 entries of 7 bytes
+ * entry  = the value, and the 24 bits of the hash that are not its tag
+ * </pre>
+ *
+ * A hash has two buckets, its <em>home</em> and one that its tag picks, and goes to the emptier.
+ * All 16 tags are compared at once in two words, so finding, adding and removing have no loop whose
+ * length depends on the data. Linear probing has several, and each is a mispredicted branch that
+ * also scrambles the history from which the processor predicts the rest of the step.
+ */
+public final class Buckets {
+  static final int SLOTS = Slabs.BLOCK_BYTES / Long.BYTES;
+
+  /** What {@link #add} returns when it has placed everything. */
+  static final long NOTHING = 0;
+
+  private static final int BUCKET_BYTES = 64;
+  private static final int ENTRY_BYTES = 7;
+  private static final long IN_BLOCK = Slabs.BLOCK_BYTES - 1;
+  private static final long ONES = 0x0101_0101_0101_0101L;
+  private static final long LOW_SEVENS = 0x7F7F_7F7F_7F7F_7F7FL;
+  private static final int MAX_KICKS = 2000;
+
+  private Buckets() {}
+
+  static long home(long block, int hash) {
+    return block + ((hash >>> 2) & (IN_BLOCK & -BUCKET_BYTES));
+  }
+
+  /** Returns a hash's other bucket, given either. */
+  public static long other(long bucket, int hash) {
+    return bucket ^ distance(hash);
+  }
+
+  /** Returns the slots whose tag is the hash's, as bits. {@code bits & (bits - 1)} drops one. */
+  public static long candidates(long home, int hash) {
+    long tags = tag(hash) * ONES;
+    return zeroBytes(Memory.getLong(home) ^ tags) >>> 7
+        | zeroBytes(Memory.getLong(other(home, hash)) ^ tags) >>> 6;
+  }
+
+  /** Returns the value of the first candidate if it has this hash, and otherwise 0. */
+  public static int value(long home, int hash, long candidates) {
+    int bit = Long.numberOfTrailingZeros(candidates);
+    long entry = Memory.getLong(entryWord(bucketOf(home, hash, bit), bit >>> 3)) >>> 8;
+    return (int) (entry >>> 32) == hash >>> 8 ? (int) entry : 0;
+  }
+
+  /** Returns the value of some entry with this hash, or 0. */
+  public static int anyValue(long home, int hash) {
+    for (long bits = candidates(home, hash); bits != 0; bits &= bits - 1) {
+      int value = value(home, hash, bits);
+      if (value != 0) {
+        return value;
+      }
+    }
+    return 0;
+  }
+
+  /** Adds an entry. If the block is too full, returns some {@link #pair} that was left out. */
+  static long add(long home, int hash, int value) {
+    return addIfRoom(home, hash, value) ? NOTHING : kick(home, hash, value);
+  }
+
+  static void replace(long home, int hash, int value, int newValue) {
+    int bit = locate(home, hash, value);
+    setEntry(bucketOf(home, hash, bit), bit >>> 3, hash, newValue);
+  }
+
+  static void remove(long home, int hash, int value) {
+    int bit = locate(home, hash, value);
+    long bucket = bucketOf(home, hash, bit);
+    Memory.putLong(bucket, Memory.getLong(bucket) & ~(0xFFL << (bit & ~7)));
+  }
+
+  /** Returns the {@link #pair} in one of a block's slots, or {@link #NOTHING}. */
+  static long pairAt(long block, int slot) {
+    return pairIn(block + (long) (slot >>> 3) * BUCKET_BYTES, slot & 7);
+  }
+
+  /** Packs a hash above its value. */
+  static long pair(int hash, int value) {
+    return (long) hash << 32 | Integer.toUnsignedLong(value);
+  }
+
+  private static boolean addIfRoom(long home, int hash, int value) {
+    long freeAtHome = zeroBytes(Memory.getLong(home));
+    long freeAtOther = zeroBytes(Memory.getLong(other(home, hash)));
+    long otherIsEmptier = ((long) Long.bitCount(freeAtHome) - Long.bitCount(freeAtOther)) >> 63;
+    long free = freeAtHome ^ ((freeAtHome ^ freeAtOther) & otherIsEmptier);
+    if (free == 0) {
+      return false;
+    }
+    long bucket = home ^ (distance(hash) & otherIsEmptier);
+    put(bucket, Long.numberOfTrailingZeros(free) >>> 3, hash, value);
+    return true;
+  }
+
+  /** Takes another entry's slot, and finds that one a place in the same way. */
+  private static long kick(long home, int hash, int value) {
+    long bucket = home;
+    long homeless = pair(hash, value);
+    for (int kicks = 1; kicks <= MAX_KICKS; kicks++) {
+      int slot = (int) (((homeless + kicks) * 0x9E37_79B9_7F4A_7C15L) >>> 61);
+      long evicted = pairIn(bucket, slot);
+      put(bucket, slot, (int) (homeless >>> 32), (int) homeless);
+      homeless = evicted;
+      bucket = other(bucket, (int) (homeless >>> 32));
+      if (addIfRoom(bucket, (int) (homeless >>> 32), (int) homeless)) {
+        return NOTHING;
+      }
+    }
+    return homeless;
+  }
+
+  private static int locate(long home, int hash, int value) {
+    for (long bits = candidates(home, hash); bits != 0; bits &= bits - 1) {
+      if (value(home, hash, bits) == value) {
+        return Long.numberOfTrailingZeros(bits);
+      }
+    }
+    throw new IllegalStateException("a row is missing from its index");
+  }
+
+  private static long pairIn(long bucket, int slot) {
+    int tag = (int) (Memory.getLong(bucket) >>> (slot * 8)) & 0xFF;
+    long entry = Memory.getLong(entryWord(bucket, slot)) >>> 8;
+    return tag == 0 ? NOTHING : pair((int) (entry >>> 32) << 8 | tag, (int) entry);
+  }
+
+  private static void put(long bucket, int slot, int hash, int value) {
+    long tags = (Memory.getLong(bucket) & ~(0xFFL << (slot * 8))) | tag(hash) << (slot * 8);
+    setEntry(bucket, slot, hash, value);
+    Memory.putLong(bucket, tags);
+  }
+
+  private static void setEntry(long bucket, int slot, int hash, int value) {
+    long word = entryWord(bucket, slot);
+    Memory.putLong(word, pair(hash >>> 8, value) << 8 | (Memory.getLong(word) & 0xFF));
+  }
+
+  /** An entry is the top seven bytes of a little-endian word that starts in the one before. */
+  private static long entryWord(long bucket, int slot) {
+    return bucket + Long.BYTES - 1 + (long) slot * ENTRY_BYTES;
+  }
+
+  private static long bucketOf(long home, int hash, int candidateBit) {
+    return home ^ (distance(hash) & -(candidateBit & 1));
+  }
+
+  /** The lowest bit is left out, because a tag of 0 is stored as 1. */
+  private static long distance(int hash) {
+    return (((hash >>> 1) & 62) | 1) * (long) BUCKET_BYTES;
+  }
+
+  private static long tag(int hash) {
+    int low = hash & 0xFF;
+    return low | (low - 1) >>> 31;
+  }
+
+  /** Sets the top bit of each byte that is zero, and no other. */
+  private static long zeroBytes(long word) {
+    return ~(((word & LOW_SEVENS) + LOW_SEVENS) | word | LOW_SEVENS);
+  }
+}
