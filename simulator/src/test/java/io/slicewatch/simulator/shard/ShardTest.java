@@ -1,0 +1,272 @@
+package io.slicewatch.simulator.shard;
+
+import static io.slicewatch.wire.FieldType.BOOL;
+import static io.slicewatch.wire.FieldType.INT;
+import static io.slicewatch.wire.FieldType.KEY;
+import static io.slicewatch.wire.FieldType.TEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.feed.FeedMessage;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.shard.Inspection;
+import io.slicewatch.cluster.shard.ShardMessage;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.EventSchema.Field;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShardTest {
+  /** One lost or repeated event changes what an audit says. */
+  private static final String RULES =
+      """
+      event pay(account: key, amount: decimal)
+      event audit(account: key)
+      event ping(id: key)
+      rule total per account {
+        var sum: decimal = 0
+        state start { on pay set sum = sum + amount on audit fail f"{sum}" }
+      }
+      rule pinged per id { state start { on ping fail "ping" } }
+      """;
+
+  private static final int ACCOUNTS = 20;
+
+  private static void pay(Application source, int number) {
+    source.emit("pay", Map.of("account", "a" + number % ACCOUNTS, "amount", BigDecimal.ONE));
+  }
+
+  private static void assertEachAccountPaid(ShardRig rig, Application source, int amount) {
+    rig.play(ACCOUNTS, 1, i -> source.emit("audit", Map.of("account", "a" + i)));
+    rig.await(() -> rig.violated("total", "account").size() == ACCOUNTS);
+    assertThat(rig.subscriber.violations())
+        .filteredOn(verdict -> verdict.rule().name().equals("total"))
+        .allSatisfy(verdict -> assertThat(verdict.message()).isEqualTo(Integer.toString(amount)));
+    assertThat(rig.inconclusive()).isEmpty();
+  }
+
+  @Test
+  void everyEventIsAppliedOnceThoughAFifthOfTheFeedsMessagesAreLost() {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      Random random = new Random(1);
+      rig.world
+          .network()
+          .setFilter((_, _, message) -> message instanceof FeedMessage && random.nextInt(5) == 0);
+      Application source = rig.source("till", "pay", "audit");
+      rig.play(10_000, 20, i -> pay(source, i));
+      rig.world.network().setFilter((_, _, _) -> false);
+
+      assertEachAccountPaid(rig, source, 500);
+      assertThat(rig.total(ShardStatus::digestsCompared)).isPositive();
+      assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStalledRuleWaitsOnDiskSaysForWhatAndDelaysNoOther(boolean damaged) {
+    Shape small = new Shape(3, 3, 2, 2, 2 << 20, Duration.ofSeconds(30));
+    try (ShardRig rig = new ShardRig(RULES, small)) {
+      Application source = rig.source("till", "pay", "audit", "ping");
+      Application straggler = rig.source("slow", "audit");
+      straggler.host().pause();
+      rig.play(
+          40_000,
+          20,
+          i -> {
+            pay(source, i);
+            if (i % 1000 == 0) {
+              source.emit("ping", Map.of("id", "p" + i));
+            }
+          });
+
+      ShardStatus status = rig.status(rig.copies().getFirst());
+      assertThat(status.spilledBytes()).isGreaterThan(3 * status.heldBytes());
+      assertThat(status.rules())
+          .map(ShardStatus.RuleStatus::waitingType)
+          .containsExactly("audit", "");
+      assertThat(rig.longestDelay("pinged")).isLessThan(Duration.ofSeconds(1));
+      if (damaged) {
+        for (Host host : rig.cluster.hosts()) {
+          assertThat(host.disk().flipBit(path -> path.contains("spill"))).isPresent();
+        }
+      }
+
+      straggler.host().resume();
+      assertEachAccountPaid(rig, source, 2000);
+      rig.run(10);
+      assertThat(rig.total(ShardStatus::spilledBytes)).isZero();
+      assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"whole", "damaged", "old"})
+  void aRestartedCopyAsksItsTwinOnlyIfItsCheckpointIsOfNoUse(String checkpoint) {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      Application source = rig.source("till", "pay", "audit");
+      ShardCopy copy = rig.copies().getFirst();
+      Host host = rig.world.host(copy.node());
+      FakeDisk.Image old = host.disk().image();
+      rig.play(4000, 30, i -> pay(source, i));
+      List<Address> askers = new ArrayList<>();
+      rig.world
+          .network()
+          .addObserver((from, _, message) -> {
+            if (message instanceof ShardMessage.FetchState) {
+              askers.add(from);
+            }
+          });
+
+      host.kill();
+      if (checkpoint.equals("old")) {
+        host.disk().restore(old);
+      } else if (checkpoint.equals("damaged")) {
+        assertThat(host.disk().flipBit(path -> path.startsWith("shard/" + copy.id() + "/")))
+            .isPresent();
+      }
+      rig.cluster.boot(host);
+      rig.play(4000, 15, i -> pay(source, i));
+
+      assertThat(askers.contains(ShardRig.address(copy))).isEqualTo(!checkpoint.equals("whole"));
+      assertThat(rig.status(copy).digestsCompared()).isPositive();
+      assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+      assertEachAccountPaid(rig, source, 400);
+    }
+  }
+
+  @Test
+  void aTwinThatDiffersIsCounted() {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      List<ShardMessage.Digest> digests = new ArrayList<>();
+      ShardCopy copy = rig.copies().getFirst();
+      rig.world
+          .network()
+          .addObserver((from, _, message) -> {
+            if (message instanceof ShardMessage.Digest digest
+                && from.equals(ShardRig.address(copy))) {
+              digests.add(digest);
+            }
+          });
+      rig.await(() -> !digests.isEmpty());
+
+      ShardMessage.Digest real = digests.getFirst();
+      rig.operator.ask(
+          ShardRig.address(copy),
+          new ShardMessage.Digest(real.cutNs(), real.digest() + 1),
+          _ -> {});
+      rig.run(1);
+
+      assertThat(rig.status(copy).digestMismatches()).isOne();
+    }
+  }
+
+  @Test
+  void anInstanceIsFoundInOneCopyOfOneRange() {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      Application source = rig.source("till", "pay");
+      rig.play(3 * ACCOUNTS, 1, i -> pay(source, i));
+      rig.run(1);
+
+      Inspection.Query query = new Inspection.Query("total", Map.of("account", "a7"), 10);
+      List<Inspection.Found> found =
+          rig.copies().stream()
+              .flatMap(copy ->
+                  rig.ask(ShardRig.address(copy), query, Inspection.class).instances().stream())
+              .toList();
+
+      assertThat(found)
+          .hasSize(2)
+          .allSatisfy(each -> assertThat(each.variables()).containsEntry("sum", "3"));
+    }
+  }
+
+  private static Application declaring(ShardRig rig, String name, Field... fields) {
+    return rig.source(name, List.of(EventSchema.of("pay", fields)));
+  }
+
+  private static Map<String, Long> counted(
+      ShardRig rig, Function<FeedMessage.Status, Map<String, Long>> counts) {
+    Map<String, Long> total = new TreeMap<>();
+    for (LogChain lane : rig.cluster.map().lanes()) {
+      counts
+          .apply(rig.ask(lane.primary(), new FeedMessage.Query(), FeedMessage.Status.class))
+          .forEach((name, count) -> total.merge(name, count, Long::sum));
+    }
+    return total;
+  }
+
+  @Test
+  void fieldsMatchByNameAndWhatTheRulesDoNotDeclareIsIgnoredAndCounted() {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      Application auditor = rig.source("auditor", "audit");
+      Application reordered =
+          declaring(
+              rig,
+              "old",
+              new Field("amount", INT),
+              new Field("note", TEXT),
+              new Field("account", TEXT));
+      Application misspelt =
+          rig.source("typo", List.of(EventSchema.of("pya", new Field("account", KEY))));
+      rig.play(
+          2 * ACCOUNTS,
+          1,
+          i ->
+              reordered.emit(
+                  "pay", Map.of("amount", 21L, "note", "é", "account", "a" + i % ACCOUNTS)));
+      misspelt.emit("pya", Map.of("account", "a1"));
+
+      assertEachAccountPaid(rig, auditor, 42);
+      assertThat(counted(rig, FeedMessage.Status::undeclaredFields))
+          .isEqualTo(Map.of("pay.note", 40L));
+      assertThat(counted(rig, FeedMessage.Status::undeclaredEvents)).isEqualTo(Map.of("pya", 1L));
+    }
+  }
+
+  @Test
+  void aMistypedFieldPutsOnlyItsOwnKeyInDoubtAndAMissingKeyPutsAll() {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      Application auditor = rig.source("auditor", "audit");
+      Application mistyped =
+          declaring(rig, "mistyped", new Field("account", KEY), new Field("amount", BOOL));
+      Application keyless = declaring(rig, "keyless", new Field("amount", INT));
+
+      mistyped.emit("pay", Map.of("account", "a1", "amount", true));
+      rig.run(2);
+      assertThat(rig.inconclusive())
+          .map(verdict -> verdict.binding())
+          .containsExactlyInAnyOrder(Map.of(), Map.of("account", "a1"));
+      auditor.emit("audit", Map.of("account", "a2"));
+      rig.run(2);
+      assertThat(rig.subscriber.violations())
+          .map(verdict -> verdict.message())
+          .containsExactly("0");
+
+      keyless.emit("pay", Map.of("amount", 1L));
+      rig.run(2);
+      assertThat(rig.inconclusive().getLast().gaps())
+          .map(gap -> gap.source())
+          .containsExactly("keyless");
+      assertThat(counted(rig, FeedMessage.Status::malformedEvents))
+          .containsOnlyKeys(
+              "pay.account is missing",
+              "pay.amount is sent as bool and does not fit the declared decimal");
+    }
+  }
+}
