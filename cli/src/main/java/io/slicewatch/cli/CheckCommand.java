@@ -133,6 +133,14 @@ final class CheckCommand implements Callable<Integer> {
     if (ignored.traceIds() > 0) {
       note("ignored " + count(ignored.traceIds(), "value") + " of 'trace' with no W3C trace ID");
     }
+    if (result.trace().backwards() > 0) {
+      note(
+          "moved "
+              + count(result.trace().backwards(), "event")
+              + " up to the time of the same source's line before, first at line "
+              + result.trace().firstBackwardsLine()
+              + ". If the file mixes sources, it must name them (see --source-column)");
+    }
     if (result.eventsAfterEnd() > 0) {
       note("did not check " + count(result.eventsAfterEnd(), "event") + " later than --until");
     }

@@ -80,7 +80,7 @@ final class Pieces {
       while (first < length && bytes[first] >= 0 && bytes[first] <= ' ') {
         lines += bytes[first++] == '\n' ? 1 : 0;
       }
-      int lineEnd = first;
+      int lineEnd = first + TableFormat.hintLength(bytes, first, length);
       while (lineEnd < length && bytes[lineEnd] != '\n' && bytes[lineEnd] != '\r') {
         lineEnd++;
       }

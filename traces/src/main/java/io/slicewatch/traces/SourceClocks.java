@@ -6,6 +6,8 @@ import java.util.Arrays;
 final class SourceClocks {
   long lines;
   long lost;
+  long backwards;
+  long firstBackwardsLine;
   int sources;
   long firstNs = Long.MAX_VALUE;
   long lastNs = Long.MIN_VALUE;
@@ -22,8 +24,9 @@ final class SourceClocks {
       long timeNs = Math.max(events.timesNs[event], events.tagsNs[event] + 1);
       if (sequences[source] == 0) {
         sources++;
-      } else {
-        timeNs = Math.max(timeNs, clocksNs[source]);
+      } else if (timeNs < clocksNs[source]) {
+        timeNs = clocksNs[source];
+        firstBackwardsLine = backwards++ == 0 ? events.line(event) : firstBackwardsLine;
       }
       clocksNs[source] = timeNs;
       events.timesNs[event] = timeNs;

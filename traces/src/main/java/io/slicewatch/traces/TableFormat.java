@@ -29,13 +29,8 @@ final class TableFormat implements Format {
 
   /** Reads the header, which starts at {@code first}, and blanks it out. */
   TableFormat(byte[] bytes, int first, int length, Declarations declared) {
-    int start = first;
-    if (new String(bytes, start, Math.min(4, length - start), UTF_8).equals("sep=")) {
-      start = blankLine(bytes, start, length);
-      while (start < length && endsLine(bytes[start])) {
-        start++;
-      }
-    }
+    int start = first + hintLength(bytes, first, length);
+    blankLine(bytes, first, start);
     int end = start;
     while (end < length && !endsLine(bytes[end])) {
       end++;
@@ -52,6 +47,15 @@ final class TableFormat implements Format {
       nameOffsets[column + 1] = joined.size();
     }
     this.names = joined.toByteArray();
+  }
+
+  /** The length of the line {@code sep=;} that spreadsheets put above a header, or 0. */
+  static int hintLength(byte[] bytes, int start, int length) {
+    String text = new String(bytes, start, Math.min("sep=;\r\n".length(), length - start), UTF_8);
+    if (text.length() < "sep=;\n".length() || !text.startsWith("sep=")) {
+      return 0;
+    }
+    return text.endsWith("\r\n") ? text.length() : "sep=;\n".length();
   }
 
   /** The declared name that a column has in another case, unless a column has it exactly. */

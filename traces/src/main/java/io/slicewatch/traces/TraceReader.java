@@ -113,7 +113,14 @@ public final class TraceReader {
       others.join();
     }
     return new TraceSummary(
-        clocks.lines, clocks.lost, clocks.sources, clocks.firstNs, clocks.lastNs, ignored);
+        clocks.lines,
+        clocks.lost,
+        clocks.backwards,
+        clocks.firstBackwardsLine,
+        clocks.sources,
+        clocks.firstNs,
+        clocks.lastNs,
+        ignored);
   }
 
   /** Decodes a piece onto the end of the decoder's events, and returns its line breaks. */
