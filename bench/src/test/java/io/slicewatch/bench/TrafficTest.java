@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,7 @@ class TrafficTest {
     for (long number = Ids.FIRST_OWN_ACCOUNT; number < Ids.FIRST_OWN_ACCOUNT + 5000; number++) {
       String hold = ids.uuid(number).toString();
       String account = ids.account(number).toString();
-      assertThat(java.util.UUID.fromString(hold).version()).isEqualTo(4);
+      assertThat(UUID.fromString(hold).version()).isEqualTo(4);
       assertThat(account).matches("acct_[0-9A-Za-z]{14}");
       assertThat(List.of(Ids.ownerOf(hold, 7), Ids.ownerOf(account, 7))).containsOnly(3);
     }

@@ -24,6 +24,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
+import tools.jackson.core.JacksonException;
 
 /** {@code slicewatch bench}. */
 @Command(
@@ -195,7 +196,7 @@ final class BenchCommand implements Callable<Integer> {
         Files.readAllLines(file).stream()
             .filter(line -> line.startsWith("{"))
             .forEach(tally::addLine);
-      } catch (tools.jackson.core.JacksonException | IllegalArgumentException wrong) {
+      } catch (JacksonException | IllegalArgumentException wrong) {
         throw CommandFailure.badInput(file + " is not what 'bench --part' prints");
       }
     }

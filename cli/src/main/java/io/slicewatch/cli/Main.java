@@ -48,6 +48,7 @@ public final class Main {
           InspectCommand.class,
           SourcesCommand.class,
           GapsCommand.class,
+          DestinationsCommand.class,
           RulesCommand.class);
 
   @Option(

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.server.api.Api;
 import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.delivery.Couriers;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.http.HttpService;
@@ -18,6 +19,7 @@ import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,12 +86,17 @@ public final class Node {
     NodeConfig config =
         new NodeConfig(membership.clusterId(), self, membership.seeds(), entry.founding());
     runtime.spawn(Address.agent(self.id()), context -> new NodeAgent(context, config));
+    ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
+    Couriers couriers = new Couriers(cluster);
+    Consumer<ClusterMap> follow =
+        newer -> {
+          map = newer;
+          couriers.follow(newer);
+        };
     runtime.spawn(
         ProcessStatus.address(self.id()),
-        context ->
-            new ProcessKeeper(
-                context, runtime, folder, port, guard, membership, newer -> map = newer));
-    HttpService http = new HttpService(Api.routes(new ClusterAccess(runtime, () -> map)), guard);
+        context -> new ProcessKeeper(context, runtime, folder, port, guard, membership, follow));
+    HttpService http = new HttpService(Api.routes(cluster), guard);
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",

@@ -27,6 +27,7 @@ public final class Api {
             List.of(Route.open("/v1/openapi.json", _ -> description())),
             new SourceRoutes(cluster).routes(),
             new NodeRoutes(cluster).routes(),
+            new DestinationRoutes(cluster).routes(),
             new TokenRoutes(cluster).routes())
         .flatMap(List::stream)
         .toList();

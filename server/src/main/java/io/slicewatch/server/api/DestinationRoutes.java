@@ -1,0 +1,173 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.server.delivery.Destination;
+import io.slicewatch.server.delivery.Progress;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.Route;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Adds, lists and removes the places that notifications go to. No answer holds a secret. */
+final class DestinationRoutes {
+  record Add(
+      @Nullable String name,
+      Destination.@Nullable Kind kind,
+      Destination.@Nullable Topic topic,
+      @Nullable List<String> urls,
+      @Nullable List<String> owners,
+      @Nullable List<String> severities,
+      @Nullable String secret,
+      @Nullable String authorization) {}
+
+  record Remove(@Nullable String name) {}
+
+  record Row(
+      String name,
+      Destination.Kind kind,
+      Destination.Topic topic,
+      List<String> hosts,
+      List<String> owners,
+      List<String> severities,
+      long cursor,
+      @Nullable String problem) {}
+
+  private static final int MAX_DESTINATIONS = 200;
+  private static final int MAX_URLS = 8;
+  private static final int MIN_SECRET_LENGTH = 16;
+
+  private final ClusterAccess cluster;
+
+  DestinationRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.read("/v1/destinations", _ -> list()),
+        Route.admin("/v1/destinations/add", call -> add(call.json(Add.class))),
+        Route.admin("/v1/destinations/remove", call -> remove(call.json(Remove.class))));
+  }
+
+  private Answer list() {
+    List<Row> rows = new ArrayList<>();
+    for (Destination to : all()) {
+      Progress progress = Progress.load(cluster, to);
+      List<String> hosts = to.urls().stream().map(Destination::shown).toList();
+      rows.add(
+          new Row(
+              to.name(),
+              to.kind(),
+              to.topic(),
+              hosts,
+              to.owners(),
+              to.severities(),
+              progress.cursor(),
+              progress.problem()));
+    }
+    return Answer.json(Map.of("destinations", rows));
+  }
+
+  /** A destination that is replaced keeps its cursor, so mending a wrong URL loses nothing. */
+  private Answer add(Add add) {
+    String name = Call.required(add.name(), "name");
+    Destination.Kind kind = Call.required(add.kind(), "kind");
+    List<URI> urls =
+        Call.required(add.urls(), "urls").stream().map(DestinationRoutes::parse).toList();
+    boolean webhook = kind == Destination.Kind.WEBHOOK;
+    Optional<Destination> old = find(name);
+    require(
+        name.matches("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"),
+        "a name is up to 64 ASCII letters, digits, - and _");
+    require(
+        !urls.isEmpty() && urls.size() <= (webhook ? 1 : MAX_URLS),
+        "a webhook has one URL, and an Alertmanager up to " + MAX_URLS);
+    require(
+        !webhook || (add.secret() != null && add.secret().length() >= MIN_SECRET_LENGTH),
+        "a webhook needs a secret of at least " + MIN_SECRET_LENGTH + " characters");
+    require(
+        add.authorization() == null || add.authorization().matches("[ -~]+"),
+        "the authorization must be one line of ASCII");
+    require(
+        old.isPresent() || all().size() < MAX_DESTINATIONS,
+        "a cluster has at most " + MAX_DESTINATIONS + " destinations");
+    long from = old.map(Destination::from).orElseGet(this::verdictsEnd);
+    Destination.Topic topic = Objects.requireNonNullElse(add.topic(), Destination.Topic.VIOLATIONS);
+    Destination destination =
+        new Destination(
+            name,
+            kind,
+            topic,
+            urls,
+            orNone(add.owners()),
+            orNone(add.severities()),
+            add.secret(),
+            add.authorization(),
+            from);
+    cluster.control(
+        new Request.SetValue(Destination.key(name), Answer.JSON.writeValueAsString(destination)),
+        Reply.Done.class);
+    return Answer.json(
+        Map.of(
+            "message",
+            (old.isPresent() ? "Replaced" : "Added") + " the destination " + name + "."));
+  }
+
+  private Answer remove(Remove remove) {
+    String name = Call.required(remove.name(), "name");
+    require(find(name).isPresent(), "there is no destination named " + name);
+    cluster.control(new Request.SetValue(Destination.key(name), null), Reply.Done.class);
+    Progress.remove(cluster, name);
+    return Answer.json(Map.of("message", "Removed the destination " + name + "."));
+  }
+
+  private List<Destination> all() {
+    return Destination.allIn(cluster.map().settings());
+  }
+
+  private Optional<Destination> find(String name) {
+    return all().stream().filter(destination -> destination.name().equals(name)).findFirst();
+  }
+
+  private long verdictsEnd() {
+    return cluster
+        .askPrimary(LogChain.VERDICTS, new VerdictMessage.FindEnd(), 0, VerdictMessage.End.class)
+        .end();
+  }
+
+  private static List<String> orNone(@Nullable List<String> names) {
+    return Objects.requireNonNullElse(names, List.of());
+  }
+
+  private static URI parse(String text) {
+    try {
+      URI url = new URI(String.valueOf(text));
+      require(
+          url.getHost() != null
+              && url.getPort() <= 65_535
+              && String.valueOf(url.getScheme()).matches("https?"),
+          "a URL must start with http:// or https:// and a host");
+      require(url.getUserInfo() == null, "give a password as the authorization, not in the URL");
+      return url;
+    } catch (URISyntaxException e) {
+      throw HttpFailure.badRequest("a URL is malformed: " + e.getReason());
+    }
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw HttpFailure.badRequest(otherwise);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.server.delivery.Trouble;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code status} says is wrong, for those who are told without asking.
+ *
+ * @param leader the controller's, if this node can reach one
+ */
+public record Findings(@Nullable Integer leader, List<Trouble> troubles) {
+  public static Findings of(ClusterAccess cluster) {
+    StatusReport status = StatusReport.of(Survey.take(cluster, _ -> true), cluster.node());
+    List<Trouble> troubles = new ArrayList<>();
+    for (Waits.Wait wait : status.waits()) {
+      String rules =
+          wait.rules().isEmpty() ? "" : ", and holds up " + String.join(", ", wait.rules());
+      troubles.add(Trouble.of(wait.reason() + rules, wait.command()));
+    }
+    status.warnings().forEach(warning -> troubles.add(Trouble.of(warning, null)));
+    return new Findings(status.leader(), troubles);
+  }
+}

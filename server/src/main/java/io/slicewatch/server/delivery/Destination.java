@@ -1,0 +1,83 @@
+package io.slicewatch.server.delivery;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.server.http.Answer;
+import java.net.URI;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where some notifications go. Each is kept, as JSON, among the values of the cluster's settings.
+ *
+ * @param urls one for a webhook, and one for each replica of an Alertmanager
+ * @param owners the rules' owners that it takes, or none for all
+ * @param severities likewise
+ * @param secret signs a webhook's requests
+ * @param authorization the value of that header, if the receiver needs one
+ * @param from the cursor of the first verdict that it gets
+ */
+public record Destination(
+    String name,
+    Kind kind,
+    Topic topic,
+    List<URI> urls,
+    List<String> owners,
+    List<String> severities,
+    @Nullable String secret,
+    @Nullable String authorization,
+    long from) {
+  private static final String PREFIX = "destination/";
+
+  /** What is at the other end. */
+  public enum Kind {
+    @JsonProperty("webhook")
+    WEBHOOK,
+    @JsonProperty("alertmanager")
+    ALERTMANAGER
+  }
+
+  /** What it is told about. */
+  public enum Topic {
+    @JsonProperty("violations")
+    VIOLATIONS,
+    @JsonProperty("inconclusive")
+    INCONCLUSIVE,
+    @JsonProperty("troubles")
+    TROUBLES
+  }
+
+  /** The key of a destination in the settings, and of its progress in the verdict log. */
+  public static String key(String name) {
+    return PREFIX + name;
+  }
+
+  public static List<Destination> allIn(Settings settings) {
+    return settings.values().entrySet().stream()
+        .filter(value -> value.getKey().startsWith(PREFIX))
+        .map(value -> Answer.JSON.readValue(value.getValue(), Destination.class))
+        .sorted(Comparator.comparing(Destination::name))
+        .toList();
+  }
+
+  boolean takes(Verdict verdict) {
+    Verdict.Rule rule = verdict.rule();
+    return !rule.shadow()
+        && topic == (verdict.isViolation() ? Topic.VIOLATIONS : Topic.INCONCLUSIVE)
+        && (owners.isEmpty() || owners.contains(rule.owner()))
+        && (severities.isEmpty() || severities.contains(rule.severity()));
+  }
+
+  /** A URL without its path and query, which may be secret. */
+  public static String shown(URI url) {
+    return url.getScheme() + "://" + url.getAuthority();
+  }
+
+  /** Only the name, so that no secret can reach a log. */
+  @Override
+  public String toString() {
+    return name;
+  }
+}

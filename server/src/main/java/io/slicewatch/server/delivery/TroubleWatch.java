@@ -1,0 +1,55 @@
+package io.slicewatch.server.delivery;
+
+import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.api.Findings;
+import io.slicewatch.server.http.HttpFailure;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the cluster's troubles: what {@code status} waits for, once that has lasted a while. */
+final class TroubleWatch {
+  /** Failovers and short stalls pass sooner than this, and should page nobody. */
+  private static final Duration PATIENCE = Duration.ofSeconds(9);
+
+  private final ClusterAccess cluster;
+  private final Map<String, Long> firstSeenNanos = new HashMap<>();
+
+  TroubleWatch(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  /** The present troubles, or null if another node leads the controller, and so reports them. */
+  @Nullable List<Trouble> look() {
+    Findings findings = Findings.of(cluster);
+    Map<String, Trouble> present = new TreeMap<>();
+    findings.troubles().forEach(trouble -> present.put(trouble.id(), trouble));
+    failingDestinations().forEach(trouble -> present.put(trouble.id(), trouble));
+    long nowNanos = System.nanoTime();
+    firstSeenNanos.keySet().retainAll(present.keySet());
+    present
+        .keySet()
+        .removeIf(id ->
+            nowNanos - firstSeenNanos.computeIfAbsent(id, _ -> nowNanos) < PATIENCE.toNanos());
+    boolean reports =
+        findings.leader() == null ? !present.isEmpty() : findings.leader() == cluster.node();
+    return reports ? List.copyOf(present.values()) : null;
+  }
+
+  private List<Trouble> failingDestinations() {
+    try {
+      return Destination.allIn(cluster.map().settings()).stream()
+          .filter(destination -> Progress.load(cluster, destination).problem() != null)
+          .map(destination ->
+              Trouble.of(
+                  "notifications cannot reach the destination " + destination,
+                  "slicewatch destinations list"))
+          .toList();
+    } catch (HttpFailure unavailable) {
+      return List.of(Trouble.of("the verdict log is not answering", "slicewatch status"));
+    }
+  }
+}
