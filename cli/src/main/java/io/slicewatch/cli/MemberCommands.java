@@ -100,9 +100,15 @@ final class MemberCommands {
   static final class OverrideVoters implements Runnable {
     @Mixin ClusterOption cluster;
 
+    @Parameters(
+        paramLabel = "NODE",
+        arity = "1..*",
+        description = "The IDs of all the missing voters, as status names them.")
+    List<Integer> nodes;
+
     @Override
     public void run() {
-      cluster.client().order("/v1/nodes/override", Map.of());
+      cluster.client().order("/v1/nodes/override", Map.of("nodes", nodes));
     }
   }
 }

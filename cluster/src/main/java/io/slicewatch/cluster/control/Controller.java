@@ -59,8 +59,8 @@ public final class Controller implements Actor, Consensus.Listener {
       }
       case Request.GetStatus _ ->
           consensus.diagnose(impasse -> context.send(from, status(impasse)));
-      case Request.OverrideVoters _ ->
-          consensus.override(impasse -> context.send(from, overridden(impasse)));
+      case Request.OverrideVoters(List<Integer> gone) ->
+          consensus.override(gone, impasse -> context.send(from, overridden(impasse, gone)));
       case Request.Vouch _ -> consensus.vouch();
       case Heartbeat _ when leader == null || !leader.isActive() -> context.send(from, redirect());
       default -> {
@@ -123,9 +123,20 @@ public final class Controller implements Actor, Consensus.Listener {
         ControllerStatus.NO_LEADER, consensus.term(), waits, List.of(), List.of(), 0);
   }
 
-  private static Reply overridden(Impasse impasse) {
-    return impasse.needsOperator()
-        ? new Reply.Done("the controller starts again without " + Waits.nodes(impasse.missing()))
-        : new Reply.Refused("the controller has enough voters, so nothing was overridden", false);
+  private static Reply overridden(@Nullable Impasse impasse, List<Integer> gone) {
+    if (impasse == null) {
+      return new Reply.Refused("this node is still learning who the voters are", true);
+    }
+    if (impasse.endsWithout(gone)) {
+      return new Reply.Done(
+          "the controller starts again without " + Waits.nodes(impasse.missing()));
+    }
+    String why =
+        impasse.needsOperator()
+            ? "there is no answer from "
+                + Waits.nodes(impasse.missing())
+                + ", and all must be named"
+            : "the controller has enough voters";
+    return new Reply.Refused("nothing was overridden: " + why, false);
   }
 }

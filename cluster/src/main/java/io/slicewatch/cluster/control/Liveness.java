@@ -43,7 +43,7 @@ final class Liveness {
     periodNs = ControlMessage.heartbeatPeriodNs(map.members().size());
     ClusterMap reviewed = map;
     for (Member member : map.members()) {
-      if (member.up() && isSilentFor(member.id(), BEATS_UNTIL_DOWN)) {
+      if (member.up() && isSilent(member.id())) {
         downSinceNs.put(member.id(), nowNs);
         reviewed = reviewed.with(member.withState(false, member.draining()));
       }
@@ -58,7 +58,8 @@ final class Liveness {
   }
 
   boolean heardLately(int node) {
-    return heardNs.containsKey(node) && !isSilentFor(node, BEATS_STILL_FRESH);
+    Long atNs = heardNs.get(node);
+    return atNs != null && (double) (nowNs - atNs) <= BEATS_STILL_FRESH * (double) periodNs;
   }
 
   /** Whether every node that runs has had time to be heard. */
@@ -66,8 +67,9 @@ final class Liveness {
     return (double) (nowNs - listeningSinceNs) > BEATS_STILL_FRESH * (double) periodNs;
   }
 
-  private boolean isSilentFor(int node, double beats) {
+  private boolean isSilent(int node) {
     long silentNs = nowNs - heardNs.getOrDefault(node, listeningSinceNs);
-    return (double) Math.min(silentNs, nowNs - listeningSinceNs) > beats * (double) periodNs;
+    return (double) Math.min(silentNs, nowNs - listeningSinceNs)
+        > BEATS_UNTIL_DOWN * (double) periodNs;
   }
 }

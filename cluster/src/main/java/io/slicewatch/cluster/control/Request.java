@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +59,11 @@ public sealed interface Request extends Message {
   /**
    * Gives up on the voters that are missing, and restarts the controller from the newest state that
    * can be reached. Answered with {@link Reply.Done}.
+   *
+   * @param gone the nodes that the operator knows to be gone. If any other voter is missing too, it
+   *     may be running behind a partition, and the request is refused
    */
-  record OverrideVoters() implements Request {}
+  record OverrideVoters(List<Integer> gone) implements Request {}
 
   /** Sets one of the settings' values, or removes it. Answered with {@link Reply.Done}. */
   record SetValue(String key, @Nullable String value) implements Request {}

@@ -27,7 +27,9 @@ final class Waits {
       return new Wait(
           impasse.missing(),
           reason + ". Override it only if the missing voters are gone for good",
-          "slicewatch node override");
+          impasse.missing().stream()
+              .map(String::valueOf)
+              .collect(Collectors.joining(" ", "slicewatch node override ", "")));
     }
     return new Wait(
         impasse.missing(),

@@ -258,6 +258,8 @@ public final class NodeAgent implements Actor {
       }
       case Request.GetStatus _ ->
           errands.run(request, STATUS_PATIENCE_NS, reply -> answerStatus(caller, reply));
+      case Request.OverrideVoters _ when !overrideCallers.isEmpty() ->
+          context.send(caller, new Reply.Refused("another override is under way", true));
       case Request.OverrideVoters _ -> askOwnController(overrideCallers, caller, request);
       case Request.ApplyRules apply when map != null ->
           context.send(RuleDesk.address(self.id()), new RuleDesk.Apply(caller, apply, map));

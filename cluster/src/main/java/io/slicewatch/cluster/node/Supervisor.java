@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * that the node has been given since.
  */
 final class Supervisor {
-  private static final long SWEEP_DELAY_NS = Duration.ofSeconds(1).toNanos();
+  private static final long SWEEP_PERIOD_NS = Duration.ofSeconds(2).toNanos();
 
   private final Context context;
   private final NodeServices services;
@@ -38,7 +38,6 @@ final class Supervisor {
   private final Set<Address> followers = new LinkedHashSet<>();
   private @Nullable ClusterMap map;
   private Set<String> unwanted = Set.of();
-  private boolean sweeping;
 
   Supervisor(Context context, NodeServices services) {
     this.context = context;
@@ -59,7 +58,9 @@ final class Supervisor {
   }
 
   void follow(ClusterMap next) {
-    boolean sweep = map == null;
+    if (map == null) {
+      context.every(SWEEP_PERIOD_NS, this::sweep);
+    }
     map = next;
     Map<Address, Function<Context, Actor>> wanted = wanted(next);
     MapUpdate update = new MapUpdate(next);
@@ -69,15 +70,14 @@ final class Supervisor {
       } else {
         running.remove(actor);
         context.stop(actor);
-        sweep = true;
       }
     }
     running.addAll(wanted.keySet());
+    if (!wanted.isEmpty()) {
+      unwanted = Set.of();
+    }
     wanted.forEach(context::spawn);
     followers.forEach(follower -> context.send(follower, update));
-    if (sweep && !sweeping) {
-      sweep();
-    }
   }
 
   private Map<Address, Function<Context, Actor>> wanted(ClusterMap next) {
@@ -114,10 +114,6 @@ final class Supervisor {
     sweep("log", Address.Kind.LOG, found);
     sweep("shard", Address.Kind.SHARD, found);
     unwanted = found;
-    sweeping = !found.isEmpty();
-    if (sweeping) {
-      context.schedule(SWEEP_DELAY_NS, this::sweep);
-    }
   }
 
   private void sweep(String parent, Address.Kind kind, Set<String> found) {

@@ -21,6 +21,8 @@ final class NodeRoutes {
 
   record Vouch(@Nullable Integer node) {}
 
+  record Gone(@Nullable List<Integer> nodes) {}
+
   private static final Pattern ENDPOINT = Pattern.compile("[\\w.:\\[\\]-]{1,255}:[1-9][0-9]{0,4}");
 
   private final ClusterAccess cluster;
@@ -34,7 +36,7 @@ final class NodeRoutes {
         Route.admin("/v1/nodes/join", call -> join(call.json(Join.class))),
         Route.admin("/v1/nodes/drain", call -> drain(call.json(Drain.class))),
         Route.admin("/v1/nodes/vouch", call -> vouch(call.json(Vouch.class))),
-        Route.admin("/v1/nodes/override", _ -> carryOut(new Request.OverrideVoters())));
+        Route.admin("/v1/nodes/override", call -> override(call.json(Gone.class))));
   }
 
   private Answer join(Join join) {
@@ -54,6 +56,10 @@ final class NodeRoutes {
 
   private Answer drain(Drain drain) {
     return carryOut(new Request.Drain(Call.required(drain.node(), "node"), drain.cancel()));
+  }
+
+  private Answer override(Gone gone) {
+    return carryOut(new Request.OverrideVoters(Call.required(gone.nodes(), "nodes")));
   }
 
   private Answer vouch(Vouch vouch) {

@@ -112,7 +112,7 @@ public final class Nemesis {
         && status.leader() == ControllerStatus.NO_LEADER
         && status.waits().stream().anyMatch(wait -> !wait.command().isEmpty())) {
       schedule.note("the operator overrides the voters");
-      operator.request(new Request.OverrideVoters(), _ -> {});
+      operator.request(new Request.OverrideVoters(List.of(nodes.fragile().id())), _ -> {});
     }
     for (LogChain log : cluster.map().logs()) {
       for (int node : log.open().holders()) {

@@ -149,13 +149,17 @@ class ConsensusTest {
   @Test
   void anOverrideGoesOnWithoutTheMajorityAndIsRefusedWhileItRuns() {
     try (ControlRig rig = ControlRig.started(1, 4, 4)) {
-      assertThat(rig.ask(3, new Request.OverrideVoters())).isInstanceOf(Reply.Refused.class);
+      assertThat(rig.ask(3, new Request.OverrideVoters(List.of(0, 1))))
+          .isInstanceOf(Reply.Refused.class);
       rig.set(0, "before");
       rig.host(0).losePower();
       rig.host(1).losePower();
       rig.run(3);
-      assertThat(rig.status(3).waits().getFirst().command()).endsWith("override");
-      assertThat(rig.ask(3, new Request.OverrideVoters())).isInstanceOf(Reply.Done.class);
+      assertThat(rig.status(3).waits().getFirst().command()).endsWith("override 0 1");
+      assertThat(rig.ask(3, new Request.OverrideVoters(List.of(1))))
+          .isInstanceOf(Reply.Refused.class);
+      assertThat(rig.ask(3, new Request.OverrideVoters(List.of(0, 1))))
+          .isInstanceOf(Reply.Done.class);
       rig.set(3, "after");
       rig.boot(0);
       rig.boot(1);

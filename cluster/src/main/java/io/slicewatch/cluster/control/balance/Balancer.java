@@ -25,8 +25,8 @@ public final class Balancer {
 
   static final int SECONDS_COLD_TO_MERGE = 60;
 
-  /** A node holds two dozen full shards, so that it has room to split or take in a few. */
-  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 2_048;
+  /** A node holds a dozen full shards, so that it has room to split or take in a few. */
+  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 1_024;
 
   private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
   private static final double LEAST_CORES_TO_SPLIT = 0.15;
@@ -51,7 +51,7 @@ public final class Balancer {
   /** The rows at which a shard is split. */
   static long mostRows(List<Member> nodes) {
     long memoryBytes = nodes.stream().mapToLong(Member::memoryBytes).min().orElseThrow();
-    return Math.clamp(memoryBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 1_000_000, 8_000_000);
+    return Math.clamp(memoryBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 2_000_000, 16_000_000);
   }
 
   /** Adds to a plan what can be started now. */

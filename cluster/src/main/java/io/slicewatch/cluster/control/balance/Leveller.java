@@ -26,6 +26,9 @@ final class Leveller {
   /** Moving a lane makes all its sources reconnect. */
   private static final Bar LOG_BAR = new Bar(0.25, 0.08);
 
+  /** Nodes that are closer than this are even enough, however small the pieces that could move. */
+  private static final double LEAST_DIFFERENCE = 0.25;
+
   private static final int TAKERS_TRIED = 12;
   private static final int MOST_GIVERS_A_ROUND = 32;
 
@@ -166,6 +169,7 @@ final class Leveller {
       return 0;
     }
     double fall = -pressure.cost(giver, weight.times(-1)) - pressure.cost(taker, weight);
-    return fall - 2 * bar.margin * size * pressure.importance(giver);
+    double margin = Math.max(bar.margin, LEAST_DIFFERENCE - size);
+    return fall - 2 * margin * size * pressure.importance(giver);
   }
 }

@@ -76,13 +76,10 @@ public final class Sizing {
     return setting(map, LANES, Math.min(room, even), MOST_LANES);
   }
 
-  /** Two copies for each core, so that the cores fill evenly; or one, on a one-core node. */
+  /** A copy for each core. More would cost more wake-ups, and load brings them soon enough. */
   static int leastRanges(ClusterMap map) {
     List<Member> nodes = working(map);
-    int copies =
-        nodes.stream()
-            .mapToInt(n -> n.cores() == 1 ? 1 : Math.min(2 * n.cores(), MOST_FIRST_COPIES_A_NODE))
-            .sum();
+    int copies = nodes.stream().mapToInt(n -> Math.min(n.cores(), MOST_FIRST_COPIES_A_NODE)).sum();
     int ranges = Math.max(Math.ceilDiv(copies, 2), Math.min(nodes.size(), SMALL_CLUSTER));
     return setting(map, SHARDS, ranges, MOST_SHARDS_SET);
   }

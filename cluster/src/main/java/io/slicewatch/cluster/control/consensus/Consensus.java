@@ -173,20 +173,23 @@ public final class Consensus {
     context.schedule(2 * PROBE_PERIOD_NS, () -> done.accept(Impasse.of(recovery.standings())));
   }
 
-  /** Gives up on the missing voters, unless none is missed. Tells what was found. */
-  public void override(Consumer<Impasse> done) {
+  /**
+   * Gives up on the missing voters, if the controller waits for them and all are among those gone.
+   * Tells what was found, or null if this node's knowledge of the voters was not steady meanwhile.
+   */
+  public void override(List<Integer> gone, Consumer<@Nullable Impasse> done) {
+    long generation = ledger.generation();
     List<Integer> everyone =
-        ledger.base() == null
-            ? List.of()
-            : ledger.tip().members().stream().map(Member::id).toList();
+        generation < 0 ? List.of() : ledger.tip().members().stream().map(Member::id).toList();
     for (int round = 0; round < 5; round++) {
       context.schedule(round * 2L * PROBE_PERIOD_NS, () -> recovery.probe(everyone));
     }
     context.schedule(
         10 * PROBE_PERIOD_NS,
         () -> {
-          Impasse impasse = Impasse.of(recovery.standings());
-          if (impasse.needsOperator()) {
+          boolean steady = generation >= 0 && generation == ledger.generation();
+          Impasse impasse = steady ? Impasse.of(recovery.standings()) : null;
+          if (impasse != null && impasse.endsWithout(gone)) {
             LOG.warn("an operator gave up on the controller's voters {}", impasse.missing());
             recovery.override();
           }
@@ -234,7 +237,8 @@ public final class Consensus {
     }
     // A voter that was sealed by an attempt that failed can only rejoin a later generation.
     promisedByOthers = Math.max(promisedByOthers, theirs.promised());
-    if (probeTimer != null && group == null) {
+    boolean restarted = standing().seats().stream().anyMatch(theirs::replaces);
+    if (restarted || (probeTimer != null && group == null)) {
       recovery.consider();
     }
   }

@@ -15,10 +15,16 @@ import java.util.Map;
 public record Impasse(
     List<Integer> missing, List<Integer> restarted, boolean needsOperator, boolean vouchingHelps) {
 
+  /** Whether giving up on these nodes is needed, and enough. */
+  public boolean endsWithout(List<Integer> gone) {
+    return needsOperator && gone.containsAll(missing);
+  }
+
   static Impasse of(Map<Integer, Standing> all) {
     Standing newest = Standing.newest(all.values());
     List<Seat> seats = newest.seats();
-    List<Integer> missing = newest.voters().stream().filter(n -> !all.containsKey(n)).toList();
+    List<Integer> missing =
+        newest.voters().stream().filter(n -> !all.containsKey(n)).sorted().toList();
     List<Integer> restarted =
         all.values().stream()
             .filter(other -> newest.voters().contains(other.node()) && !other.trustedIn(seats))

@@ -157,6 +157,13 @@ final class Recovery {
 
   /** Whether the voters that still run are enough to have, or to elect, a leader. */
   static boolean canElect(Standing newest, Map<Integer, Standing> all) {
+    long emptySeats =
+        newest.seats().stream()
+            .filter(seat -> all.values().stream().anyMatch(other -> other.replaces(seat)))
+            .count();
+    if (emptySeats * 2 >= newest.seats().size()) {
+      return false;
+    }
     List<Standing> running =
         all.values().stream()
             .filter(other -> other.running() && other.generation() == newest.generation())

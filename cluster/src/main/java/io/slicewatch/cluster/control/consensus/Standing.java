@@ -58,6 +58,11 @@ public record Standing(
         .orElse(byLog);
   }
 
+  /** Whether this is a later process on the node of a seat, which is then certainly empty. */
+  boolean replaces(Seat seat) {
+    return seat.node() == node() && !seat.equals(process);
+  }
+
   /** Whether this node certainly remembers all that it acknowledged in one of these seats. */
   boolean trustedIn(List<Seat> among) {
     return vouched || among.contains(process);

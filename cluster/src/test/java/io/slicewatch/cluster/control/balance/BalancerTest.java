@@ -81,7 +81,7 @@ class BalancerTest {
       model.spread(ALL, 0, 2e6);
       model.run(1);
     }
-    assertThat(Range.of(model.map)).hasSize(32);
+    assertThat(Range.of(model.map)).hasSize(16);
   }
 
   @Test
