@@ -81,4 +81,34 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Also makes target/slicewatch-VERSION.tar.gz, which runs with only a JDK. -->
+    <profile>
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-assembly-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>archive</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>single</goal>
+                </goals>
+                <configuration>
+                  <finalName>slicewatch-${project.version}</finalName>
+                  <tarLongFileMode>posix</tarLongFileMode>
+                  <formats>
+                    <format>tar.gz</format>
+                  </formats>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

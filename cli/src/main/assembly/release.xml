@@ -35,5 +35,4 @@
       <scope>runtime</scope>
     </dependencySet>
   </dependencySets>
-  <includeBaseDirectory>false</includeBaseDirectory>
 </assembly>

@@ -1,0 +1,129 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Processes.eventually;
+import static io.slicewatch.cli.Processes.slicewatch;
+import static io.slicewatch.cli.Processes.verdicts;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.Delivery;
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EventType;
+import io.slicewatch.server.security.Role;
+import io.slicewatch.wire.Protocol;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A secured cluster, set up node by node as on separate machines. */
+class SecuredClusterTest {
+  private static final EventType ALARM = EventType.named("alarm").key("room");
+  private static final String RULES =
+      "event alarm(room: key) rule quiet per room { state start { on alarm fail \"noise\" } }";
+
+  @TempDir Path folder;
+  private final List<Process> nodes = new ArrayList<>();
+  private final int port = LocalCluster.freePorts(2);
+  private final String cluster = "127.0.0.1:" + port;
+
+  @AfterEach
+  void stop() {
+    nodes.forEach(node -> node.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void eachTokenAllowsOnlyItsRoleUntilItIsRevoked() throws IOException {
+    String printed = slicewatch("credentials", "create", folder.toString()).outIfOk();
+    startNode(0, "--init");
+    startNode(1, "--join=" + cluster);
+    ClusterClient admin = clientOf(Role.ADMIN);
+    ClusterClient reader = clientOf(Role.READ);
+    eventually(() -> admin.isReady(cluster), ready -> ready);
+    admin.applyRules(Map.of("quiet.rules", RULES), false, false);
+
+    assertThatThrownBy(() -> new ClusterClient(List.of(cluster), null).status())
+        .hasMessageContaining("this node is secured");
+    assertThatThrownBy(() -> clientOf(Role.EMIT).status())
+        .hasMessageContaining("needs a token for read");
+    assertThatThrownBy(() -> reader.applyRules(Map.of(), false, false))
+        .hasMessageContaining("needs a token for admin");
+    assertThatThrownBy(() -> reader.call("POST", "/v1/events", List.of()))
+        .hasMessageContaining("needs a token for emit");
+    try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      plain.getOutputStream().write(Protocol.preamble(0));
+      assertThat(new DataInputStream(plain.getInputStream()).readInt())
+          .isEqualTo(Protocol.UNAUTHORIZED);
+    }
+
+    Emitter emitter =
+        Emitter.builder("secured")
+            .cluster(cluster)
+            .credentials(fileOf(Role.EMIT))
+            .spoolDirectory(folder.resolve("spools"))
+            .closeOnExit(false)
+            .connectWait(Processes.PATIENCE)
+            .declare(ALARM)
+            .connect();
+    emitter.event(ALARM).set("room", "hall").emit();
+    assertThat(emitter.flush(Processes.PATIENCE)).isEqualTo(Delivery.ACCEPTED);
+    eventually(() -> verdicts(reader, "hall"), found -> found.size() == 1);
+
+    slicewatch(
+            "credentials",
+            "revoke",
+            fileOf(Role.EMIT).toString(),
+            "--cluster",
+            cluster,
+            "--credentials",
+            fileOf(Role.ADMIN).toString())
+        .outIfOk();
+    eventually(
+        () -> String.valueOf(emitter.stats().problem()),
+        problem -> problem.contains("credentials"));
+    assertThatThrownBy(() -> clientOf(Role.EMIT).call("POST", "/v1/events", List.of()))
+        .hasMessageContaining("revoked");
+    emitter.close(Duration.ZERO);
+
+    String visible = printed + admin.status() + Files.readString(folder.resolve("nodes.log"));
+    for (Role role : Role.values()) {
+      String token = Credentials.read(fileOf(role)).token();
+      assertThat(visible).doesNotContain(token.substring(token.lastIndexOf('_')));
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(fileOf(role))))
+          .isEqualTo("rw-------");
+    }
+  }
+
+  private void startNode(int index, String entry) throws IOException {
+    nodes.add(
+        Processes.command(
+                "node",
+                "--data=" + folder.resolve("node-" + index),
+                "--port=" + (port + index),
+                "--cores=1",
+                "--credentials=" + folder.resolve("node.credentials"),
+                entry)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.resolve("nodes.log").toFile()))
+            .start());
+  }
+
+  private ClusterClient clientOf(Role role) {
+    return new ClusterClient(List.of(cluster), fileOf(role));
+  }
+
+  private Path fileOf(Role role) {
+    return folder.resolve(CredentialsCommand.fileOf(role));
+  }
+}

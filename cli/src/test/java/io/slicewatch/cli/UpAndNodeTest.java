@@ -1,0 +1,124 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Processes.eventually;
+import static io.slicewatch.cli.Processes.slicewatch;
+import static io.slicewatch.cli.Processes.verdicts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The life of a cluster of processes: started, killed, replaced, stopped and resumed. */
+class UpAndNodeTest {
+  @TempDir Path folder;
+  private final List<Process> started = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    for (Process process : started) {
+      process.destroy();
+      process.onExit().join();
+    }
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void verdictsAndInstancesOutliveKillsAndAResumeOnOtherPorts() throws IOException {
+    int port = LocalCluster.freePorts(6);
+    String data = folder.toString();
+    Process up = start("up", "--nodes", "3", "--data", data, "--port", "" + port);
+    assertThat(up.inputReader().readLine()).startsWith("ready");
+    List<String> nodes =
+        IntStream.range(port, port + 3).mapToObj(each -> "127.0.0.1:" + each).toList();
+    ClusterClient client = new ClusterClient(nodes, null);
+    client.applyRules(
+        Map.of("tallyfin.rules", Files.readString(Path.of("../examples/tallyfin.rules"))),
+        false,
+        false);
+    BufferedReader follower =
+        start("alerts", "--json", "--follow", "--cluster", nodes.getFirst()).inputReader();
+    post(client, 0, Map.of("event", "close", "account", "closed"));
+    post(client, 1, holdOnClosedAccount("before"));
+    assertThat(follower.readLine()).contains("before");
+    assertThat(slicewatch("node", "--data", data + "/node-0").err())
+        .contains("is in use by process " + pidOf(0));
+
+    ProcessHandle killed = ProcessHandle.of(pidOf(0)).orElseThrow();
+    killed.destroyForcibly();
+    post(client, 2, holdOnClosedAccount("during"));
+    assertThat(follower.readLine()).contains("during");
+    assertThat(up.isAlive()).isTrue();
+    Process restarted = start("node", "--data", data + "/node-0");
+    eventually(
+        client::status,
+        status ->
+            status.at("/nodes/0/pid").asLong(0) == restarted.pid()
+                && status.path("waits").isEmpty());
+    assertThat(pidOf(0)).isEqualTo(restarted.pid());
+    List<JsonNode> stored = verdicts(client, "no_hold_on_closed_account");
+    long upsNode = pidOf(1);
+    stop();
+    assertThat(up.exitValue()).isZero();
+    assertThat(ProcessHandle.of(upsNode)).isEmpty();
+
+    String ready = start("up", "--data", data, "--port", "" + (port + 3)).inputReader().readLine();
+    ClusterClient resumed =
+        new ClusterClient(ClusterOption.parse(ready.substring("ready ".length())), null);
+    post(resumed, 2, holdOnClosedAccount("during"));
+    post(resumed, 3, holdOnClosedAccount("after"));
+    List<JsonNode> all =
+        eventually(
+            () -> verdicts(resumed, "no_hold_on_closed_account"),
+            found -> found.toString().contains("\"after\""));
+    assertThat(all).hasSize(3).containsAll(stored);
+  }
+
+  @Test
+  void anUnsafeOrUnclearStartIsRefused() {
+    String data = folder.resolve("node").toString();
+    String port = "" + LocalCluster.freePorts(1);
+
+    assertRefused(slicewatch("node", "--data", data), "--init to start one");
+    assertRefused(
+        slicewatch("node", "--data", data, "--init", "--port", port, "--bind", "0.0.0.0"),
+        "needs --credentials");
+    assertRefused(slicewatch("up", "--data", data, "--nodes", "1"), "two nodes");
+  }
+
+  private static void assertRefused(Processes.Ended ended, String why) {
+    assertThat(ended.status()).isEqualTo(CommandFailure.BAD_INPUT);
+    assertThat(ended.err()).contains(why);
+    assertThat(ended.out()).isEmpty();
+  }
+
+  private static void post(ClusterClient client, int sequence, Map<String, Object> event) {
+    client.call("POST", "/v1/events?source=test&incarnation=a&sequence=" + sequence, event);
+  }
+
+  private static Map<String, Object> holdOnClosedAccount(String hold) {
+    return Map.of("event", "hold", "account", "closed", "hold", hold, "amount", 1);
+  }
+
+  private long pidOf(int node) throws IOException {
+    return Long.parseLong(Files.readString(folder.resolve("node-" + node + "/pid")).strip());
+  }
+
+  private Process start(String... words) throws IOException {
+    started.add(
+        Processes.command(words)
+            .redirectError(ProcessBuilder.Redirect.appendTo(folder.resolve("errors").toFile()))
+            .start());
+    return started.getLast();
+  }
+}

@@ -1,0 +1,70 @@
+# Prometheus alerting rules about Slicewatch itself. Scrape /metrics on every node.
+groups:
+  - name: slicewatch
+    rules:
+      - alert: SlicewatchNodeDown
+        expr: max by (job) (slicewatch_members{state="down"}) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes are down."
+      - alert: SlicewatchUnreachable
+        expr: absent(slicewatch_ready == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node is ready, so no rule is being checked."
+      - alert: SlicewatchNoLeader
+        expr: max by (job) (slicewatch_controller_has_leader) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The controller has no leader, so the cluster cannot fail over."
+      - alert: SlicewatchNeedsOperator
+        expr: max by (job) (slicewatch_waits{needs="operator"}) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The cluster waits for a decision. 'slicewatch status' names the command."
+      - alert: SlicewatchCopyMissing
+        expr: max by (job) (slicewatch_waits{needs="time"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some data has had fewer than two copies for 10 minutes."
+      - alert: SlicewatchRuleStalled
+        expr: max by (job, rule) (slicewatch_rule_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Rule {{ $labels.rule }} is {{ $value | humanizeDuration }} behind."
+      - alert: SlicewatchSourceSilent
+        expr: sum by (job) (slicewatch_sources_behind{state="silent"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} sources are silent, and their gaps are open. See 'slicewatch sources'."
+      - alert: SlicewatchBackpressure
+        expr: max by (job, cause) (slicewatch_backpressure) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Lanes are refusing events because of {{ $labels.cause }}."
+      - alert: SlicewatchDiskFilling
+        expr: predict_linear(slicewatch_disk_free_bytes[30m], 3600) < 0 or slicewatch_disk_free_bytes < 2^30
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full."
+      - alert: SlicewatchDiskDamaged
+        expr: increase(slicewatch_log_repaired_entries_total[1h]) > 0
+        for: 0m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired log entries from another copy."
+      - alert: SlicewatchTwinsDiffer
+        expr: slicewatch_digest_mismatches > 0
+        for: 0m
+        labels: {severity: page}
+        annotations:
+          summary: "A shard on {{ $labels.instance }} differs from its twin, which is a bug in Slicewatch."

@@ -1,0 +1,137 @@
+package io.slicewatch.server.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.slicewatch.cluster.runtime.Disk;
+import io.slicewatch.cluster.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  @TempDir Path root;
+  private final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
+
+  @Test
+  void operationsOnAPathKeepTheirOrderAcrossHandlesAndDeletes() throws IOException {
+    List<String> seen = new CopyOnWriteArrayList<>();
+    try (FileDisk files = open()) {
+      Disk disk = files.viewFor(Runnable::run);
+      for (int round = 0; round < 50; round++) {
+        DiskFile file = disk.open("log/7/segment");
+        assertThat(file.size()).isZero();
+        file.write(0, ("round " + round + " and more").getBytes(UTF_8), 0, 12);
+        file.sync(() -> seen.add("synced"));
+        file.truncate(("round " + round).length());
+        file.read(0, 100, bytes -> seen.add(new String(bytes, UTF_8)));
+        file.close();
+        disk.delete("log/7");
+      }
+    }
+
+    assertThat(seen)
+        .isEqualTo(
+            IntStream.range(0, 50)
+                .boxed()
+                .flatMap(round -> Stream.of("synced", "round " + round))
+                .toList());
+    assertThat(root).isEmptyDirectory();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aRestartFindsNamesSizesAndContents() throws IOException {
+    byte[] large = new byte[20 << 20];
+    new Random(1).nextBytes(large);
+    try (FileDisk files = open()) {
+      Disk disk = files.viewFor(Runnable::run);
+      DiskFile file = disk.open("shard/3/checkpoint");
+      file.write(0, large, 0, large.length);
+      file.close();
+      disk.replace("shard/12/head", new byte[] {1}, () -> {});
+      disk.replace("shard/12/head", new byte[] {2}, () -> {});
+    }
+
+    try (FileDisk files = open()) {
+      Disk disk = files.viewFor(Runnable::run);
+      CompletableFuture<byte[]> read = new CompletableFuture<>();
+      CompletableFuture<Optional<byte[]>> missing = new CompletableFuture<>();
+      DiskFile file = disk.open("shard/3/checkpoint");
+      file.read(0, Integer.MAX_VALUE, read::complete);
+      file.close();
+      disk.readAll("shard/4/head", bytes -> missing.complete(Optional.ofNullable(bytes)));
+
+      assertThat(disk.list("shard")).containsExactly("12", "3");
+      assertThat(file.size()).isEqualTo(large.length);
+      assertThat(Arrays.equals(read.join(), large)).isTrue();
+      assertThat(missing.join()).isEmpty();
+      assertThat(root.resolve("shard/12/head")).hasBinaryContent(new byte[] {2});
+    }
+  }
+
+  @Test
+  void aStuckFileDelaysNoOther() throws IOException {
+    CompletableFuture<Boolean> logSynced = new CompletableFuture<>();
+    try (FileDisk files = open()) {
+      files.enqueue("shard/1/checkpoint", _ -> logSynced.join());
+
+      DiskFile log = files.viewFor(Runnable::run).open("log/0/segment");
+      log.sync(() -> logSynced.complete(true));
+      log.close();
+
+      assertThat(logSynced.orTimeout(60, SECONDS).join()).isTrue();
+    }
+  }
+
+  @Test
+  void afterAFailureNothingCallsBack() throws IOException {
+    AtomicBoolean synced = new AtomicBoolean();
+    try (FileDisk files = open()) {
+      DiskFile log = files.viewFor(Runnable::run).open("log/0/segment");
+      files.enqueue(
+          "log/0/segment",
+          _ -> {
+            throw new IOException("Input/output error");
+          });
+      log.sync(() -> synced.set(true));
+    }
+
+    assertThat(failures).singleElement().asString().contains("log/0/segment");
+    assertThat(synced).isFalse();
+  }
+
+  @Test
+  void aSettingsFileThatIsDamagedOrNewerIsRefused() throws IOException {
+    try (DataFolder folder = DataFolder.open(root)) {
+      folder.write("settings", Map.of("port", "7400"));
+      assertThat(folder.read("settings")).isEqualTo(Map.of("port", "7400"));
+      String text = Files.readString(root.resolve("settings"));
+
+      Files.writeString(root.resolve("settings"), text.replace("7400", "7401"));
+      assertThatThrownBy(() -> folder.read("settings")).hasMessageContaining("damaged");
+      Files.writeString(root.resolve("settings"), text.replace("format 1", "format 2"));
+      assertThatThrownBy(() -> folder.read("settings")).hasMessageContaining("newer");
+    }
+  }
+
+  private FileDisk open() throws IOException {
+    return new FileDisk(root, (what, _) -> failures.add(what));
+  }
+}

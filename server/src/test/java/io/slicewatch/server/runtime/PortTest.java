@@ -1,0 +1,242 @@
+package io.slicewatch.server.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Route;
+import io.slicewatch.wire.Protocol;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Emitters, HTTP clients and bad input, all on one port. */
+class PortTest {
+  private static final int LANE = 3;
+
+  private final CountDownLatch held = new CountDownLatch(1);
+  private final Semaphore entered = new Semaphore(0);
+  private final BlockingQueue<String> closed = new LinkedBlockingQueue<>();
+  private final TestNode node;
+
+  PortTest(@TempDir Path folder) throws IOException {
+    List<Route> routes =
+        List.of(
+            new Route("POST", "/echo", null, 100, call -> Answer.ok("text/plain", call.body())),
+            new Route("POST", "/slow", null, 40 << 20, _ -> slowly()));
+    node = new TestNode(folder, 1, 0, 0, null, routes);
+    node.spawnEcho(Address.log(0, LANE), context -> context.listen(LANE, echoing("lane")));
+    node.spawnEcho(
+        Address.agent(0),
+        context -> context.listen(ClientListener.DIRECTORY, echoing("directory")));
+  }
+
+  @AfterEach
+  void stop() {
+    held.countDown();
+    node.close();
+    assertThat(node.failures).isEmpty();
+  }
+
+  @Test
+  void framesSurviveAnyCuttingOfTheStream() throws IOException {
+    Random random = new Random(1);
+    List<byte[]> payloads = new ArrayList<>();
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stream.write(Protocol.preamble(LANE));
+    for (int i = 0; i < 200; i++) {
+      payloads.add(
+          new byte
+              [i == 50 ? Protocol.MAX_FRAME_BYTES : 1 + random.nextInt(1 << random.nextInt(12))]);
+      random.nextBytes(payloads.getLast());
+      stream.write(frame(payloads.getLast()));
+    }
+
+    try (Socket socket = node.connect()) {
+      byte[] bytes = stream.toByteArray();
+      for (int at = 0, piece; at < bytes.length; at += piece) {
+        piece =
+            Math.min(bytes.length - at, 1 + random.nextInt(at < 100 ? 3 : 1 << random.nextInt(14)));
+        socket.getOutputStream().write(bytes, at, piece);
+      }
+      for (byte[] payload : payloads) {
+        assertThat(readFrame(socket)).isEqualTo(payload);
+      }
+    }
+  }
+
+  @Test
+  void aLaneThatNobodyServesGoesToTheDirectoryAndAStoppedLaneClosesItsConnections()
+      throws Exception {
+    try (Socket lane = openLane(LANE)) {
+      openLane(LANE + 1).close();
+      assertThat(closed.poll(60, SECONDS)).isEqualTo("directory");
+
+      node.runtime.stop(Address.log(0, LANE));
+
+      assertThat(lane.getInputStream().read()).isEqualTo(-1);
+      assertThat(closed).isEmpty();
+    }
+  }
+
+  @Test
+  void garbageAndHugeFramesCloseOnlyTheirOwnConnections() throws IOException {
+    try (Socket good = openLane(LANE);
+        Socket garbage = node.connect();
+        Socket huge = openLane(LANE)) {
+      garbage.getOutputStream().write(new byte[] {0, 1, 2, 3, 4, 5});
+      new DataOutputStream(huge.getOutputStream()).writeInt(Integer.MAX_VALUE);
+
+      assertThat(garbage.getInputStream().read()).isEqualTo(-1);
+      assertThat(huge.getInputStream().read()).isEqualTo(-1);
+      assertEchoes(good);
+    }
+  }
+
+  @Test
+  void clientsThatStopHalfwayAreClosedOldestFirst() throws Exception {
+    byte[] unfinished =
+        Arrays.copyOf(frame(new byte[Protocol.MAX_FRAME_BYTES]), Protocol.MAX_FRAME_BYTES);
+    List<Socket> slow = new ArrayList<>();
+    try (Socket good = openLane(LANE)) {
+      for (int i = 0; i < 140; i++) {
+        slow.add(openLane(LANE));
+        slow.getLast().getOutputStream().write(unfinished);
+      }
+
+      assertThat(closed.poll(60, SECONDS)).isEqualTo("lane");
+      assertThat(slow.getFirst().getInputStream().read()).isEqualTo(-1);
+      assertEchoes(good);
+    } finally {
+      for (Socket socket : slow) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void httpRefusesOtherSitesAndLargeBodies() throws IOException {
+    String own = "Host: " + node.endpoint() + "\r\n";
+
+    assertThat(http("/echo", own + "Origin: http://" + node.endpoint() + "\r\n", "hello"))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("hello");
+    assertThat(http("/echo", own + "Origin: http://example.com\r\n", ""))
+        .startsWith("HTTP/1.1 403");
+    assertThat(http("/echo", own + "Origin: null\r\n", "")).startsWith("HTTP/1.1 403");
+    assertThat(http("/echo", "Host: 127.0.0.1.example.com\r\n", "")).startsWith("HTTP/1.1 403");
+    assertThat(http("/echo", own, "x".repeat(101))).startsWith("HTTP/1.1 413");
+    assertThat(http("/nothing", own, "")).startsWith("HTTP/1.1 404");
+    assertThat(http("/echo?%zz", own, "")).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+    try (Socket socket = node.connect()) {
+      String first =
+          "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3\r\none\r\n0\r\n\r\n";
+      socket.getOutputStream().write((first + request("/echo", "", "two")).getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .matches("(?s).*\r\none.*\r\ntwo");
+    }
+  }
+
+  @Test
+  void aFullRouteRefusesWithATimeToRetryAndLeavesTheOthersAlone() throws Exception {
+    String body = "x".repeat(33 << 20);
+    try (Socket first = node.connect()) {
+      first.getOutputStream().write(request("/slow", "", body).getBytes(UTF_8));
+      assertThat(entered.tryAcquire(60, SECONDS)).isTrue();
+
+      assertThat(http("/slow", "", body)).startsWith("HTTP/1.1 429").contains("Retry-After: 1");
+      assertThat(http("/echo", "", "still here")).endsWith("still here");
+    }
+  }
+
+  private Answer slowly() {
+    entered.release();
+    try {
+      held.await();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return Answer.json(Map.of());
+  }
+
+  private String http(String path, String headers, String body) throws IOException {
+    try (Socket socket = node.connect()) {
+      socket.getOutputStream().write(request(path, headers, body).getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static String request(String path, String headers, String body) {
+    return "POST "
+        + path
+        + " HTTP/1.1\r\n"
+        + headers
+        + "Connection: close\r\nContent-Length: "
+        + body.length()
+        + "\r\n\r\n"
+        + body;
+  }
+
+  private Socket openLane(int lane) throws IOException {
+    Socket socket = node.connect();
+    socket.getOutputStream().write(Protocol.preamble(lane));
+    assertEchoes(socket);
+    return socket;
+  }
+
+  private static void assertEchoes(Socket socket) throws IOException {
+    socket.getOutputStream().write(frame(new byte[] {7}));
+    assertThat(readFrame(socket)).containsExactly(7);
+  }
+
+  private static byte[] frame(byte[] payload) {
+    return ByteBuffer.allocate(Integer.BYTES + payload.length)
+        .putInt(payload.length)
+        .put(payload)
+        .array();
+  }
+
+  private static byte[] readFrame(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    return in.readNBytes(in.readInt());
+  }
+
+  private ClientListener echoing(String name) {
+    return client ->
+        new ClientListener.Connection() {
+          @Override
+          public void frame(byte[] bytes, int offset, int length) {
+            client.send(Arrays.copyOfRange(bytes, offset, offset + length));
+          }
+
+          @Override
+          public void closed() {
+            closed.add(name);
+          }
+        };
+  }
+}
