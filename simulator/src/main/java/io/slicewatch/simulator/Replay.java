@@ -4,7 +4,6 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.faults.Fault;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -19,8 +18,8 @@ final class Replay {
   private final List<String> shown;
   private final Set<String> lastMap = new HashSet<>();
 
-  Replay(long seed, Set<Fault> faults, List<String> shown) {
-    this.simulation = new Simulation(seed, faults, System.out::println);
+  Replay(Recipe recipe, List<String> shown) {
+    this.simulation = new Simulation(recipe, System.out::println);
     this.shown = shown;
   }
 
@@ -40,7 +39,7 @@ final class Replay {
     if (shown.contains("verdicts")) {
       simulation.subscriber().verdicts().forEach(verdict -> System.out.println(verdict.toJson()));
     }
-    System.out.println(outcome.passed() ? outcome : outcome.report());
+    System.out.println(outcome.report());
     return outcome;
   }
 

@@ -55,6 +55,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--without", split = ",", description = "Never draw these faults.")
   private Set<Fault> left = EnumSet.noneOf(Fault.class);
 
+  @Option(names = "--nodes", description = "The size of each cluster. Default: 2 to 6, by seed.")
+  private int nodes;
+
   @Option(names = "--no-faults", description = "Strike nothing.")
   private boolean noFaults;
 
@@ -74,7 +77,7 @@ public final class Simulate implements Callable<Integer> {
     Set<Fault> allowed = EnumSet.copyOf(faults);
     allowed.removeIf(fault -> noFaults || left.contains(fault));
     if (seed != null) {
-      return new Replay(seed, allowed, shown).run().passed() ? 0 : 1;
+      return new Replay(new Recipe(seed, allowed, nodes), shown).run().passed() ? 0 : 1;
     }
     List<Outcome> outcomes = Collections.synchronizedList(new ArrayList<>());
     AtomicLong next = new AtomicLong(from);
@@ -84,7 +87,7 @@ public final class Simulate implements Callable<Integer> {
           for (long one = next.getAndIncrement();
               one < from + count && failures.get() < maxFailures;
               one = next.getAndIncrement()) {
-            Outcome outcome = runTimed(one, allowed);
+            Outcome outcome = runTimed(new Recipe(one, allowed, nodes));
             outcomes.add(outcome);
             if (!outcome.passed()) {
               failures.incrementAndGet();
@@ -103,12 +106,12 @@ public final class Simulate implements Callable<Integer> {
   }
 
   /** A seed that is far slower than the rest has usually found something that lacks a bound. */
-  private static Outcome runTimed(long seed, Set<Fault> faults) {
+  private static Outcome runTimed(Recipe recipe) {
     long startNs = System.nanoTime();
-    Outcome outcome = new Simulation(seed, faults, _ -> {}).run();
+    Outcome outcome = new Simulation(recipe, _ -> {}).run();
     Duration took = Duration.ofNanos(System.nanoTime() - startNs);
     if (took.compareTo(SLOW) > 0) {
-      System.out.println("slow: seed " + seed + " took " + took.toSeconds() + " s");
+      System.out.println("slow: seed " + recipe.seed() + " took " + took.toSeconds() + " s");
     }
     return outcome;
   }

@@ -8,7 +8,6 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
-import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.faults.Nemesis;
 import io.slicewatch.simulator.invariants.DecisionsStand;
 import io.slicewatch.simulator.invariants.Invariant;
@@ -27,7 +26,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -52,8 +50,7 @@ public final class Simulation {
   /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
   private static final int TRIM_ONE_IN = 10;
 
-  private final long seed;
-  private final Set<Fault> faults;
+  private final Recipe recipe;
   private final World world;
   private final RandomGenerator random;
   private final Consumer<String> history;
@@ -69,20 +66,21 @@ public final class Simulation {
   /**
    * @param history takes a line for each fault and each phase
    */
-  public Simulation(long seed, Set<Fault> faults, Consumer<String> history) {
-    this.seed = seed;
-    this.faults = faults;
-    this.world = new World(seed);
+  public Simulation(Recipe recipe, Consumer<String> history) {
+    this.recipe = recipe;
+    this.world = new World(recipe.seed());
     this.random = world.newRandom();
     this.history =
         line ->
             history.accept(String.format(Locale.ROOT, "%8.3f %s", world.elapsedNs() / 1e9, line));
     this.tenants =
         Stream.of(Tenant.Fate.values()).map(fate -> new Tenant(fate, world.newRandom())).toList();
-    this.cluster = new SimulatedCluster(world, Shape.random(random), Nemesis.ruleFiles(tenants));
+    this.cluster =
+        new SimulatedCluster(
+            world, Shape.random(random, recipe.nodes()), Nemesis.ruleFiles(tenants));
     this.subscriber = new Subscriber(cluster);
     Operator operator = new Operator(cluster);
-    this.nemesis = new Nemesis(cluster, operator, tenants, faults, this.history);
+    this.nemesis = new Nemesis(cluster, operator, tenants, recipe.faults(), this.history);
     this.recovery = new Recovery(cluster, operator);
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
@@ -157,7 +155,7 @@ public final class Simulation {
             .orElseThrow();
     long untilNs = lastNs + AFTERMATH.toNanos();
     await(Invariant.PROGRESS, () -> recovery.shortfalls(untilNs + 1));
-    world.runFor(LOOK_EVERY.multipliedBy(2));
+    await(Invariant.PROGRESS, () -> recovery.unread(subscriber));
     history.accept("all is judged up to " + untilNs);
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
@@ -207,13 +205,12 @@ public final class Simulation {
   private Outcome outcome(@Nullable Invariant broken, String detail) {
     int events = tenants.stream().mapToInt(tenant -> tenant.trace().size()).sum();
     return new Outcome(
-        seed,
+        recipe,
         broken,
         detail,
         world.elapsedNs(),
         events,
         exactVerdicts,
-        faults,
         nemesis.struck(),
         fingerprint);
   }

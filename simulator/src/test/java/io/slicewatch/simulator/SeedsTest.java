@@ -36,7 +36,7 @@ class SeedsTest {
   }
 
   private static Outcome assertPasses(long seed, Set<Fault> faults) {
-    Outcome outcome = new Simulation(seed, faults, _ -> {}).run();
+    Outcome outcome = new Simulation(new Recipe(seed, faults, 0), _ -> {}).run();
     assertThat(outcome.passed()).as(outcome::report).isTrue();
     return outcome;
   }

@@ -64,7 +64,7 @@ public final class Operator {
 
   /** Adds a node, asking until the controller admits it. */
   public void join() {
-    join("host-" + (100 + joins++) + ":7000");
+    join("host-" + (2_000 + joins++) + ":7000");
   }
 
   private void join(String endpoint) {

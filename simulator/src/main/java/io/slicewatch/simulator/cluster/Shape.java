@@ -15,14 +15,15 @@ public record Shape(
   /** Four nodes on four machines, with the product's usual wait for a silent source. */
   public static final Shape PLAIN = new Shape(4, 4, 2, 2, 1L << 30, Duration.ofSeconds(30));
 
-  /** Picks a small shape, since those meet most faults for each second of CPU. */
-  public static Shape random(RandomGenerator random) {
-    int nodes = List.of(2, 3, 3, 3, 4, 4, 5, 6).get(random.nextInt(8));
+  /** Picks a shape. With no size given it is small, to meet most faults for each second of CPU. */
+  public static Shape random(RandomGenerator random, int size) {
+    int small = List.of(2, 3, 3, 3, 4, 4, 5, 6).get(random.nextInt(8));
+    int nodes = size == 0 ? small : size;
     return new Shape(
         nodes,
         random.nextInt(4) == 0 ? random.nextInt(1, nodes + 1) : nodes,
-        random.nextInt(1, 4),
-        random.nextInt(1, 4),
+        random.nextInt(1, 4 + nodes / 16),
+        random.nextInt(1, 4 + nodes / 8),
         random.nextInt(3) == 0 ? 1L << 30 : 1L << random.nextInt(14, 24),
         Duration.ofSeconds(random.nextInt(3) == 0 ? 30 : 6));
   }

@@ -18,7 +18,7 @@ import java.util.List;
 
 /** Follows the verdict log from its start with a cursor, through every failover. */
 public final class Subscriber {
-  private static final int HOST = 999;
+  private static final int HOST = 9_999;
   private static final long WAIT_NS = SECONDS.toNanos(1);
   private static final long RETRY_NS = MILLISECONDS.toNanos(1_200);
 
@@ -38,6 +38,10 @@ public final class Subscriber {
     this.context = cluster.world().addHost(HOST).spawn(self, _ -> new Inbox(this::receive));
     this.retry = context.schedule(0, this::read);
     cluster.onNewMap(this::follow);
+  }
+
+  public long cursor() {
+    return cursor;
   }
 
   public List<Delivery> deliveries() {

@@ -11,8 +11,10 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.Map;
 /** Tells what a cluster still lacks after the faults have stopped. */
 public final class Recovery {
   private static final Duration ANSWER_WITHIN = Duration.ofMillis(500);
+  private static final Duration SUBSCRIBER_WITHIN = Duration.ofSeconds(3);
 
   private final SimulatedCluster cluster;
   private final Operator operator;
@@ -41,6 +44,19 @@ public final class Recovery {
     map.logs().forEach(log -> checkLog(log, shortfalls));
     map.shards().forEach(copy -> checkCopy(copy, judgedUpToNs, shortfalls));
     return shortfalls;
+  }
+
+  /** What the verdict log holds and a subscriber has not been given. */
+  public List<String> unread(Subscriber subscriber) {
+    Address primary = cluster.map().log(LogChain.VERDICTS).primary();
+    Message reply =
+        operator.await(primary, new VerdictMessage.FindEnd(), ANSWER_WITHIN).orElse(null);
+    boolean complete =
+        reply instanceof VerdictMessage.End end
+            && cluster.world().runUntil(() -> subscriber.cursor() >= end.end(), SUBSCRIBER_WITHIN);
+    return complete
+        ? List.of()
+        : List.of("the subscriber is at " + subscriber.cursor() + " of " + reply);
   }
 
   /** Folders that the map no longer gives to their nodes, and lanes that are not being trimmed. */
@@ -99,6 +115,7 @@ public final class Recovery {
         status.digestMismatches() == 0, () -> "the state of " + copy + " differs from its twin's");
     if (!copy.live()
         || copy.leaving()
+        || status.unpublishedVerdicts() > 0
         || status.rules().isEmpty()
         || status.rules().stream().anyMatch(rule -> rule.cutNs() < judgedUpToNs)) {
       String cuts =

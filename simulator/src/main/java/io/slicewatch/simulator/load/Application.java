@@ -16,7 +16,7 @@ import java.util.Objects;
 
 /** A process on a host of its own that emits through the real emitter. */
 public final class Application {
-  private static final int FIRST_HOST = 1_000;
+  private static final int FIRST_HOST = 10_000;
 
   private final SimulatedCluster cluster;
   private final String name;

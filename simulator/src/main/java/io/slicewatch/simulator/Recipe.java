@@ -1,0 +1,33 @@
+package io.slicewatch.simulator;
+
+import io.slicewatch.simulator.faults.Fault;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * All that decides a run.
+ *
+ * @param faults those that it may draw from
+ * @param nodes the cluster's size, or 0 to let the seed choose a small one
+ */
+public record Recipe(long seed, Set<Fault> faults, int nodes) {
+  /** The command that replays the run. */
+  public String command() {
+    return "simulator/run --seed " + seed + faultOption() + (nodes == 0 ? "" : " --nodes " + nodes);
+  }
+
+  private String faultOption() {
+    List<Fault> left = Stream.of(Fault.values()).filter(fault -> !faults.contains(fault)).toList();
+    if (left.isEmpty() || faults.isEmpty()) {
+      return left.isEmpty() ? "" : " --no-faults";
+    }
+    return left.size() < faults.size() ? " --without " + names(left) : " --faults " + names(faults);
+  }
+
+  private static String names(Collection<Fault> faults) {
+    return faults.stream().sorted().map(Fault::name).collect(Collectors.joining(","));
+  }
+}
