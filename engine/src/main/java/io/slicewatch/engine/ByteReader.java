@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.wire.Varints;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -45,8 +46,7 @@ public final class ByteReader {
   }
 
   public long readSigned() {
-    long zigzag = readVarint();
-    return (zigzag >>> 1) ^ -(zigzag & 1);
+    return Varints.unzigzag(readVarint());
   }
 
   public String readString() {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.wire.Varints;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -26,17 +27,23 @@ public final class ByteWriter {
 
   /** Writes an unsigned number in as few bytes as it needs. */
   public void writeVarint(long value) {
-    reserve(10);
-    long rest = value;
-    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      bytes[size++] = (byte) (rest | 0x80);
+    reserve(Varints.MAX_BYTES);
+    if (value >>> 56 != 0) {
+      size = Varints.write(value, bytes, size);
+      return;
     }
-    bytes[size++] = (byte) rest;
+    // Lengths are too mixed to predict, so this spreads all the bits and writes a whole word.
+    int length = Varints.size(value);
+    long spread = (value & 0x0FFF_FFFFL) | (value & 0x00FF_FFFF_F000_0000L) << 4;
+    spread = (spread & 0x0000_3FFF_0000_3FFFL) | (spread & 0x0FFF_C000_0FFF_C000L) << 2;
+    spread = (spread & 0x007F_007F_007F_007FL) | (spread & 0x3F80_3F80_3F80_3F80L) << 1;
+    Bytes.putLong(bytes, size, spread | 0x0080_8080_8080_8080L >>> (64 - 8 * length));
+    size += length;
   }
 
   /** Writes a number that may be negative in as few bytes as it needs. */
   public void writeSigned(long value) {
-    writeVarint((value << 1) ^ (value >> 63));
+    writeVarint(Varints.zigzag(value));
   }
 
   public void writeString(String value) {
@@ -54,6 +61,13 @@ public final class ByteWriter {
     reserve(length);
     System.arraycopy(value, offset, bytes, size, length);
     size += length;
+  }
+
+  /** Adds room for the caller to fill, and returns where it starts in {@link #array}. */
+  public int skip(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
   }
 
   public int size() {

@@ -78,9 +78,16 @@ public final class Buckets {
     Memory.putLong(bucket, Memory.getLong(bucket) & ~(0xFFL << (bit & ~7)));
   }
 
-  /** Returns the {@link #pair} in one of a block's slots, or {@link #NOTHING}. */
-  static long pairAt(long block, int slot) {
-    return pairIn(block + (long) (slot >>> 3) * BUCKET_BYTES, slot & 7);
+  /** Lists the {@link #pair}s of a block, and returns how many there are. */
+  static int list(long block, long[] pairs) {
+    int count = 0;
+    for (long bucket = block; bucket < block + Slabs.BLOCK_BYTES; bucket += BUCKET_BYTES) {
+      for (int slot = 0; slot < Long.BYTES; slot++) {
+        pairs[count] = pairIn(bucket, slot);
+        count += ((int) ((pairs[count] >>> 32) & 0xFF) + 0xFF) >>> 8;
+      }
+    }
+    return count;
   }
 
   /** Packs a hash above its value. */
@@ -130,7 +137,7 @@ public final class Buckets {
   private static long pairIn(long bucket, int slot) {
     int tag = (int) (Memory.getLong(bucket) >>> (slot * 8)) & 0xFF;
     long entry = Memory.getLong(entryWord(bucket, slot)) >>> 8;
-    return tag == 0 ? NOTHING : pair((int) (entry >>> 32) << 8 | tag, (int) entry);
+    return pair((int) (entry >>> 32) << 8 | tag, (int) entry);
   }
 
   private static void put(long bucket, int slot, int hash, int value) {

@@ -143,11 +143,10 @@ public final class HashIndex {
   private void drainOneBlock() {
     int lastHash = (int) Math.ceilDiv((drained + 1L) << 32, blocks.length) - 1;
     startBlocks(blockOf(lastHash, rebuilt.length));
-    for (int slot = 0; slot < Buckets.SLOTS; slot++) {
-      long pair = Buckets.pairAt(addresses[drained], slot);
-      int hash = (int) (pair >>> 32);
-      if (pair != Buckets.NOTHING
-          && Buckets.add(rebuiltHome(hash), hash, (int) pair) != Buckets.NOTHING) {
+    long[] pairs = slabs.scratch();
+    for (int i = Buckets.list(addresses[drained], pairs) - 1; i >= 0; i--) {
+      int hash = (int) (pairs[i] >>> 32);
+      if (Buckets.add(rebuiltHome(hash), hash, (int) pairs[i]) != Buckets.NOTHING) {
         throw collisions();
       }
     }

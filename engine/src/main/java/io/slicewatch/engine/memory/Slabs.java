@@ -35,6 +35,7 @@ public final class Slabs implements AutoCloseable {
   }
 
   private final BitSet used = new BitSet();
+  private final long[] scratch = new long[BLOCK_BYTES / Long.BYTES];
   private long[] bases = new long[4];
   private @Nullable Slab[] slabs = new Slab[4];
   private int lowestFree;
@@ -93,6 +94,11 @@ public final class Slabs implements AutoCloseable {
       }
     }
     return heldBytes < heldBefore;
+  }
+
+  /** Returns a block's worth of space on the heap, for any brief use. */
+  long[] scratch() {
+    return scratch;
   }
 
   /** Returns the size of the blocks that are in use. */

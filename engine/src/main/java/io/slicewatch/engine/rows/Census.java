@@ -1,51 +1,62 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.RuleStats;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** Counts and samples rows by their pages, so that the cost is a small part of reading them. */
+/**
+ * Counts and samples rows by their pages, so that the cost is a small part of reading them. Pages
+ * are taken by number, and not along their lists, so that the cache misses overlap.
+ */
 final class Census {
   private static final long[] AGES_NS =
       RuleStats.AGES.stream().mapToLong(age -> age.toNanos()).toArray();
 
   private Census() {}
 
-  static RuleStats stats(RuleRun run, long nowNs) {
-    long[] byAge = new long[AGES_NS.length + 1];
-    for (Table table : run.tables) {
-      table.shelves.forEach(page -> {
-        int ageClass = 0;
-        while (ageClass < AGES_NS.length
-            && nowNs > page.openedNs
-            && nowNs - page.openedNs >= AGES_NS[ageClass]) {
-          ageClass++;
-        }
-        byAge[ageClass] += table.store.pages.count(page.id);
-      });
+  /** Returns the figures of the rules that have started, by index. */
+  static List<RuleStats> stats(List<RuleRun> runs, RowStore store, long[] cutsNs) {
+    long[][] byAge = new long[cutsNs.length][];
+    runs.forEach(run -> byAge[run.index] = new long[AGES_NS.length + 1]);
+    for (int id = store.pages.nextInUse(0); id >= 0; id = store.pages.nextInUse(id + 1)) {
+      RowPage page = store.pageIfLive(id);
+      if (page != null) {
+        int rule = page.table.run.index;
+        byAge[rule][ageClass(page.openedNs, cutsNs[rule])] += store.pages.count(id);
+      }
     }
-    return new RuleStats(run.index, run.matches, run.countByState(), byAge);
+    return runs.stream()
+        .map(run -> new RuleStats(run.index, run.matches, run.countByState(), byAge[run.index]))
+        .sorted(Comparator.comparingInt(RuleStats::rule))
+        .toList();
   }
 
   /** Returns the first positions of rows at even steps through the pages, in unsigned order. */
-  static long[] sampleRows(List<RuleRun> runs, RowStore store, int count) {
+  static long[] sampleRows(RowStore store, int count) {
     long stride = Math.max(1, store.liveRows / Math.max(1, count));
     LongStream.Builder flipped = LongStream.builder();
     BoundKeys keys = new BoundKeys();
-    long[] rowsToSkip = {stride / 2};
-    for (RuleRun run : runs) {
-      for (Table table : run.tables) {
-        table.shelves.forEach(page -> {
-          int live = store.pages.count(page.id);
-          for (; rowsToSkip[0] < live; rowsToSkip[0] += stride) {
-            table.loadKeys(liveRow(store, page, (int) rowsToSkip[0]), keys);
-            flipped.add(run.rule.layout().firstPosition(table.mask, keys.hashes) ^ Long.MIN_VALUE);
-          }
-          rowsToSkip[0] -= live;
-        });
+    long rowsToSkip = stride / 2;
+    for (int id = store.pages.nextInUse(0); id >= 0; id = store.pages.nextInUse(id + 1)) {
+      int live = store.pages.count(id);
+      for (; rowsToSkip < live; rowsToSkip += stride) {
+        Table table = store.page(id).table;
+        table.loadKeys(liveRow(store, store.page(id), (int) rowsToSkip), keys);
+        flipped.add(
+            table.run.rule.layout().firstPosition(table.mask, keys.hashes) ^ Long.MIN_VALUE);
       }
+      rowsToSkip -= live;
     }
     return flipped.build().sorted().map(position -> position ^ Long.MIN_VALUE).toArray();
+  }
+
+  private static int ageClass(long openedNs, long nowNs) {
+    int ageClass = 0;
+    while (ageClass < AGES_NS.length && nowNs > openedNs && nowNs - openedNs >= AGES_NS[ageClass]) {
+      ageClass++;
+    }
+    return ageClass;
   }
 
   private static long liveRow(RowStore store, RowPage page, int ordinal) {

@@ -19,7 +19,7 @@ final class Chunks {
   static final int ROWS = 1;
   static final int END = 2;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private Chunks() {}
 

@@ -14,10 +14,11 @@ import java.util.Arrays;
  * so a snapshot does not depend on the layout of memory. One codec writes, or reads, one snapshot.
  *
  * <pre>
- * row    = flags (never 0), state, each step that the flags name, [deadline], variables
- * step   = time less that of the step before, source, trigger, state
- * source = 0 for a timer; or its number in this snapshot, which the first time is followed by its
- *          name and incarnation
+ * row    = state and flags (never 0), each step that the flags name, [deadline], variables
+ * step   = time less that of the step before; then source, trigger and state in one number, the
+ *          last two in as few bits as the rule needs
+ * source = 0 for a timer; or its number in this snapshot, in which case the first step to have it
+ *          is followed by its name and incarnation
  * </pre>
  *
  * The first step of a row counts its time from the first step of the row before.
@@ -27,6 +28,7 @@ final class RowCodec {
   private static final int OVERFLOWED = 2;
   private static final int ENTERED = 4;
   private static final int CHANGED = 8;
+  private static final int FLAG_BITS = 4;
 
   private final Sources sources;
 
@@ -35,20 +37,29 @@ final class RowCodec {
 
   private int sourceCount;
   private long previousNs;
+  private int stateBits;
+  private int triggerBits;
 
   RowCodec(Sources sources) {
     this.sources = sources;
   }
 
+  /** Call before the rows of a rule. */
+  void startRule(RuleVersion rule) {
+    stateBits = Integer.SIZE - Integer.numberOfLeadingZeros(rule.stateCount() - 1);
+    triggerBits = Integer.SIZE - Integer.numberOfLeadingZeros(rule.rule().triggers().size() - 1);
+  }
+
   void write(ByteWriter out, RuleVersion rule, Row row, Frame frame) {
     boolean entered = row.enteredNs != Row.NO_TIME;
     boolean changed = row.changedNs != Row.NO_TIME;
-    out.writeByte(
-        PRESENT
+    out.writeVarint(
+        row.state << FLAG_BITS
+            | PRESENT
             | (row.overflowed ? OVERFLOWED : 0)
             | (entered ? ENTERED : 0)
             | (changed ? CHANGED : 0));
-    out.writeVarint(row.state);
+
     long baseNs = entered ? row.enteredNs : row.openedNs;
     if (entered) {
       writeStep(out, row.enteredNs - previousNs, row.enteredCause);
@@ -75,13 +86,13 @@ final class RowCodec {
 
   /** Reads a row, or returns false at the 0 that ends a run of them. */
   boolean read(ByteReader in, RuleVersion rule, Row row, Frame frame) {
-    int flags = in.readByte();
+    int flags = in.readCount();
     if (flags == 0) {
       return false;
     }
     row.makeFresh();
     row.overflowed = (flags & OVERFLOWED) != 0;
-    row.state = in.readCount();
+    row.state = flags >>> FLAG_BITS;
     if ((flags & ENTERED) != 0) {
       previousNs += in.readSigned();
       row.enteredNs = previousNs;
@@ -115,27 +126,31 @@ final class RowCodec {
   private void writeStep(ByteWriter out, long sinceNs, long cause) {
     out.writeSigned(sinceNs);
     int source = Cause.source(cause);
-    if (source == Cause.TIMER) {
-      out.writeByte(0);
-    } else if (source < mapped.length && mapped[source] != 0) {
-      out.writeVarint(mapped[source]);
-    } else {
-      map(source, ++sourceCount);
-      out.writeVarint(sourceCount);
+    long number = source < mapped.length ? mapped[source] : 0;
+    boolean isNew = number == 0 && source != Cause.TIMER;
+    if (isNew) {
+      number = ++sourceCount;
+      map(source, sourceCount);
+    }
+    out.writeVarint(
+        (number << triggerBits | Cause.trigger(cause)) << stateBits | Cause.state(cause));
+    if (isNew) {
       out.writeBytes(sources.nameUtf8(source));
       out.writeLong(sources.incarnation(source));
     }
-    out.writeVarint(Cause.trigger(cause));
-    out.writeVarint(Cause.state(cause));
   }
 
   private long readCause(ByteReader in) {
-    int number = in.readCount();
+    long packed = in.readVarint();
+    int number = (int) (packed >>> (triggerBits + stateBits));
     if (number > sourceCount) {
       int length = in.readCount();
       map(++sourceCount, sources.intern(in.array(), in.skip(length), length, in.readLong()));
     }
-    return Cause.of(number == 0 ? Cause.TIMER : mapped[number], in.readCount(), in.readCount());
+    return Cause.of(
+        number == 0 ? Cause.TIMER : mapped[number],
+        (int) (packed >>> stateBits) & ((1 << triggerBits) - 1),
+        (int) packed & ((1 << stateBits) - 1));
   }
 
   private void map(int from, int to) {

@@ -23,7 +23,6 @@ import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -287,16 +286,13 @@ public final class RowEngine implements Engine {
 
   @Override
   public List<RuleStats> stats() {
-    return started.stream()
-        .map(run -> Census.stats(run, cutsNs[run.index]))
-        .sorted(Comparator.comparingInt(RuleStats::rule))
-        .toList();
+    return Census.stats(started, store, cutsNs);
   }
 
   @Override
   public long[] sampleRows(int count) {
     requireOpen();
-    return Census.sampleRows(started, store, count);
+    return Census.sampleRows(store, count);
   }
 
   @Override

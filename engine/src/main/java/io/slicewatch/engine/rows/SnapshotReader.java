@@ -6,6 +6,7 @@ import io.slicewatch.engine.Restore;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,22 +16,31 @@ import org.jspecify.annotations.Nullable;
  * timers are rebuilt on the way. A parent's row that several snapshots share is added once.
  */
 final class SnapshotReader implements Restore {
+  private static final int BATCH_ROWS = 64;
+
   private final RowEngine engine;
   private final Spiller spiller;
   private final List<PositionRange> ranges = new ArrayList<>();
   private final Row row = new Row();
   private final Frame frame = new Frame();
-  private final BoundKeys keys = new BoundKeys();
+
+  /** Rows that are stored, and wait to be linked together so that their cache misses overlap. */
+  private final int[] pendingRefs = new int[BATCH_ROWS];
+
+  private final BoundKeys[] pendingKeys = new BoundKeys[BATCH_ROWS];
+  private int pending;
 
   /** Null between snapshots. */
   private @Nullable RowCodec codec;
 
+  private boolean overlapping;
   private int chunks;
   private long rows;
 
   SnapshotReader(RowEngine engine, Spiller spiller) {
     this.engine = engine;
     this.spiller = spiller;
+    Arrays.setAll(pendingKeys, _ -> new BoundKeys());
   }
 
   @Override
@@ -79,7 +89,9 @@ final class SnapshotReader implements Restore {
     if (in.readLong() != engine.program().seed()) {
       throw new IllegalArgumentException("a snapshot is from another cluster");
     }
-    ranges.add(new PositionRange(in.readLong(), in.readLong()));
+    PositionRange range = new PositionRange(in.readLong(), in.readLong());
+    overlapping = ranges.stream().anyMatch(range::overlaps);
+    ranges.add(range);
     engine.readHead(in, ranges.size() == 1);
     codec = new RowCodec(engine.sources());
     rows = 0;
@@ -93,14 +105,38 @@ final class SnapshotReader implements Restore {
       throw new IllegalArgumentException("a snapshot has rows of a rule that the program lacks");
     }
     Table table = engine.run(rule).tables[in.readCount()];
+    rowCodec.startRule(table.run.rule);
+    // A row at one position is in two snapshots only if their ranges overlap.
+    boolean mayRepeat =
+        ranges.size() > 1 && (overlapping || table.run.rule.layout().openBits(table.mask) != 0);
     while (rowCodec.read(in, table.run.rule, row, frame)) {
+      BoundKeys keys = pendingKeys[pending];
       in.skip(keys.view(in.array(), in.position(), table.mask, program) - in.position());
       rows++;
       if (table.overlaps(engine.range(), keys)
-          && (ranges.size() == 1 || table.find(keys) == RowStore.NONE)) {
-        table.insert(keys, row, frame);
-        spiller.relieve();
+          && !(mayRepeat && table.find(keys) != RowStore.NONE)) {
+        pendingRefs[pending++] = table.append(keys, row, frame);
+        if (pending == BATCH_ROWS) {
+          linkPending(table);
+        }
       }
     }
+    linkPending(table);
+  }
+
+  private void linkPending(Table table) {
+    Prefetch prefetch = table.store.prefetch;
+    for (int i = 0; i < pending; i++) {
+      prefetch.add(table.index, pendingKeys[i].hash(table.mask), table.layout);
+      for (Kin kin : table.kins) {
+        prefetch.add(kin.index, pendingKeys[i].hash(kin.mask), table.layout);
+      }
+    }
+    prefetch.fetchLookups();
+    for (int i = 0; i < pending; i++) {
+      table.link(pendingRefs[i], pendingKeys[i]);
+    }
+    pending = 0;
+    spiller.relieve();
   }
 }

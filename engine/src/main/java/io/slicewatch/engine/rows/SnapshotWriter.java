@@ -55,7 +55,7 @@ final class SnapshotWriter implements Snapshot {
   private final Row row = new Row();
   private final Frame frame = new Frame();
   private final BoundKeys keys = new BoundKeys();
-  private byte[] keyBytes = new byte[64];
+
   private int chunks;
   private long rows;
   private boolean closed;
@@ -132,6 +132,7 @@ final class SnapshotWriter implements Snapshot {
   /** Writes some pages of one table, and returns how many. */
   private int writeRun(Part part, int maxPages) {
     RuleVersion rule = part.table.run.rule;
+    codec.startRule(rule);
     out.writeVarint(rule.index());
     out.writeLong(rule.key());
     out.writeVarint(part.table.level);
@@ -155,6 +156,7 @@ final class SnapshotWriter implements Snapshot {
 
   private void writePage(Part part, long base, int usedBytes) {
     RowLayout layout = part.table.layout;
+    store.prefetch.fetchBlock(base);
     for (long address = base; address < base + usedBytes; address += layout.size(address)) {
       if (RowLayout.isEnded(address)) {
         continue;
@@ -181,11 +183,8 @@ final class SnapshotWriter implements Snapshot {
     table.layout.readVariables(address, frame);
     codec.write(out, table.run.rule, row, frame);
     int length = BoundKeys.storedLength(address + table.layout.keysOffset, table.mask);
-    if (keyBytes.length < length) {
-      keyBytes = new byte[2 * length];
-    }
-    Memory.read(address + table.layout.keysOffset, keyBytes, 0, length);
-    out.writeRaw(keyBytes, 0, length);
+    int offset = out.skip(length);
+    Memory.read(address + table.layout.keysOffset, out.array(), offset, length);
     rows++;
   }
 }

@@ -125,17 +125,27 @@ final class Table {
 
   /** Adds an instance whose keys have no row. */
   void insert(BoundKeys keys, Row row, Frame frame) {
-    int hash = keys.hash(mask);
+    link(append(keys, row, frame), keys);
+  }
+
+  /** The first half of an insert: stores a row, which cannot be found until it is linked. */
+  int append(BoundKeys keys, Row row, Frame frame) {
     int size = layout.size(keys, frame);
     layout.usualBytes = size;
     int ref = shelves.append(size, row.state, row.deadlineNs, row.openedNs);
     long address = store.address(ref);
     keys.store(address + layout.keysOffset, mask);
     layout.write(address, row, frame);
+    admit(address, keys.hash(mask), row);
+    return ref;
+  }
+
+  void link(int ref, BoundKeys keys) {
+    int hash = keys.hash(mask);
     index.add(hash, ref);
-    long weight = admit(address, hash, row);
     for (Kin kin : kins) {
-      kin.add(ref, address, keys, weight);
+      long address = store.address(ref);
+      kin.add(ref, address, keys, layout.weight(address, hash));
     }
   }
 
