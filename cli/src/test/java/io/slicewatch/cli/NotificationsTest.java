@@ -77,7 +77,7 @@ class NotificationsTest {
       emit(REFUND, "after-failover", 1);
       broken.refusing = false;
       await(() -> inbox.got("after-failover-0") && countIn(broken) >= 20_002);
-      await(() -> troubles.got("node " + primary + " is down"));
+      await(() -> troubles.got("slicewatch node drain " + primary));
     }
   }
 

@@ -1,11 +1,9 @@
 package io.slicewatch.peer;
 
+import java.io.Serial;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-
-import java.io.Serial;
 import org.apache.flink.api.common.state.MapState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.ValueState;
@@ -13,6 +11,7 @@ import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.array.LongPrimitiveArraySerializer;
 import org.apache.flink.runtime.state.VoidNamespace;
 import org.apache.flink.streaming.api.operators.InternalTimer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The three rules that are per account, fused. It leaves out the 7-day timer of each open hold,
@@ -34,8 +33,12 @@ final class AccountRules extends OrderedRules {
   @Override
   public void open() throws Exception {
     super.open();
-    accounts = getRuntimeContext().getState(new ValueStateDescriptor<>("account", LongPrimitiveArraySerializer.INSTANCE));
-    holds = getRuntimeContext().getMapState(new MapStateDescriptor<>("holds", PackedKey.class, Long.class));
+    accounts =
+        getRuntimeContext()
+            .getState(new ValueStateDescriptor<>("account", LongPrimitiveArraySerializer.INSTANCE));
+    holds =
+        getRuntimeContext()
+            .getMapState(new MapStateDescriptor<>("holds", PackedKey.class, Long.class));
   }
 
   @Override
@@ -59,7 +62,11 @@ final class AccountRules extends OrderedRules {
       default -> {
         account[TOTAL] -= payment.amount;
         if (++account[AUDITS] == payment.holdLow && account[TOTAL] != 0) {
-          fail("account_within_limit", Map.of("account", key.asAccount()), "the total is not what was sent", payment.timeNs);
+          fail(
+              "account_within_limit",
+              Map.of("account", key.asAccount()),
+              "the total is not what was sent",
+              payment.timeNs);
         }
       }
     }
@@ -70,7 +77,11 @@ final class AccountRules extends OrderedRules {
     for (Iterator<Map.Entry<PackedKey, Long>> all = holds().iterator(); all.hasNext(); ) {
       Map.Entry<PackedKey, Long> hold = all.next();
       if (hold.getValue() == timer.getTimestamp()) {
-        failHold(timer.getKey(), hold.getKey(), "still open after the account closed", timer.getTimestamp());
+        failHold(
+            timer.getKey(),
+            hold.getKey(),
+            "still open after the account closed",
+            timer.getTimestamp());
         all.remove();
       }
     }
@@ -80,10 +91,18 @@ final class AccountRules extends OrderedRules {
     holds().put(payment.hold(), OPEN);
     account[TOTAL] += payment.amount;
     if (account[TOTAL] > LIMIT) {
-      fail("account_within_limit", Map.of("account", key.asAccount()), "over the limit", payment.timeNs);
+      fail(
+          "account_within_limit",
+          Map.of("account", key.asAccount()),
+          "over the limit",
+          payment.timeNs);
     }
     if (account[CLOSED] != 0) {
-      fail("no_hold_on_closed_account", Map.of("account", key.asAccount()), "new hold on a closed account", payment.timeNs);
+      fail(
+          "no_hold_on_closed_account",
+          Map.of("account", key.asAccount()),
+          "new hold on a closed account",
+          payment.timeNs);
     }
   }
 
@@ -110,7 +129,11 @@ final class AccountRules extends OrderedRules {
   }
 
   private void failHold(PackedKey account, PackedKey hold, String message, long timeNs) {
-    fail("holds_end_with_account", Map.of("account", account.asAccount(), "hold", hold.asHold()), message, timeNs);
+    fail(
+        "holds_end_with_account",
+        Map.of("account", account.asAccount(), "hold", hold.asHold()),
+        message,
+        timeNs);
   }
 
   private MapState<PackedKey, Long> holds() {

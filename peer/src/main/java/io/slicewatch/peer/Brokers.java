@@ -5,16 +5,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
-
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 
-/** Three Kafka brokers on loopback, which sync two copies of a record before they acknowledge it. */
+/**
+ * Three Kafka brokers on loopback, which sync two copies of a record before they acknowledge it.
+ */
 final class Brokers {
   static final String EVENTS = "events";
   static final String VERDICTS = "verdicts";
@@ -24,12 +25,15 @@ final class Brokers {
   private Brokers() {}
 
   /** Starts them on six ports from the one given, makes the topics, and returns their addresses. */
-  static String start(Processes processes, int port, int partitions) throws IOException, InterruptedException, ExecutionException {
+  static String start(Processes processes, int port, int partitions)
+      throws IOException, InterruptedException, ExecutionException {
     String cluster = Uuid.randomUuid().toString();
     String voters = list(id -> id + "@127.0.0.1:" + (port + COUNT + id));
     for (int id = 0; id < COUNT; id++) {
       Path settings = processes.folder().resolve("broker-" + id + ".properties");
-      Files.writeString(settings, """
+      Files.writeString(
+          settings,
+          """
           process.roles=broker,controller
           node.id=%d
           controller.quorum.voters=%s
@@ -41,16 +45,44 @@ final class Brokers {
           log.retention.check.interval.ms=10000
           log.segment.bytes=268435456
           min.insync.replicas=2
-          """.formatted(id, voters, port + id, port + COUNT + id, processes.folder().resolve("broker-" + id)));
-      processes.java("format-" + id, "kafka.tools.StorageTool", "format", "-t", cluster, "-c", settings.toString()).waitFor();
-      processes.java("broker-" + id, "-Xms2g", "-Xmx2g", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "kafka.Kafka", settings.toString());
+          """
+              .formatted(
+                  id,
+                  voters,
+                  port + id,
+                  port + COUNT + id,
+                  processes.folder().resolve("broker-" + id)));
+      processes
+          .java(
+              "format-" + id,
+              "kafka.tools.StorageTool",
+              "format",
+              "-t",
+              cluster,
+              "-c",
+              settings.toString())
+          .waitFor();
+      processes.java(
+          "broker-" + id,
+          "-Xms2g",
+          "-Xmx2g",
+          "-XX:+UseParallelGC",
+          "-XX:ParallelGCThreads=2",
+          "kafka.Kafka",
+          settings.toString());
     }
     String addresses = list(id -> "127.0.0.1:" + (port + id));
     try (Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", addresses))) {
       while (admin.describeCluster().nodes().get().size() < COUNT) {
         Thread.sleep(200);
       }
-      admin.createTopics(List.of(new NewTopic(EVENTS, partitions, (short) 2), new NewTopic(VERDICTS, 1, (short) 2))).all().get();
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic(EVENTS, partitions, (short) 2),
+                  new NewTopic(VERDICTS, 1, (short) 2)))
+          .all()
+          .get();
     }
     return addresses;
   }

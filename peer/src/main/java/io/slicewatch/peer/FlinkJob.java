@@ -1,10 +1,9 @@
 package io.slicewatch.peer;
 
+import java.io.Serial;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-
-import java.io.Serial;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.serialization.AbstractDeserializationSchema;
 import org.apache.flink.api.common.serialization.SimpleStringSchema;
@@ -21,7 +20,10 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 public final class FlinkJob {
   private FlinkJob() {}
 
-  /** Takes the brokers, a folder, the sources, the partitions, the parallelism and the checkpoint interval. */
+  /**
+   * Takes the brokers, a folder, the sources, the partitions, the parallelism and the checkpoint
+   * interval.
+   */
   public static void main(String[] args) throws Exception {
     String brokers = args[0];
     int sources = Integer.parseInt(args[2]);
@@ -39,7 +41,8 @@ public final class FlinkJob {
     settings.put("heartbeat.timeout", "300s");
     settings.put("restart-strategy.type", "none");
     settings.put("rest.bind-address", "127.0.0.1");
-    StreamExecutionEnvironment flink = StreamExecutionEnvironment.getExecutionEnvironment(Configuration.fromMap(settings));
+    StreamExecutionEnvironment flink =
+        StreamExecutionEnvironment.getExecutionEnvironment(Configuration.fromMap(settings));
 
     KafkaSource<Payment> source =
         KafkaSource.<Payment>builder()
@@ -52,13 +55,20 @@ public final class FlinkJob {
             .setProperty("commit.offsets.on.checkpoint", "false")
             .build();
     WatermarkStrategy<Payment> promises = _ -> new PromiseWatermarks(sources, partitions);
-    DataStream<Payment> payments = flink.fromSource(source, promises, "events").setParallelism(partitions);
+    DataStream<Payment> payments =
+        flink.fromSource(source, promises, "events").setParallelism(partitions);
     DataStream<String> byHold =
-        payments.filter(payment -> payment.type <= Payment.RELEASE).setParallelism(partitions)
-            .keyBy(Payment::hold).transform("holds", Types.STRING, new HoldRules());
+        payments
+            .filter(payment -> payment.type <= Payment.RELEASE)
+            .setParallelism(partitions)
+            .keyBy(Payment::hold)
+            .transform("holds", Types.STRING, new HoldRules());
     DataStream<String> byAccount =
-        payments.filter(payment -> payment.type != Payment.PROMISE).setParallelism(partitions)
-            .keyBy(Payment::account).transform("accounts", Types.STRING, new AccountRules());
+        payments
+            .filter(payment -> payment.type != Payment.PROMISE)
+            .setParallelism(partitions)
+            .keyBy(Payment::account)
+            .transform("accounts", Types.STRING, new AccountRules());
     byHold.sinkTo(verdicts(brokers));
     byAccount.sinkTo(verdicts(brokers));
     flink.execute("tallyfin");
@@ -69,7 +79,11 @@ public final class FlinkJob {
         .setBootstrapServers(brokers)
         .setDeliveryGuarantee(DeliveryGuarantee.AT_LEAST_ONCE)
         .setProperty("linger.ms", "50")
-        .setRecordSerializer(KafkaRecordSerializationSchema.<String>builder().setTopic(Brokers.VERDICTS).setValueSerializationSchema(new SimpleStringSchema()).build())
+        .setRecordSerializer(
+            KafkaRecordSerializationSchema.<String>builder()
+                .setTopic(Brokers.VERDICTS)
+                .setValueSerializationSchema(new SimpleStringSchema())
+                .build())
         .build();
   }
 

@@ -1,13 +1,11 @@
 package io.slicewatch.peer;
 
+import java.io.Serial;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-
-import java.io.Serial;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.runtime.state.StateInitializationContext;
@@ -21,6 +19,7 @@ import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.operators.Triggerable;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -43,7 +42,10 @@ abstract class OrderedRules extends AbstractStreamOperator<String>
 
   @Override
   public void initializeState(StateInitializationContext context) throws Exception {
-    savedBuffer = context.getOperatorStateStore().getListState(new ListStateDescriptor<>("buffer", Payment.class));
+    savedBuffer =
+        context
+            .getOperatorStateStore()
+            .getListState(new ListStateDescriptor<>("buffer", Payment.class));
     savedBuffer.get().forEach(buffer::add);
   }
 
@@ -74,9 +76,12 @@ abstract class OrderedRules extends AbstractStreamOperator<String>
 
   @Override
   public void processWatermark(Watermark mark) throws Exception {
-    buffer.sort((a, b) -> a.timeNs != b.timeNs ? Long.compare(a.timeNs, b.timeNs) : a.source - b.source);
+    buffer.sort(
+        (a, b) -> a.timeNs != b.timeNs ? Long.compare(a.timeNs, b.timeNs) : a.source - b.source);
     int applied = 0;
-    for (; applied < buffer.size() && buffer.get(applied).timeNs <= mark.getTimestamp(); applied++) {
+    for (;
+        applied < buffer.size() && buffer.get(applied).timeNs <= mark.getTimestamp();
+        applied++) {
       Payment payment = buffer.get(applied);
       getTimeServiceManager().orElseThrow().advanceWatermark(new Watermark(payment.timeNs - 1));
       PackedKey key = keyOf(payment);
@@ -103,7 +108,20 @@ abstract class OrderedRules extends AbstractStreamOperator<String>
   final void fail(String rule, Map<String, String> binding, String message, long timeNs) {
     String id = rule + new TreeMap<>(binding) + timeNs;
     String time = Instant.EPOCH.plusNanos(timeNs).toString();
-    Map<String, Object> verdict = Map.of("id", id, "verdict", "violation", "rule", rule, "binding", binding, "message", message, "time", time);
+    Map<String, Object> verdict =
+        Map.of(
+            "id",
+            id,
+            "verdict",
+            "violation",
+            "rule",
+            rule,
+            "binding",
+            binding,
+            "message",
+            message,
+            "time",
+            time);
     output.collect(new StreamRecord<>(JsonMapper.shared().writeValueAsString(verdict)));
   }
 }

@@ -1,7 +1,6 @@
 package io.slicewatch.peer;
 
 import java.io.IOException;
-
 import java.io.Serial;
 import java.util.UUID;
 import org.apache.flink.core.memory.DataInputView;

@@ -1,10 +1,9 @@
 package io.slicewatch.peer;
 
 import java.io.IOException;
+import java.io.Serial;
 import java.nio.ByteBuffer;
 import java.util.List;
-
-import java.io.Serial;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
 import org.apache.flink.types.Value;
@@ -19,7 +18,8 @@ public final class Payment implements Value {
   static final byte REOPEN = 4;
   static final byte AUDIT = 5;
   static final byte PROMISE = 6;
-  static final List<String> TYPES = List.of("hold", "capture", "release", "close", "reopen", "audit");
+  static final List<String> TYPES =
+      List.of("hold", "capture", "release", "close", "reopen", "audit");
 
   @Serial private static final long serialVersionUID = 1;
 
@@ -51,7 +51,12 @@ public final class Payment implements Value {
 
   byte[] toBytes() {
     ByteBuffer out = ByteBuffer.allocate(BYTES).put(type).putInt(source).putLong(timeNs);
-    return out.putLong(accountHigh).putLong(accountLow).putLong(holdHigh).putLong(holdLow).putLong(amount).array();
+    return out.putLong(accountHigh)
+        .putLong(accountLow)
+        .putLong(holdHigh)
+        .putLong(holdLow)
+        .putLong(amount)
+        .array();
   }
 
   PackedKey account() {

@@ -1,14 +1,13 @@
 package io.slicewatch.peer;
 
+import io.slicewatch.bench.Part;
+import io.slicewatch.bench.Result;
 import io.slicewatch.bench.Workload;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
-
-import io.slicewatch.bench.Part;
-import io.slicewatch.bench.Result;
 import java.util.concurrent.Callable;
 import org.apache.flink.util.FileUtils;
 import picocli.CommandLine;
@@ -64,12 +63,27 @@ public final class PeerBench implements Callable<Integer> {
     Result result;
     try (Processes processes = new Processes(folder)) {
       String brokers = Brokers.start(processes, port, partitions);
-      processes.java("flink", "-Xms" + heap, "-Xmx" + heap, "-XX:+Use" + collector + "GC", "-XX:+UseCompactObjectHeaders", FlinkJob.class.getName(), brokers,
-          folder.resolve("checkpoints").toString(), "" + sources, "" + partitions, "" + parallelism, "" + checkpointSeconds);
-      Part part = new Part(workload, 0, new PeerTarget(processes, brokers, partitions), System.err::println);
+      processes.java(
+          "flink",
+          "-Xms" + heap,
+          "-Xmx" + heap,
+          "-XX:+Use" + collector + "GC",
+          "-XX:+UseCompactObjectHeaders",
+          FlinkJob.class.getName(),
+          brokers,
+          folder.resolve("checkpoints").toString(),
+          "" + sources,
+          "" + partitions,
+          "" + parallelism,
+          "" + checkpointSeconds);
+      Part part =
+          new Part(
+              workload, 0, new PeerTarget(processes, brokers, partitions), System.err::println);
       result = new Result(workload, part.play(Instant.now().plus(FLINK_START)));
     }
-    result.failures().forEach(failure -> System.err.println("FAILED: " + failure + ". See " + folder));
+    result
+        .failures()
+        .forEach(failure -> System.err.println("FAILED: " + failure + ". See " + folder));
     if (result.failures().isEmpty()) {
       FileUtils.deleteDirectory(folder.toFile());
     }

@@ -1,14 +1,13 @@
 package io.slicewatch.peer;
 
+import io.slicewatch.bench.Source;
 import io.slicewatch.bench.Target;
+import io.slicewatch.emitter.EventType;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-
-import io.slicewatch.bench.Source;
-import io.slicewatch.emitter.EventType;
-import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -30,7 +29,11 @@ final class PeerTarget implements Target {
     this.processes = processes;
     this.brokers = brokers;
     this.partitions = partitions;
-    verdicts = new KafkaConsumer<>(Map.<String, Object>of("bootstrap.servers", brokers, "auto.offset.reset", "earliest"), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    verdicts =
+        new KafkaConsumer<>(
+            Map.<String, Object>of("bootstrap.servers", brokers, "auto.offset.reset", "earliest"),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer());
     verdicts.assign(List.of(new TopicPartition(Brokers.VERDICTS, 0)));
     Thread.ofPlatform().daemon().start(this::promiseForEver);
   }

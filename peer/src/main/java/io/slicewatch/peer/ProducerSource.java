@@ -1,12 +1,11 @@
 package io.slicewatch.peer;
 
+import io.slicewatch.bench.Source;
 import io.slicewatch.emitter.EmitterStats;
+import io.slicewatch.emitter.EventType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
-
-import io.slicewatch.bench.Source;
-import io.slicewatch.emitter.EventType;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.producer.Callback;
@@ -14,11 +13,15 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** A source with its own Kafka producer. Like an emitter, it keeps to one partition and sends promises. */
+/**
+ * A source with its own Kafka producer. Like an emitter, it keeps to one partition and sends
+ * promises.
+ */
 final class ProducerSource implements Source {
   static final int LINGER_MS = 250;
 
-  private static final long EPOCH_NS = Duration.between(Instant.EPOCH, Instant.now()).toNanos() - System.nanoTime();
+  private static final long EPOCH_NS =
+      Duration.between(Instant.EPOCH, Instant.now()).toNanos() - System.nanoTime();
 
   private final KafkaProducer<byte[], byte[]> producer;
   private final int partition;
@@ -26,13 +29,25 @@ final class ProducerSource implements Source {
   private final Payment promise = new Payment();
   private final AtomicLong accepted = new AtomicLong();
   private final AtomicLong failed = new AtomicLong();
-  private final Callback counting = (_, error) -> (error == null ? accepted : failed).incrementAndGet();
+  private final Callback counting =
+      (_, error) -> (error == null ? accepted : failed).incrementAndGet();
   private long lastNs;
   private long eventNs;
   private CompletableFuture<Boolean> nextPromise = new CompletableFuture<>();
 
   ProducerSource(String brokers, int number, int partitions) {
-    Map<String, Object> settings = Map.of("bootstrap.servers", brokers, "acks", "all", "linger.ms", LINGER_MS, "batch.size", 256 << 10, "buffer.memory", 32 << 20);
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            brokers,
+            "acks",
+            "all",
+            "linger.ms",
+            LINGER_MS,
+            "batch.size",
+            256 << 10,
+            "buffer.memory",
+            32 << 20);
     producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     partition = number % partitions;
     event.source = number;

@@ -1,7 +1,6 @@
 package io.slicewatch.peer;
 
 import java.util.Arrays;
-
 import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.common.eventtime.WatermarkGenerator;
 import org.apache.flink.api.common.eventtime.WatermarkOutput;
@@ -27,6 +26,8 @@ final class PromiseWatermarks implements WatermarkGenerator<Payment> {
 
   @Override
   public void onPeriodicEmit(WatermarkOutput output) {
-    Arrays.stream(promisesNs).min().ifPresent(leastNs -> output.emitWatermark(new Watermark(leastNs)));
+    Arrays.stream(promisesNs)
+        .min()
+        .ifPresent(leastNs -> output.emitWatermark(new Watermark(leastNs)));
   }
 }

@@ -37,12 +37,12 @@ final class Intake {
   private final SourceGaps gaps;
   private final EventCursor cursor = new EventCursor();
   private byte[] scratch = new byte[0];
-  private long accepted;
 
   // The run of records that is not logged yet.
   private int runOffset;
   private int runEnd;
   private int runCount;
+  private int runLost;
   private long runFirstNs;
   private long runLastNs;
 
@@ -50,11 +50,6 @@ final class Intake {
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
-  }
-
-  /** The events taken in this term. */
-  long accepted() {
-    return accepted;
   }
 
   void take(
@@ -132,7 +127,8 @@ final class Intake {
     runLastNs = timeNs;
     if (cursor.kind() == EventCursor.Kind.EVENT) {
       declared.taken[schema]++;
-      accepted++;
+    } else {
+      runLost++;
     }
   }
 
@@ -149,7 +145,11 @@ final class Intake {
       offset = 0;
     }
     draft.events(source.ref(), source.nextSequence, runCount, runLastNs, bytes, offset, length);
+    if (runLost > 0) {
+      draft.note(new Note.Lost(runLost));
+    }
     runCount = 0;
+    runLost = 0;
   }
 
   /** Copies the run with its first time in full, as a block needs it, and gives its length. */

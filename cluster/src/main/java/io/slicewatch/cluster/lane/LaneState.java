@@ -29,6 +29,7 @@ final class LaneState implements RecordSink {
   record Head(
       int version,
       int nextRef,
+      long accepted,
       long greatestNs,
       LaneFrontier frontier,
       Map<String, Long> firstUseNs,
@@ -59,6 +60,7 @@ final class LaneState implements RecordSink {
   private LaneFrontier frontier;
   private int nextRef;
   private int openSources;
+  private long accepted;
   private long greatestNs;
   private long offset;
 
@@ -148,6 +150,11 @@ final class LaneState implements RecordSink {
     return firstUseNs;
   }
 
+  /** The events in the log since the lane began. */
+  long accepted() {
+    return accepted;
+  }
+
   int nextRef() {
     return nextRef;
   }
@@ -171,6 +178,7 @@ final class LaneState implements RecordSink {
       int ref, long firstSequence, int count, long lastNs, byte[] bytes, int from, int length) {
     Source source = source(ref);
     source.nextSequence = firstSequence + count;
+    accepted += count;
     source.lastNs = lastNs;
     greatestNs = Math.max(greatestNs, lastNs);
   }
@@ -220,6 +228,7 @@ final class LaneState implements RecordSink {
               standing.gapId(),
               standing.sinceNs(),
               offset);
+      case Note.Lost lost -> accepted -= lost.records();
       case Note.TypeUsed used -> firstUseNs.merge(used.type(), used.firstNs(), Math::min);
     }
   }
@@ -271,6 +280,7 @@ final class LaneState implements RecordSink {
     return new Head(
         HEAD_VERSION,
         nextRef,
+        accepted,
         greatestNs,
         frontier,
         firstUseNs,
@@ -281,6 +291,7 @@ final class LaneState implements RecordSink {
   private static LaneState of(Head head) {
     LaneState state = new LaneState(0);
     state.nextRef = head.nextRef();
+    state.accepted = head.accepted();
     state.greatestNs = head.greatestNs();
     state.frontier = head.frontier();
     state.firstUseNs.putAll(head.firstUseNs());

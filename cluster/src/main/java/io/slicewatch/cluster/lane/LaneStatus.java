@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A lane as its primary sees it. Counts of events start again with each primary.
+ * A lane as its primary sees it. Counts by type and of frames start again with each primary.
  *
  * @param waitsForNewcomers whether the frontier stands still, briefly, after an outage
  * @param acceptedByType has every type that a source declares, whether or not a rule uses it

@@ -7,7 +7,7 @@ import java.util.List;
 sealed interface Note {
   /** Every kind. The order is stored. */
   List<Class<? extends Note>> KINDS =
-      List.of(Opened.class, Skipped.class, Standing.class, TypeUsed.class);
+      List.of(Opened.class, Skipped.class, Standing.class, TypeUsed.class, Lost.class);
 
   /**
    * A source's first contact.
@@ -29,6 +29,9 @@ sealed interface Note {
 
   /** The earliest time so far of an event of this type. */
   record TypeUsed(String type, long firstNs) implements Note {}
+
+  /** How many of the records in the block before this are of lost events. */
+  record Lost(int records) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -78,6 +78,7 @@ final class Primary implements ClientListener {
     this.map = map;
     this.lane = lane;
     this.committed = committed;
+    this.reportedEvents = committed.accepted();
     boolean newLane = log.committedEnd() == 0;
     draft = new Draft(log, committed);
     gaps = new SourceGaps(draft, clock, context.random());
@@ -233,13 +234,13 @@ final class Primary implements ClientListener {
 
   private void reportLoad() {
     double seconds = REPORT_NS / 1e9;
-    long events = intake.accepted() - reportedEvents;
+    long events = committed.accepted() - reportedEvents;
     // A lane shares its thread, so its cost is estimated from what it has handled.
     double cores = (events * EVENT_COST_NS + frames * FRAME_COST_NS) / (double) REPORT_NS;
     context.send(
         Address.agent(context.self().node()),
         new LaneLoad(lane, cores, events / seconds, connections));
-    reportedEvents = intake.accepted();
+    reportedEvents = committed.accepted();
     frames = 0;
   }
 
@@ -260,7 +261,7 @@ final class Primary implements ClientListener {
         watch.waitsForNewcomers(),
         state.openSources(),
         connections,
-        intake.accepted(),
+        committed.accepted(),
         byType,
         refused,
         heldBackFrames,
