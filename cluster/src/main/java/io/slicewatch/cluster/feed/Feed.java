@@ -33,9 +33,13 @@ import org.jspecify.annotations.Nullable;
  * long as it has worked, so that the lane's own work is never starved.
  */
 public final class Feed {
-  private static final int DELIVERY_BYTES = 2 << 20;
+  /** A delivery is routed inside the processor's cache, unless that would make its batches tiny. */
+  private static final int MIN_DELIVERY_BYTES = 512 << 10;
+
+  private static final int MAX_DELIVERY_BYTES = 4 << 20;
+  private static final int DELIVERY_BYTES_PER_SUBSCRIBER = 8 << 10;
   private static final int READ_BYTES = 2 << 20;
-  private static final long MAX_RECENT_BYTES = 48 << 20;
+  private static final long MAX_RECENT_BYTES = 12 << 20;
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long TAKEN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -220,9 +224,14 @@ public final class Feed {
     Long nextGroup = groups.higherKey(fromOffset);
     long limit =
         Math.min(available.size(), nextGroup == null ? Long.MAX_VALUE : nextGroup - fromOffset);
+    long maxBytes =
+        Math.clamp(
+            (long) DELIVERY_BYTES_PER_SUBSCRIBER * subscribers.all().size(),
+            MIN_DELIVERY_BYTES,
+            MAX_DELIVERY_BYTES);
     int count = 0;
     long bytes = 0;
-    while (count < limit && bytes < DELIVERY_BYTES) {
+    while (count < limit && bytes < maxBytes) {
       bytes += available.get(count++).length;
     }
     Map<Integer, Map<PositionRange, List<Subscriber>>> byChange = new TreeMap<>();

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** The end of a lane's log, in memory, for subscribers that are a moment behind. */
 final class RecentEntries {
-  private static final int MAX_ENTRIES = 256;
+  private static final int MAX_ENTRIES = 32;
 
   private final List<byte[]> entries = new ArrayList<>();
   private final long maxBytes;

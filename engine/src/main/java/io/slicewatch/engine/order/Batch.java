@@ -3,7 +3,6 @@ package io.slicewatch.engine.order;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.wire.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -23,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * times    8 bytes an event
  * starts   4 bytes an event and one more: where each row starts, and where the notices do
  * types    2 bytes an event
- * rows     source (3), flags (1), sequence (varint), [original time (8)], [trace ID (16)], fields
+ * rows     source (3), flags (1), sequence (1 to 8), [original time (8)], [trace ID (16)], fields
  * notices  each a varint length and an encoded {@link GapNotice}
  * names    see {@link SourceNames}
+ * padding  8 bytes, so that any sequence number can be read as a whole word
  * </pre>
  */
 final class Batch {
@@ -40,7 +40,10 @@ final class Batch {
   /** A flag beside {@link EventBlock#LOST} and {@link EventBlock#LATE}. */
   static final int TRACED = 4;
 
-  private static final int CACHE_LINE_BYTES = 64;
+  /** The top three bits of the flags say how many high bytes of the sequence are left out. */
+  static final int SEQUENCE_SHIFT = 29;
+
+  private static final int FLAGS = EventBlock.LOST | EventBlock.LATE | TRACED;
 
   static final int SOURCE_BITS = 24;
   static final int SOURCE_MASK = (1 << SOURCE_BITS) - 1;
@@ -59,9 +62,6 @@ final class Batch {
 
   /** Where the last window ended, which is nearly always where the next one starts. */
   private int lastEnd;
-
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
-  private int touched;
 
   /** Without {@code refs}, rows carry this process's own numbers for their sources. */
   Batch(byte[] bytes, @Nullable SourceRefs refs) {
@@ -108,17 +108,14 @@ final class Batch {
     return low;
   }
 
-  /**
-   * Brings some events into the cache. They arrived long ago, and reading them here in a row costs
-   * a fraction of one miss for each in the trace's order.
-   */
-  void willRead(int first, int end) {
-    lastEnd = end;
-    int sum = 0;
-    for (int at = rowStart(first), limit = rowStart(end); at < limit; at += CACHE_LINE_BYTES) {
-      sum += bytes[at];
-    }
-    touched = sum + (first < end ? type(first) : 0);
+  /** Notes where a window ended. */
+  void endedAt(int event) {
+    lastEnd = event;
+  }
+
+  /** Reads both ends of a row, which brings it into the cache. */
+  int touch(int event) {
+    return bytes[rowStart(event)] + bytes[rowStart(event + 1)] + type(event);
   }
 
   int type(int event) {
@@ -134,7 +131,12 @@ final class Batch {
   }
 
   long sequence(int event) {
-    return Varints.read(bytes, rowStart(event) + Integer.BYTES);
+    int at = rowStart(event);
+    return sequenceAt(at + Integer.BYTES, (int) INT.get(bytes, at) >>> SEQUENCE_SHIFT);
+  }
+
+  private long sequenceAt(int at, int bytesLeftOut) {
+    return (long) LONG.get(bytes, at) & (-1L >>> (Byte.SIZE * bytesLeftOut));
   }
 
   private int sourceIn(int sourceAndFlags) {
@@ -146,9 +148,10 @@ final class Batch {
   void addTo(EventBlock block, int event, long timeNs) {
     int at = rowStart(event);
     int sourceAndFlags = (int) INT.get(bytes, at);
-    long sequence = Varints.read(bytes, at + Integer.BYTES);
-    at += Integer.BYTES + Varints.size(sequence);
-    int flags = sourceAndFlags >>> SOURCE_BITS;
+    int bytesLeftOut = sourceAndFlags >>> SEQUENCE_SHIFT;
+    long sequence = sequenceAt(at + Integer.BYTES, bytesLeftOut);
+    at += Integer.BYTES + Long.BYTES - bytesLeftOut;
+    int flags = (sourceAndFlags >>> SOURCE_BITS) & FLAGS;
     int traceAt = at + ((flags & EventBlock.LATE) != 0 ? Long.BYTES : 0);
     int fieldsAt = traceAt + ((flags & TRACED) != 0 ? EventBlock.TRACE_ID_BYTES : 0);
     int added = block.add(type(event), timeNs, sourceIn(sourceAndFlags), sequence, bytes, fieldsAt);
@@ -182,6 +185,6 @@ final class Batch {
 
   ByteReader names() {
     int start = (int) INT.get(bytes, NAMES_AT);
-    return new ByteReader(bytes, start, bytes.length - start);
+    return new ByteReader(bytes, start, bytes.length - Long.BYTES - start);
   }
 }

@@ -6,13 +6,12 @@ import static io.slicewatch.engine.order.Batch.LONG;
 
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.wire.Varints;
 import java.util.Arrays;
 
 /** Encodes each event once, and then builds a {@link Batch} from any selection of them. */
 final class BatchWriter {
   private static final int MAX_ROW_HEAD_BYTES =
-      Integer.BYTES + Varints.MAX_BYTES + Long.BYTES + EventBlock.TRACE_ID_BYTES;
+      Integer.BYTES + Long.BYTES + Long.BYTES + EventBlock.TRACE_ID_BYTES;
 
   private long[] timesNs = new long[64];
   private char[] types = new char[64];
@@ -36,8 +35,11 @@ final class BatchWriter {
       int traceOffset) {
     int at = open(type, timeNs, source, MAX_ROW_HEAD_BYTES + length);
     int allFlags = traceOffset < 0 ? flags : flags | Batch.TRACED;
-    INT.set(rows, at, source | allFlags << Batch.SOURCE_BITS);
-    at = Varints.write(sequence, rows, at + Integer.BYTES);
+    int bytesLeftOut = Long.numberOfLeadingZeros(sequence | 1) / Byte.SIZE;
+    INT.set(
+        rows, at, source | allFlags << Batch.SOURCE_BITS | bytesLeftOut << Batch.SEQUENCE_SHIFT);
+    LONG.set(rows, at + Integer.BYTES, sequence);
+    at += Integer.BYTES + Long.BYTES - bytesLeftOut;
     if ((flags & EventBlock.LATE) != 0) {
       LONG.set(rows, at, originalNs);
       at += Long.BYTES;
@@ -105,7 +107,7 @@ final class BatchWriter {
     int startsAt = Batch.startsAt(selected);
     int typesAt = Batch.typesAt(selected);
     int at = typesAt + selected * Character.BYTES;
-    byte[] batch = new byte[at + rowBytes + notices.size() + names.size()];
+    byte[] batch = new byte[at + rowBytes + notices.size() + names.size() + Long.BYTES];
     for (int i = 0; i < selected; i++) {
       int event = (int) sorted.ref(i);
       LONG.set(batch, Batch.HEADER_BYTES + i * Long.BYTES, sorted.timeNs(i));

@@ -183,16 +183,13 @@ public final class Inbox {
 
   /** Applies the window from a rank up to a time, and returns the rank after that. */
   private int applyEvents(TraceSink sink, BitSet rules, int from, long untilNs) {
-    int rank = from;
-    while (rank < window.size() && window.timeNs(rank) <= untilNs) {
-      int end = Math.min(window.size(), rank + BLOCK_EVENTS);
-      for (; rank < end && window.timeNs(rank) <= untilNs; rank++) {
-        window.batch(rank).addTo(block, window.event(rank), window.timeNs(rank));
-      }
+    int end = window.firstAfter(untilNs, from);
+    for (int rank = from; rank < end; rank += BLOCK_EVENTS) {
+      window.fill(block, rank, Math.min(end, rank + BLOCK_EVENTS));
       sink.apply(block, rules);
       block.clear();
     }
-    return rank;
+    return end;
   }
 
   /** For each event type, the least cut of the rules that use it. */

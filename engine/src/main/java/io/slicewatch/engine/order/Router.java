@@ -28,15 +28,16 @@ public final class Router {
     final BitSet toldByDefault = new BitSet();
     int[] events = new int[16];
     int size;
+    int last = -1;
 
     void add(int event) {
-      if (size > 0 && events[size - 1] == event) {
-        return;
-      }
       if (size == events.length) {
         events = Arrays.copyOf(events, size * 2);
       }
-      events[size++] = event;
+      // No branch: whether two routes meet in one range cannot be predicted.
+      events[size] = event;
+      size += (last - event) >>> 31;
+      last = event;
     }
   }
 
@@ -147,16 +148,18 @@ public final class Router {
       return null;
     }
     newNames.clear();
-    for (BitSet known : told) {
-      for (int i = 0; i < selection.size; i++) {
-        int source = writer.source(selection.events[i]);
-        if (!known.get(source)) {
-          names.write(source, newNames);
-          told.forEach(each -> each.set(source));
-        }
+    told.forEach(known -> nameSources(selection, known, told));
+    return writer.build(selection.events, selection.size, notices, newNames);
+  }
+
+  private void nameSources(Selection selection, BitSet known, List<BitSet> told) {
+    for (int i = 0; i < selection.size; i++) {
+      int source = writer.source(selection.events[i]);
+      if (!known.get(source)) {
+        names.write(source, newNames);
+        told.forEach(each -> each.set(source));
       }
     }
-    return writer.build(selection.events, selection.size, notices, newNames);
   }
 
   /** Forgets what has been routed. */
@@ -165,6 +168,7 @@ public final class Router {
     notices.clear();
     for (Selection selection : selections) {
       selection.size = 0;
+      selection.last = -1;
     }
   }
 }

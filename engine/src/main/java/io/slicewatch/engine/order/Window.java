@@ -1,8 +1,8 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Window {
   private final Sources sources;
-  private final List<Batch> batches = new ArrayList<>();
+  private Batch[] batches = new Batch[16];
+  private int batchCount;
 
   /** A reference has the index in {@link #batches} in its high half, and the event's in its low. */
   private final TimeSort events = new TimeSort(this::compareTie);
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+  private int touched;
 
   Window(Sources sources) {
     this.sources = sources;
@@ -29,16 +33,18 @@ final class Window {
     if (batch.maxNs <= afterNs || batch.minNs > untilNs) {
       return;
     }
-    long ref = (long) batches.size() << 32;
-    batches.add(batch);
-    int first = batch.firstAfter(afterNs);
-    int event = first;
+    if (batchCount == batches.length) {
+      batches = Arrays.copyOf(batches, batchCount * 2);
+    }
+    long ref = (long) batchCount << 32;
+    batches[batchCount++] = batch;
+    int event = batch.firstAfter(afterNs);
     for (long timeNs; event < batch.count && (timeNs = batch.timeNs(event)) <= untilNs; event++) {
       if (afterNsByType == null || timeNs > afterNsByType[batch.type(event)]) {
         events.add(timeNs, ref | event);
       }
     }
-    batch.willRead(first, event);
+    batch.endedAt(event);
   }
 
   void sort() {
@@ -62,13 +68,41 @@ final class Window {
     return (int) events.ref(rank);
   }
 
+  /**
+   * Appends the events from one rank up to another to a block. They arrived long ago, so a first
+   * loop with nothing else in it lets their cache misses overlap.
+   */
+  void fill(EventBlock block, int from, int to) {
+    int sum = 0;
+    for (int rank = from; rank < to; rank++) {
+      sum += batch(rank).touch(event(rank));
+    }
+    touched = sum;
+    for (int rank = from; rank < to; rank++) {
+      batch(rank).addTo(block, event(rank), timeNs(rank));
+    }
+  }
+
+  /** The rank of the first event after a time, searching from a rank. */
+  int firstAfter(long timeNs, int from) {
+    if (from == size() || timeNs(size() - 1) <= timeNs) {
+      return size();
+    }
+    int rank = from;
+    while (timeNs(rank) <= timeNs) {
+      rank++;
+    }
+    return rank;
+  }
+
   void clear() {
-    batches.clear();
+    Arrays.fill(batches, 0, batchCount, null);
+    batchCount = 0;
     events.clear();
   }
 
   private Batch batchOf(long ref) {
-    return batches.get((int) (ref >>> 32));
+    return batches[(int) (ref >>> 32)];
   }
 
   private int compareTie(long ref, long other) {
