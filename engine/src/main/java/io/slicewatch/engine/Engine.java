@@ -1,6 +1,7 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
@@ -40,6 +41,9 @@ public interface Engine extends Instances, AutoCloseable {
   void advance(BitSet rules, long timeNs);
 
   long cutNs(int rule);
+
+  /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
+  Rehearsal rehearse(int rule);
 
   /** Moves to the program for a longer history, or for the same one with its last time fixed. */
   void setProgram(Program program);

@@ -1,6 +1,7 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.rules.program.Route;
 
 /**
@@ -48,6 +49,9 @@ public interface GapHooks {
 
   /** The rule's cut has moved to this time. Its timers have fired. */
   void advanced(int rule, long timeNs);
+
+  /** See {@link Engine#rehearse}. */
+  Rehearsal rehearse(int rule);
 
   /** Returns what a snapshot of part of the engine's range must carry. */
   byte[] snapshot(PositionRange part);

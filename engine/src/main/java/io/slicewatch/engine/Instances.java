@@ -2,6 +2,7 @@ package io.slicewatch.engine;
 
 import io.slicewatch.rules.program.Program;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ public interface Instances {
    */
   void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor);
 
-  /** Visits every instance whose deadline is at or before a time, in no fixed order. */
-  void forEachDue(int rule, long untilNs, Consumer<Instance> visitor);
+  /**
+   * Visits the instances in some states with deadlines in (afterNs, untilNs], in no fixed order.
+   */
+  void forEachDue(
+      int rule, long afterNs, long untilNs, IntPredicate states, Consumer<Instance> visitor);
 }

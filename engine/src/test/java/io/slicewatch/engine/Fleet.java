@@ -32,7 +32,7 @@ public final class Fleet {
   private final BitSet allRules = new BitSet();
   private final EventBlock block;
   private int caseLimit = AMPLE_CASES;
-  private long bytesAtEnd;
+  private final List<Doubts> doubts = new ArrayList<>();
 
   private Fleet(Program program, @Nullable RandomGenerator random) {
     this.program = program;
@@ -68,16 +68,16 @@ public final class Fleet {
       give(input);
     }
     advance(untilNs);
-    bytesAtEnd = engines.stream().mapToLong(Engine::bytes).sum();
+
     engines.forEach(Engine::close);
     return verdicts.values().stream()
         .sorted(Comparator.comparingLong(Verdict::timeNs).thenComparing(Verdict::id))
         .toList();
   }
 
-  /** The memory that the engines held when {@link #run} ended. */
-  public long bytesAtEnd() {
-    return bytesAtEnd;
+  /** The memory that doubt took when {@link #run} ended, for a {@link #plain} fleet. */
+  public long doubtBytesAtEnd() {
+    return doubts.getLast().bytes();
   }
 
   public static Finding finding(Verdict v) {
@@ -168,7 +168,10 @@ public final class Fleet {
         sources,
         this::take,
         familySize,
-        (engine, sink) -> new Doubts(engine, sink, caseLimit));
+        (engine, sink) -> {
+          doubts.add(new Doubts(engine, sink, caseLimit));
+          return doubts.getLast();
+        });
   }
 
   private void take(Verdict verdict) {

@@ -40,6 +40,7 @@ final class Checker {
   private final Intake intake;
   private final TwinDigests digests;
   private final LoadSample sample;
+  private final Scouting scouting;
   private Context.@Nullable Timer turn;
   private long lagNs;
   private boolean turnedAtEnd;
@@ -49,6 +50,7 @@ final class Checker {
     this.home = home;
     this.digests = digests;
     this.sample = sample;
+    this.scouting = new Scouting(home);
     this.parts = new Parts(home, state.stream().map(Part::engine).toList());
     Map<Integer, Long> offsets = new TreeMap<>(state.getFirst().offsets());
     for (Part part : state) {
@@ -65,6 +67,7 @@ final class Checker {
   void mapChanged() {
     parts.setProgram(home.program());
     intake.mapChanged();
+    scouting.mapChanged();
   }
 
   private void turnAfter(long delayNs) {
@@ -79,6 +82,7 @@ final class Checker {
     long[] beforeNs = new long[home.program().rules().size()];
     Arrays.setAll(beforeNs, parts::cutNs);
     boolean merging = false;
+    boolean scouts = false;
     if (home.publisher.isFull()) {
       turnAfter(FULL_WAIT_NS);
     } else {
@@ -87,9 +91,10 @@ final class Checker {
         intake.inbox().advance(new Watched(engine), rule -> stopNs(engine, rule, frontiers, few));
       }
       merging = parts.merge();
+      scouts = scouting.turn(parts, intake.inbox(), frontiers);
       home.publisher.flush();
     }
-    boolean more = merging;
+    boolean more = merging || scouts;
     long progressNs = Long.MAX_VALUE;
     lagNs = 0;
     turnedAtEnd = intake.isAtEnd();

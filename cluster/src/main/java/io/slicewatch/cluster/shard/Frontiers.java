@@ -6,6 +6,7 @@ import io.slicewatch.rules.program.Route;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Each rule's frontier: the least over the lanes, and over the event types that it uses. */
@@ -14,6 +15,7 @@ final class Frontiers {
   record Wait(int lane, String type, long frontierNs) {}
 
   private final Map<Integer, Wait> waitByRule = new HashMap<>();
+  private final Map<String, Long> overdue = new TreeMap<>();
   private long commonNs = Long.MAX_VALUE;
 
   Frontiers(Program program, Collection<LaneInput> lanes) {
@@ -26,6 +28,9 @@ final class Frontiers {
   }
 
   private void hold(Program program, Wait wait) {
+    if (wait.frontierNs < commonNs) {
+      overdue.merge(wait.type, wait.frontierNs, Math::min);
+    }
     for (EventType type : program.typesNamed(wait.type)) {
       for (Route route : type.routes()) {
         int rule = route.rule().index();
@@ -39,6 +44,11 @@ final class Frontiers {
   /** The frontier of the rules that wait for no overdue source. */
   long commonNs() {
     return commonNs;
+  }
+
+  /** The event types whose frontier is before the common one. */
+  Map<String, Long> overdue() {
+    return overdue;
   }
 
   long ofRule(int rule) {

@@ -6,7 +6,6 @@ import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,8 +187,7 @@ final class Case {
 
   private void fire(Timeline timeline, long deadlineNs, TimerListener listener) {
     drift(timeline, deadlineNs);
-    Outcome outcome =
-        take(new Step(shape, Step.TIMER, Map.of(), Value.of(deadlineNs), false), true);
+    Outcome outcome = take(Step.deadline(shape, deadlineNs), true);
     nextNs = deadlineNs + 1;
     listener.fired(this, outcome, deadlineNs);
   }
@@ -226,7 +224,9 @@ final class Case {
   }
 
   private Outcome attempt(Step step, int level) {
-    return new Outcome(moves(step, base, level).getFirst(), moves(step, possible, level));
+    List<Move> inRows = moves(step, base, level);
+    boolean isSame = Arrays.equals(base, 0, level + 1, possible, 0, level + 1);
+    return new Outcome(inRows.getFirst(), isSame ? inRows : moves(step, possible, level));
   }
 
   private static List<Move> moves(Step step, Belief[] chain, int level) {

@@ -216,6 +216,17 @@ public final class Doubts implements GapHooks {
     }
   }
 
+  @Override
+  public Rehearsal rehearse(int rule) {
+    return new Rehearsal(
+        engine,
+        engine.program().rule(rule),
+        () -> {
+          Tracker tracker = find(rule);
+          return tracker == null ? null : tracker.cases;
+        });
+  }
+
   private @Nullable Tracker find(int rule) {
     Tracker tracker = trackers.get(rule);
     if (tracker != null) {

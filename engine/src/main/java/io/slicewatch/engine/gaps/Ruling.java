@@ -3,6 +3,7 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,15 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
         rowFails ? anyFailure != null || !reported : !reported && !outcome.inRow().overflows();
     return new Ruling(
         isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false), saving);
+  }
+
+  /** Whether the message is the very one that the engine's row gives. */
+  boolean isMessageExact(Outcome outcome) {
+    Move inRow = outcome.inRow();
+    return inRow.fails()
+        && outcome.moves().stream()
+            .allMatch(
+                other -> other.failsLike(inRow) && Arrays.equals(other.message(), inRow.message()));
   }
 
   /** Shows as {@code ?} each value on which the worlds differ. */

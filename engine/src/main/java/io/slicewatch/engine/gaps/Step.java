@@ -29,6 +29,10 @@ record Step(
     RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, boolean repeats) {
   static final int TIMER = -1;
 
+  static Step deadline(RuleShape shape, long deadlineNs) {
+    return new Step(shape, TIMER, Map.of(), Value.of(deadlineNs), false);
+  }
+
   /** The step of an event, which has only its keys if it was dropped. */
   static Step of(RuleShape shape, Route route, EventBlock block, int event) {
     EventType type = route.type();

@@ -212,6 +212,13 @@ final class Timeline {
     return lastNs;
   }
 
+  /** Returns a timeline with these windows and no gaps. */
+  Timeline windowsOnly() {
+    Timeline copy = new Timeline();
+    copy.windows.addAll(windows);
+    return copy;
+  }
+
   void forgetWindows() {
     windows.clear();
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tracker {
   final Judge judge;
-  private final Cases cases;
+  final Cases cases;
   private final Timeline timeline;
   private final Presumption presumption;
 

@@ -41,6 +41,17 @@ public final class Inbox {
 
   private static final int BLOCK_EVENTS = 256;
 
+  /** Reads ahead of the frontiers, so that input may arrive for times that it has passed. */
+  public interface Latecomers {
+    long passedNs();
+
+    /** Takes, in no order, new events of which some may be at or before {@link #passedNs}. */
+    void take(EventBlock events);
+
+    /** Takes every new notice. */
+    void take(GapNotice notice);
+  }
+
   /** Rules with the same cut and frontier. */
   private record Cohort(long cutNs, long frontierNs) {
     static final Comparator<Cohort> LEADERS_FIRST =
@@ -61,6 +72,7 @@ public final class Inbox {
   private final List<GapNotice> notices = new ArrayList<>();
   private Consumer<GapNotice> arrivals = _ -> {};
   private Program program;
+  private @Nullable Latecomers latecomers;
   private boolean noticesSorted = true;
 
   /** With no {@code spill}, the caller must bound what it adds ahead of the frontiers. */
@@ -102,6 +114,9 @@ public final class Inbox {
     for (GapNotice notice : batch.notices()) {
       notices.add(notice);
       arrivals.accept(notice);
+      if (latecomers != null) {
+        latecomers.take(notice);
+      }
       noticesSorted = false;
       maxNs = Math.max(maxNs, notice.atNs());
     }
@@ -110,8 +125,26 @@ public final class Inbox {
     }
     if (batch.count > 0) {
       held.add(batch);
+      if (latecomers != null && batch.minNs <= latecomers.passedNs()) {
+        show(batch, latecomers);
+      }
     }
     return batch.count;
+  }
+
+  /** Sets who is shown new input that it has already read past, or nobody. */
+  public void setLatecomers(@Nullable Latecomers reader) {
+    latecomers = reader;
+  }
+
+  private void show(Batch batch, Latecomers reader) {
+    for (int event = 0; event < batch.count; event++) {
+      batch.addTo(block, event, batch.timeNs(event));
+      if (block.isFull() || event == batch.count - 1) {
+        reader.take(block);
+        block.clear();
+      }
+    }
   }
 
   /**

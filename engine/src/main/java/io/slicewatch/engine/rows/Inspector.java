@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +59,15 @@ final class Inspector {
     }
   }
 
-  void forEachDue(RuleRun run, long untilNs, Consumer<Instance> visitor) {
+  void forEachDue(
+      RuleRun run, long afterNs, long untilNs, IntPredicate states, Consumer<Instance> visitor) {
     run.timers.forEachDue(
         untilNs,
         due -> {
           switch (due) {
-            case RowPage page -> visitDue(page, untilNs, visitor);
+            case RowPage page when page.sorted && page.lastDeadlineNs <= afterNs -> {}
+            case RowPage page -> visitDue(page, afterNs, untilNs, states, visitor);
+            case Group group when group.dueNs <= afterNs || !states.test(group.move.state) -> {}
             case Group group -> {
               Kin kin = group.family.kin;
               kin.forEachFrom(group.head, ref -> visitor.accept(instance(kin.table, ref)));
@@ -159,13 +163,18 @@ final class Inspector {
         });
   }
 
-  private void visitDue(RowPage page, long untilNs, Consumer<Instance> visitor) {
+  private void visitDue(
+      RowPage page, long afterNs, long untilNs, IntPredicate states, Consumer<Instance> visitor) {
     Table table = page.table;
     table.forEachRow(
         page,
         ref -> {
           long address = store.address(ref);
-          if (table.movedGroup(address) == null && table.layout.deadlineNs(address) <= untilNs) {
+          long deadlineNs = table.layout.deadlineNs(address);
+          if (afterNs < deadlineNs
+              && deadlineNs <= untilNs
+              && table.movedGroup(address) == null
+              && states.test(table.state(address))) {
             visitor.accept(instance(table, ref));
           }
         });

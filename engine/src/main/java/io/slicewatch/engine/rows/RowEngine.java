@@ -16,6 +16,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.Timer;
@@ -26,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -312,12 +314,18 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public void forEachDue(int rule, long untilNs, Consumer<Instance> visitor) {
+  public void forEachDue(
+      int rule, long afterNs, long untilNs, IntPredicate states, Consumer<Instance> visitor) {
     requireOpen();
     RuleRun run = runs[rule];
     if (run != null) {
-      inspector.forEachDue(run, untilNs, visitor);
+      inspector.forEachDue(run, afterNs, untilNs, states, visitor);
     }
+  }
+
+  @Override
+  public Rehearsal rehearse(int rule) {
+    return watchers.hooks.rehearse(rule);
   }
 
   @Override

@@ -1,0 +1,58 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.engine.scout.Scout;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a copy's {@link Scout}, and starts it afresh when what it has read is no longer good.
+ *
+ * <p>Only one copy of a range scouts. While that one is failing, alerts wait for overdue sources as
+ * they would with no scout.
+ */
+final class Scouting {
+  /** Scouts may take this part of a node's memory, which is a quarter of its heap. */
+  private static final int MEMORY_PARTS = 16;
+
+  private final Home home;
+  private @Nullable Scout scout;
+  private @Nullable Inbox inbox;
+  private boolean isChosen;
+  private long maxBytes;
+
+  Scouting(Home home) {
+    this.home = home;
+    mapChanged();
+  }
+
+  void mapChanged() {
+    long copies = home.map().shards().stream().filter(c -> c.node() == home.copy.node()).count();
+    maxBytes = home.services.memoryBytes() / MEMORY_PARTS / Math.max(1, copies / 2);
+    Stream<ShardCopy> me = home.map().shards().stream().filter(c -> c.id() == home.copy.id());
+    isChosen =
+        Stream.concat(me, home.twins().stream())
+            .filter(ShardCopy::live)
+            .min(Comparator.comparingLong(copy -> copy.id() * 0x9E37_79B9_7F4A_7C15L))
+            .filter(copy -> copy.id() == home.copy.id())
+            .isPresent();
+  }
+
+  /** Looks a little further ahead of the stalled rules, and tells whether there is more to do. */
+  boolean turn(Parts parts, Inbox current, Frontiers frontiers) {
+    boolean mayScout = isChosen && parts.isWhole();
+    if (scout != null && !(mayScout && current.equals(inbox) && scout.serves(parts.whole()))) {
+      scout = null;
+      current.setLatecomers(null);
+    }
+    if (scout == null && mayScout) {
+      scout = new Scout(parts.whole(), home::publish, Scout.PATIENCE_NS);
+      inbox = current;
+      current.setLatecomers(scout);
+    }
+    return scout != null
+        && scout.advance(current, frontiers.commonNs(), frontiers.overdue(), maxBytes);
+  }
+}

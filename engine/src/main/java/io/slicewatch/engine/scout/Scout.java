@@ -1,0 +1,119 @@
+package io.slicewatch.engine.scout;
+
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Reports, while a rule waits for an overdue source, the violations that the source cannot change.
+ * The engine reaches each of them later, with the same ID.
+ *
+ * <p>The scout has no instances of its own. It reads the inbox ahead of the engine and threads the
+ * events by binding. When a step could fail, it replays that one binding from the engine's row, and
+ * only if that does fail does it reason about what the overdue sources could still send. A copy of
+ * the rows would go stale as soon as the source returned and the engine moved. A list of events
+ * does not: the returned events join it, and each replay starts from wherever the engine is.
+ *
+ * <p>It only reads the engine, and it may skip anything, so giving up is always safe.
+ */
+public final class Scout implements Inbox.Latecomers {
+  /** Waiting this long for a source still leaves an alert inside two seconds, and costs nothing. */
+  public static final long PATIENCE_NS = 1_150_000_000;
+
+  private final Engine engine;
+  private final Program program;
+  private final VerdictSink sink;
+  private final long patienceNs;
+  private final List<Expedition> expeditions = new ArrayList<>();
+
+  /** The rules that have had an expedition since the engine was last caught up with them. */
+  private final BitSet stalled = new BitSet();
+
+  /** Makes a scout for an engine's present program. It is of no use after that changes. */
+  public Scout(Engine engine, VerdictSink sink, long patienceNs) {
+    this.engine = engine;
+    this.program = engine.program();
+    this.sink = sink;
+    this.patienceNs = patienceNs;
+  }
+
+  /** Whether this was made for an engine, as it is now. */
+  public boolean serves(Engine other) {
+    return engine.equals(other) && program.equals(other.program());
+  }
+
+  /**
+   * Does a little work between two of the engine's turns, and tells whether there is more.
+   *
+   * @param commonNs the time up to which the inbox has all but the overdue sources' events
+   * @param overdue the event types with an earlier frontier than that
+   * @param maxBytes past this it gives up until the engine has caught up
+   */
+  public boolean advance(Inbox inbox, long commonNs, Map<String, Long> overdue, long maxBytes) {
+    for (int rule = stalled.nextSetBit(0); rule >= 0; rule = stalled.nextSetBit(rule + 1)) {
+      stalled.set(rule, engine.cutNs(rule) < commonNs - patienceNs / 2);
+    }
+    expeditions.removeIf(expedition -> expedition.leave(rule -> !stalled.get(rule)));
+    setOut(commonNs, overdue);
+    while (!expeditions.isEmpty() && bytes() > maxBytes) {
+      expeditions.removeFirst();
+    }
+    boolean more = false;
+    for (Expedition expedition : expeditions) {
+      more |= expedition.readAhead(inbox, commonNs, overdue, patienceNs);
+    }
+    return more;
+  }
+
+  private void setOut(long commonNs, Map<String, Long> overdue) {
+    Map<Long, List<Integer>> rulesByCut = new TreeMap<>();
+    overdue.forEach((name, frontierNs) -> {
+      for (EventType type :
+          commonNs - frontierNs > patienceNs ? program.typesNamed(name) : List.<EventType>of()) {
+        for (Route route : type.routes()) {
+          int rule = route.rule().index();
+          if (!stalled.get(rule) && engine.cutNs(rule) == frontierNs) {
+            stalled.set(rule);
+            rulesByCut.computeIfAbsent(frontierNs, _ -> new ArrayList<>()).add(rule);
+          }
+        }
+      }
+    });
+    rulesByCut.forEach(
+        (cutNs, rules) -> expeditions.add(new Expedition(engine, rules, cutNs, sink)));
+  }
+
+  @Override
+  public long passedNs() {
+    long passedNs = Long.MIN_VALUE;
+    for (Expedition expedition : expeditions) {
+      passedNs = Math.max(passedNs, expedition.cutNs());
+    }
+    return passedNs;
+  }
+
+  @Override
+  public void take(EventBlock events) {
+    expeditions.forEach(expedition -> expedition.takeLatecomers(events));
+  }
+
+  @Override
+  public void take(GapNotice notice) {
+    expeditions.forEach(expedition -> expedition.apply(notice, stalled));
+  }
+
+  /** Returns about how much of the heap is held. */
+  public long bytes() {
+    return expeditions.stream().mapToLong(Expedition::bytes).sum();
+  }
+}
