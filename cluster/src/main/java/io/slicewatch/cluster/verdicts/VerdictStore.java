@@ -118,9 +118,10 @@ public final class VerdictStore implements LogOwner {
       runs.put(0L, Run.startingAt(0));
     }
     long cacheBytes = Math.clamp(services.memoryBytes() / 64, 16 << 20, 256 << 20);
+    VerdictReaders readers =
+        new VerdictReaders(context, log, Math.min(services.memoryBytes() / 32, 64 << 20));
     RepeatFilter filter = new RepeatFilter(log, runs, cacheBytes, this::storeQueued);
-    term =
-        new Term(log, filter, new VerdictReaders(context, log), context.every(TICK_NS, this::tick));
+    term = new Term(log, filter, readers, context.every(TICK_NS, this::tick));
     runOpenedNs = services.clock().nowNs();
     forgetTrimmedRuns();
   }

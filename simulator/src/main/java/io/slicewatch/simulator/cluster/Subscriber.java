@@ -93,7 +93,7 @@ public final class Subscriber {
           .flatMap(batch -> decode(batch).stream())
           .forEach(verdict -> deliveries.add(new Delivery(verdict, nowNs)));
       cursor = page.next();
-      readAfter(MILLISECONDS.toNanos(20));
+      readAfter(page.next() < page.end() ? 0 : MILLISECONDS.toNanos(20));
     }
   }
 }
