@@ -2,7 +2,6 @@ package io.slicewatch.cluster.clock;
 
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +16,8 @@ import java.util.TreeMap;
  */
 public final class ClockKeeper {
   private static final long VOTING_NS = Duration.ofSeconds(2).toNanos();
-  private static final long AGREEMENT_NS = Duration.ofSeconds(1).toNanos();
+  private static final long SLOWEST_NS = Duration.ofSeconds(1).toNanos();
+  private static final long NEAR_NS = Duration.ofMinutes(1).toNanos();
   private static final long CLOSE_TO_WALL_NS = Duration.ofMillis(50).toNanos();
 
   /** The lean is one part in this many: about two seconds a day. */
@@ -51,7 +51,7 @@ public final class ClockKeeper {
   public void count(
       int node, ClockVote vote, long notBeforeNs, long nowNs, Collection<Integer> voters) {
     long waitedNs = nowNs - startedNs;
-    if (nowNs - notBeforeNs > Math.clamp(waitedNs / PATIENCE_DIVISOR, PROMPT_NS, AGREEMENT_NS)) {
+    if (nowNs - notBeforeNs > Math.clamp(waitedNs / PATIENCE_DIVISOR, PROMPT_NS, SLOWEST_NS)) {
       return;
     }
     long castNs = notBeforeNs + (nowNs - notBeforeNs) / 2;
@@ -77,29 +77,35 @@ public final class ClockKeeper {
   }
 
   private long decide(long nowNs) {
-    ClockVote.Basis basis =
-        votes.values().stream()
-            .map(c -> c.vote.basis())
-            .max(Comparator.naturalOrder())
-            .orElseThrow();
-    long floorNs = votes.values().stream().mapToLong(c -> c.vote.floorNs()).max().orElseThrow();
-    List<Long> offsets =
-        votes.values().stream()
-            .filter(c -> c.vote.basis() == basis)
-            .map(Counted::offsetNs)
-            .toList();
-    if (basis == ClockVote.Basis.RUNNING) {
-      return offsets.stream().max(Comparator.naturalOrder()).orElseThrow();
+    List<Long> running = offsets(ClockVote.Basis.RUNNING);
+    if (!running.isEmpty()) {
+      return median(running);
     }
-    List<Long> possible = offsets.stream().filter(offset -> nowNs + offset >= floorNs).toList();
+    long floorNs = votes.values().stream().mapToLong(c -> c.vote.floorNs()).max().orElseThrow();
+    List<Long> possible =
+        votes.values().stream().map(Counted::offsetNs).filter(o -> nowNs + o >= floorNs).toList();
     if (possible.isEmpty()) {
       return floorNs + 2 * ClockMemory.SAVE_PERIOD_NS - nowNs;
     }
-    long chosenNs = median(possible);
+    // A bare wall clock can outvote one that has jumped, but a remembered one near it is more
+    // exact.
+    long roughNs = median(possible);
+    List<Long> near =
+        offsets(ClockVote.Basis.REMEMBERED).stream()
+            .filter(offset -> possible.contains(offset) && Math.abs(offset - roughNs) < NEAR_NS)
+            .toList();
+    long chosenNs = near.isEmpty() || near.contains(roughNs) ? roughNs : median(near);
     // This node's own vote did not cross the network, so it is the most exact of those that agree.
     Counted own = votes.get(self);
-    boolean ownAgrees = own != null && Math.abs(own.offsetNs - chosenNs) < AGREEMENT_NS;
+    boolean ownAgrees = own != null && Math.abs(own.offsetNs - chosenNs) < PROMPT_NS;
     return own != null && ownAgrees ? own.offsetNs : chosenNs;
+  }
+
+  private List<Long> offsets(ClockVote.Basis basis) {
+    return votes.values().stream()
+        .filter(c -> c.vote.basis() == basis)
+        .map(Counted::offsetNs)
+        .toList();
   }
 
   /** The lower of two middle values: a clock that is behind can catch up, but cannot go back. */

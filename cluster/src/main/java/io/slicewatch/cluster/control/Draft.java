@@ -3,22 +3,32 @@ package io.slicewatch.cluster.control;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapDelta;
+import io.slicewatch.cluster.runtime.Context;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The map as the leader has decided it, ahead of the voters. One difference is with them at a time,
  * and whatever is decided meanwhile goes into the next, so a burst of commands takes few syncs.
+ * Every node must hear of every difference, so in a large cluster there is also a pause between
+ * two.
  */
 final class Draft {
+  private static final long PAUSE_A_MEMBER_NS = 100_000;
+  private static final int MEMBERS_WITHOUT_PAUSE = 32;
+
+  private final Context context;
   private final Consensus consensus;
   private ClusterMap committed;
   private ClusterMap map;
   private List<Runnable> afterNext = new ArrayList<>();
   private List<Runnable> afterProposed = List.of();
-  private boolean proposed;
+  private Context.@Nullable Timer pause;
+  private boolean busy;
 
-  Draft(Consensus consensus, ClusterMap committed) {
+  Draft(Context context, Consensus consensus, ClusterMap committed) {
+    this.context = context;
     this.consensus = consensus;
     this.committed = committed;
     this.map = committed;
@@ -42,7 +52,7 @@ final class Draft {
   }
 
   void propose() {
-    if (proposed) {
+    if (busy) {
       return;
     }
     boolean newGeneration =
@@ -54,7 +64,7 @@ final class Draft {
     }
     long version =
         newGeneration ? consensus.firstVersionOfNextGeneration() : committed.version() + 1;
-    proposed = true;
+    busy = true;
     afterProposed = afterNext;
     afterNext = new ArrayList<>();
     consensus.propose(MapDelta.between(committed, map.withVersion(version)));
@@ -65,14 +75,32 @@ final class Draft {
     committed = next;
     afterProposed.forEach(Runnable::run);
     afterProposed = List.of();
-    proposed = generationEnded;
-    propose();
+    if (generationEnded) {
+      return;
+    }
+    if (isLarge()) {
+      pause = context.schedule(PAUSE_A_MEMBER_NS * next.members().size(), this::resume);
+    } else {
+      resume();
+    }
   }
 
-  /** Goes on in a later term or generation, from the very map that was last committed. */
+  /** Whether decisions that nothing waits for should be gathered, and proposed together. */
+  boolean isLarge() {
+    return map.members().size() > MEMBERS_WITHOUT_PAUSE;
+  }
+
+  void suspend() {
+    if (pause != null) {
+      pause.cancel();
+    }
+  }
+
+  /** Goes on from the very map that was last committed, perhaps in a later term or generation. */
   void resume() {
-    proposed = false;
+    busy = false;
     afterNext.addAll(0, afterProposed);
     afterProposed = List.of();
+    propose();
   }
 }

@@ -52,7 +52,7 @@ final class Leader {
     this.consensus = consensus;
     this.clock = clock;
     this.token = context.random().nextLong();
-    this.draft = new Draft(consensus, map);
+    this.draft = new Draft(context, consensus, map);
     this.feed = new MapFeed(context, map);
     this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
     this.liveness = new Liveness(map, context.monotonicNs());
@@ -72,12 +72,12 @@ final class Leader {
 
   void resume() {
     ticks = context.every(TICK_NS, this::tick);
-    draft.resume();
     feed.push(leadership(), null);
-    draft.propose();
+    draft.resume();
   }
 
   void suspend() {
+    draft.suspend();
     if (ticks != null) {
       ticks.cancel();
       ticks = null;
@@ -103,7 +103,9 @@ final class Leader {
       }
     }
     requests.retryWaiting();
-    draft.propose();
+    if (!(message instanceof Heartbeat) || !draft.isLarge()) {
+      draft.propose();
+    }
   }
 
   private void apply(LogCommand command) {

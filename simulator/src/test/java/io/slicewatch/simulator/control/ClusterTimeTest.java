@@ -2,6 +2,7 @@ package io.slicewatch.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.simulator.world.FakeDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,19 @@ class ClusterTimeTest {
       NODES.forEach(rig::boot);
       rig.await("the cluster is back", 5, rig::allReady);
       assertThat(rig.clockError(0)).isBetween(Duration.ZERO, Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void aWipedNodeOutvotesAPartnerWhoseWallClockJumpedDuringAnOutage() {
+    try (ControlRig rig = ControlRig.started(1, 2, 2)) {
+      rig.run(2);
+      rig.host(1).losePower();
+      rig.host(1).setWallError(Duration.ofDays(1));
+      rig.restartWith(0, FakeDisk.Image.EMPTY);
+      rig.boot(1);
+      rig.await("the cluster is back", 5, rig::allReady);
+      assertThat(rig.clockError(1).abs()).isLessThan(CLOSE);
     }
   }
 

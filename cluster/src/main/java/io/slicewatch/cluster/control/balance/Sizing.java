@@ -23,6 +23,7 @@ public final class Sizing {
   static final int MOST_LANES = 1_024;
 
   private static final int MOST_SHARDS_SET = 65_536;
+  private static final int MOST_FIRST_LANES = 64;
   private static final int SMALL_CLUSTER = 16;
   private static final int MOST_FIRST_COPIES_A_NODE = 8;
   private static final double CORES_A_LANE = 0.5;
@@ -71,7 +72,7 @@ public final class Sizing {
     List<Member> nodes = working(map);
     int count = Math.max(1, nodes.size());
     int room = nodes.stream().mapToInt(node -> Math.min(node.cores(), 2)).sum();
-    int lanes = (int) Math.ceil(4 * Math.sqrt(count));
+    int lanes = Math.min(MOST_FIRST_LANES, (int) Math.ceil(4 * Math.sqrt(count)));
     int even = count <= SMALL_CLUSTER ? Math.ceilDiv(lanes, count) * count : lanes;
     return setting(map, LANES, Math.min(room, even), MOST_LANES);
   }
