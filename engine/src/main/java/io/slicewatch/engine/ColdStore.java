@@ -6,8 +6,10 @@ package io.slicewatch.engine;
  * store that fails must throw, and the engine is then of no use.
  */
 public interface ColdStore extends AutoCloseable {
-  /** Keeps a page, replacing any with that number. The array is reused after the call. */
-  void put(int page, byte[] bytes);
+  /**
+   * Keeps a page, or returns false if there is no room for it. The array is reused after the call.
+   */
+  boolean put(int page, byte[] bytes);
 
   /** Fills an array, which has the length that was put, with a page. */
   void get(int page, byte[] bytes);

@@ -6,6 +6,7 @@ import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Runs a program's rules over ordered events, for one range of positions. It does no I/O, reads no
@@ -72,15 +73,12 @@ public interface Engine extends Instances, AutoCloseable {
   /** Returns the size of the pages that are in the cold store. */
   long coldBytes();
 
-  /** Gives the engine a place for idle rows, which it closes when it is closed. Call it once. */
-  void useColdStore(ColdStore store);
-
   /**
-   * Sets how much memory the engine may use before it sends idle rows to its cold store, which it
-   * must have. Indexes stay in memory, at about 13 bytes a row. If they need more than the limit,
-   * {@link #bytes} stays above it, and the owner should refuse more events.
+   * Makes the engine share a budget, and send idle rows to a cold store to stay within it. Call it
+   * once, before the first row. The store is opened when it is first needed, and closed with the
+   * engine.
    */
-  void setMemoryLimit(long bytes);
+  void limitMemory(MemoryBudget budget, Supplier<ColdStore> store);
 
   /** Counts instances and matches, for each rule that has had either. It reads no row. */
   List<RuleStats> stats();

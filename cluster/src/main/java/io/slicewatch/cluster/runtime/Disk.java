@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.runtime;
 
+import io.slicewatch.engine.ColdStore;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,12 @@ public interface Disk {
 
   /** Reads a small file whole, or gives null if there is none. */
   void readAll(String path, Consumer<byte @Nullable []> done);
+
+  /**
+   * Makes a place for one engine's idle rows, which lasts no longer than the process. Unlike the
+   * rest of the disk it answers at once, and so may make the actor wait.
+   */
+  ColdStore newColdStore();
 
   /** Roughly how much can still be written. Cheap to call. */
   long freeBytes();

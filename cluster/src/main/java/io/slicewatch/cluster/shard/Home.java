@@ -76,7 +76,9 @@ final class Home {
 
   /** Makes an empty engine whose verdicts are published. */
   Engine newEngine(PositionRange part) {
-    return Engine.create(program(), part, sources, this::publish);
+    Engine engine = Engine.create(program(), part, sources, this::publish);
+    engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
+    return engine;
   }
 
   void publish(Verdict verdict) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ public final class Pages implements AutoCloseable {
   private int residentPages;
   private long largeBytes;
   private long coldBytes;
+  private @Nullable Supplier<ColdStore> storeOpener;
   private @Nullable ColdStore store;
   private byte[] transfer = {};
   private MemorySegment window = MemorySegment.NULL;
@@ -135,9 +137,10 @@ public final class Pages implements AutoCloseable {
     return used.nextSetBit(page);
   }
 
-  /** Does the same for pages that are in memory. */
+  /** Returns the next page in memory after this number, going round. There must be one. */
   public int nextResident(int page) {
-    return resident.nextSetBit(page);
+    int next = resident.nextSetBit(page + 1);
+    return next >= 0 ? next : resident.nextSetBit(0);
   }
 
   public int residentPages() {
@@ -152,29 +155,32 @@ public final class Pages implements AutoCloseable {
     }
   }
 
-  /** Sets the store for {@link #spill}, which this now owns. */
-  public void useStore(ColdStore coldStore) {
-    if (store != null) {
-      throw new IllegalStateException("the engine already has a cold store");
-    }
-    store = coldStore;
+  /** Says how to open the store for {@link #spill}. */
+  public void useStore(Supplier<ColdStore> opener) {
+    storeOpener = opener;
   }
 
   public boolean isCold(int page) {
     return addressIfNear(page) == 0;
   }
 
-  /** Moves a page that is in memory to the store. */
-  public void spill(int page) {
+  /** Moves a page that is in memory to the store, and tells whether there was room. */
+  public boolean spill(int page) {
+    if (store == null) {
+      store = requireNonNull(storeOpener).get();
+    }
     int bytes = bytes(page);
     Memory.read(peek(page), transfer(bytes), 0, bytes);
-    requireNonNull(store).put(page, transfer);
+    if (!store.put(page, transfer)) {
+      return false;
+    }
     displace(page);
     table[page] &= COUNT;
     coldBytes += bytes;
     if (bytes > Slabs.BLOCK_BYTES) {
       coldLargeBytes.put(page, bytes);
     }
+    return true;
   }
 
   /** Returns the size of the pages that are in memory but not in slabs, and of the page table. */

@@ -8,6 +8,7 @@ import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.RuleStats;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,7 +169,7 @@ public final class RowEngine implements Engine {
         }
       }
       tidier.afterAdvance(started);
-      spiller.relieve();
+      spiller.relieveInPause();
     } finally {
       Reference.reachabilityFence(this);
     }
@@ -277,13 +279,9 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public void useColdStore(ColdStore coldStore) {
+  public void limitMemory(MemoryBudget budget, Supplier<ColdStore> coldStore) {
     store.pages.useStore(coldStore);
-  }
-
-  @Override
-  public void setMemoryLimit(long bytes) {
-    spiller.setLimit(bytes);
+    spiller.join(budget);
   }
 
   @Override
@@ -347,6 +345,7 @@ public final class RowEngine implements Engine {
   public void close() {
     if (open) {
       open = false;
+      spiller.leave();
       store.close();
     }
   }

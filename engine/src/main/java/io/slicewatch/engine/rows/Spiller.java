@@ -1,49 +1,80 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.MemoryBudget;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Keeps an engine under its memory limit by sending idle pages to the cold store.
+ * Keeps an engine within its part of a {@link MemoryBudget} by sending idle pages to the cold
+ * store.
  *
- * <p>A hand goes round the pages, and takes one that nobody has asked for since it last came by.
- * Indexes stay in memory, which is what lets a new key cost no read. If they alone pass the limit,
- * nothing is dropped: the engine is over it, and its owner must refuse more work.
+ * <p>A hand goes round the pages in memory, and takes one that nobody has asked for since it last
+ * came by. It moves only as fast as pages are needed, so busy pages stay. Indexes stay too, which
+ * is what lets a new key cost no read unless its 32-bit hash is taken. Call this only while no
+ * address of a row is held; refs stay good.
  */
 final class Spiller {
-  /** The hand gives up on a call after this many pages that it could not take. */
-  private static final int MAX_PASSED_OVER = 64;
+  /** How many pages the hand may pass for each new one, and in a pause between blocks. */
+  private static final int PAGES_IN_STEP = 64;
 
-  /** This much of the rows stays in memory whatever the limit, so that work goes on. */
-  private static final int MIN_RESIDENT_PAGES = 8;
+  private static final int PAGES_IN_PAUSE = 1024;
 
   private final RowStore store;
-  private long limitBytes = Long.MAX_VALUE;
+  private @Nullable MemoryBudget budget;
+  private long reportedStateBytes;
+  private long reportedResidentBytes;
+  private int pagesSeen;
   private int hand;
 
   Spiller(RowStore store) {
     this.store = store;
   }
 
-  void setLimit(long bytes) {
-    limitBytes = bytes;
+  void join(MemoryBudget shared) {
+    budget = shared;
   }
 
-  /** Call only while no address of a row is held. Refs stay good. */
+  /** Costs one comparison unless the number of pages in memory has changed. */
   void relieve() {
-    if (limitBytes != Long.MAX_VALUE) {
-      spillWhileOver();
+    if (store.pages.residentPages() != pagesSeen) {
+      spill(PAGES_IN_STEP);
     }
   }
 
-  private void spillWhileOver() {
-    int passedOver = 0;
-    while (store.slabs.usedBytes() + store.otherBytes() > limitBytes
-        && store.pages.residentPages() > MIN_RESIDENT_PAGES
-        && passedOver < MAX_PASSED_OVER) {
-      hand = Math.max(0, store.pages.nextResident(hand + 1));
-      if (hand == 0 || store.pages.takeTouched(hand)) {
-        passedOver++;
-      } else {
-        store.pages.spill(hand);
+  /** Also follows a budget that other engines have tightened. */
+  void relieveInPause() {
+    spill(PAGES_IN_PAUSE);
+  }
+
+  void leave() {
+    if (budget != null) {
+      budget.add(-reportedStateBytes, -reportedResidentBytes);
+    }
+  }
+
+  private void spill(int maxPages) {
+    if (budget != null) {
+      report(budget);
+      long allowance = budget.allowance(reportedStateBytes);
+      int left = Math.min(maxPages, store.pages.residentPages());
+      for (; left > 0 && residentBytes() > allowance; left--) {
+        hand = store.pages.nextResident(hand);
+        if (!store.pages.takeTouched(hand) && !store.pages.spill(hand)) {
+          break;
+        }
       }
     }
+    pagesSeen = store.pages.residentPages();
+  }
+
+  private void report(MemoryBudget shared) {
+    long residentBytes = residentBytes();
+    long stateBytes = residentBytes + store.pages.coldBytes();
+    shared.add(stateBytes - reportedStateBytes, residentBytes - reportedResidentBytes);
+    reportedStateBytes = stateBytes;
+    reportedResidentBytes = residentBytes;
+  }
+
+  private long residentBytes() {
+    return store.slabs.usedBytes() + store.otherBytes();
   }
 }

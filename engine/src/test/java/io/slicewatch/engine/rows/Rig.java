@@ -1,10 +1,11 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.ColdStore;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.HeapColdStore;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
@@ -19,7 +20,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** One engine, fed with readable events, and the verdicts that it has reached. */
 final class Rig implements AutoCloseable {
@@ -41,31 +41,7 @@ final class Rig implements AutoCloseable {
 
   /** Gives the engine a store on the heap, and a limit. */
   Rig limitMemory(long bytes) {
-    Map<Integer, byte[]> pages = new HashMap<>();
-    engine.useColdStore(
-        new ColdStore() {
-          @Override
-          public void put(int page, byte[] contents) {
-            pages.put(page, contents.clone());
-          }
-
-          @Override
-          public void get(int page, byte[] contents) {
-            byte[] stored = Objects.requireNonNull(pages.get(page));
-            System.arraycopy(stored, 0, contents, 0, stored.length);
-          }
-
-          @Override
-          public void delete(int page) {
-            Objects.requireNonNull(pages.remove(page));
-          }
-
-          @Override
-          public void close() {
-            pages.clear();
-          }
-        });
-    engine.setMemoryLimit(bytes);
+    engine.limitMemory(new MemoryBudget(bytes), HeapColdStore::new);
     return this;
   }
 

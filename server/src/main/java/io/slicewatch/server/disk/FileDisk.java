@@ -2,6 +2,7 @@ package io.slicewatch.server.disk;
 
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
+import io.slicewatch.engine.ColdStore;
 import io.slicewatch.server.process.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,7 @@ public final class FileDisk implements AutoCloseable {
 
   private final Path root;
   private final FileOperations operations;
+  private final ColdPages coldPages;
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("disk"));
   private final NavigableMap<String, AtomicLong> sizes = new TreeMap<>();
   private final Map<String, PathQueue> queues = new HashMap<>();
@@ -46,6 +48,7 @@ public final class FileDisk implements AutoCloseable {
     this.root = root;
     this.operations = new FileOperations(root, onFailure);
     operations.createFolders(root);
+    this.coldPages = new ColdPages(root.resolve("cold"), this::freeBytes);
     try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         if (file.toString().endsWith(FileOperations.DRAFT_SUFFIX)) {
@@ -80,6 +83,7 @@ public final class FileDisk implements AutoCloseable {
   @Override
   public void close() {
     threads.close();
+    coldPages.close();
   }
 
   synchronized void enqueue(String path, PathQueue.Operation operation) {
@@ -176,6 +180,11 @@ public final class FileDisk implements AutoCloseable {
             byte[] content = Files.exists(file) ? Files.readAllBytes(file) : null;
             queue.callBack(() -> turns.execute(() -> done.accept(content)));
           });
+    }
+
+    @Override
+    public ColdStore newColdStore() {
+      return coldPages.newStore();
     }
 
     @Override

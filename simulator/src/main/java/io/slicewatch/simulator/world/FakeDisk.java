@@ -2,6 +2,8 @@ package io.slicewatch.simulator.world;
 
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
+import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.HeapColdStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -211,6 +213,11 @@ public final class FakeDisk {
             byte[] content = file == null ? null : file.read(0, file.size());
             turns.accept(() -> done.accept(content));
           });
+    }
+
+    @Override
+    public ColdStore newColdStore() {
+      return new HeapColdStore();
     }
 
     @Override

@@ -1,0 +1,45 @@
+package io.slicewatch.engine;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that several engines, on any threads, may use together.
+ *
+ * <p>While all their state fits, none is limited. After that each may keep the same fraction of its
+ * own in memory, and sends idle rows to its {@link ColdStore}. Indexes cannot go there. When what
+ * must stay no longer fits, nothing is dropped: the budget is {@linkplain #isExhausted exhausted},
+ * and the owner should stop taking events.
+ */
+public final class MemoryBudget {
+  /** Engines report in steps and spill a little at a time, so they may be this far over. */
+  private static final long TOLERATED_BYTES = 64 << 20;
+
+  private final long bytes;
+  private final AtomicLong stateBytes = new AtomicLong();
+  private final AtomicLong residentBytes = new AtomicLong();
+
+  public MemoryBudget(long bytes) {
+    this.bytes = bytes;
+  }
+
+  /** Records a change in an engine's whole state, and in the part of it that is in memory. */
+  public void add(long stateChange, long residentChange) {
+    stateBytes.addAndGet(stateChange);
+    residentBytes.addAndGet(residentChange);
+  }
+
+  /** Returns how much of an engine's state, of this size, may be in memory. */
+  public long allowance(long engineStateBytes) {
+    long all = stateBytes.get();
+    return all <= bytes ? Long.MAX_VALUE : (long) ((double) engineStateBytes * bytes / all);
+  }
+
+  public boolean isExhausted() {
+    return residentBytes.get() > bytes + bytes / 8 + TOLERATED_BYTES;
+  }
+
+  /** Returns the size of the rows that are in cold stores. */
+  public long coldBytes() {
+    return Math.max(0, stateBytes.get() - residentBytes.get());
+  }
+}

@@ -1,0 +1,74 @@
+package io.slicewatch.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.slicewatch.wire.Varints;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FormatsTest {
+  private static final long NOON_NS = 1_799_064_000_000_000_001L;
+  private static final Verdict VERDICT =
+      new Verdict(
+          new VerdictId(1, -1),
+          Verdict.Kind.INCONCLUSIVE,
+          new Verdict.Rule("settled", 255, "payments", "page", "", true),
+          Map.of("hold", "h\"ü\n"),
+          NOON_NS,
+          NOON_NS + 5,
+          "late",
+          List.of(
+              new Evidence.Event(
+                  "hold", "auth", NOON_NS - 1, "start", "open", Map.of("n", "1"), "ab"),
+              new Evidence.Deadline(NOON_NS, "open", "done", List.of("capture"))),
+          "a gap",
+          List.of(new Verdict.Gap("g", "pay", NOON_NS, Verdict.Gap.OPEN, "silent")));
+
+  @Test
+  void aVerdictIsOneLineOfJson() {
+    assertThat(VERDICT.toJson())
+        .isEqualTo(
+            """
+            {"id":"0000000000000001ffffffffffffffff","verdict":"inconclusive","rule":"settled",\
+            "binding":{"hold":"h\\"ü\\n"},"time":"2027-01-04T12:00:00.000000001Z","message":"late",\
+            "reason":"a gap","gaps":[{"id":"g","source":"pay",\
+            "from":"2027-01-04T12:00:00.000000001Z","cause":"silent"}],\
+            "evidence":[{"event":"hold","source":"auth","fields":{"n":"1"},"trace":"ab",\
+            "time":"2027-01-04T12:00:00Z","from":"start","to":"open"},\
+            {"deadline":true,"expected":["capture"],"time":"2027-01-04T12:00:00.000000001Z",\
+            "from":"open","to":"done"}],\
+            "version":"00000000000000ff","owner":"payments","severity":"page","shadow":true}\
+            """);
+  }
+
+  @Test
+  void aVerdictSurvivesItsBinaryFormAndACutOneIsRefused() {
+    byte[] bytes = VERDICT.toBytes();
+
+    assertThat(Verdict.fromBytes(bytes)).isEqualTo(VERDICT);
+    assertThat(VerdictCodec.id(bytes, 0)).isEqualTo(VERDICT.id());
+    for (int length = 0; length < bytes.length; length++) {
+      byte[] cut = Arrays.copyOf(bytes, length);
+      assertThatThrownBy(() -> Verdict.fromBytes(cut)).isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void varintsOfEveryLengthAreThoseOfTheWire() {
+    for (int bits = 0; bits < Long.SIZE; bits++) {
+      for (long value :
+          new long[] {1L << bits, (1L << bits) - 1, 0xA5C3_96F0_1E87_4B2DL >>> bits}) {
+        ByteWriter out = new ByteWriter(0);
+        out.writeVarint(value);
+        byte[] expected = new byte[Varints.size(value)];
+        Varints.write(value, expected, 0);
+
+        assertThat(out.toArray()).isEqualTo(expected);
+        assertThat(new ByteReader(expected, 0, expected.length).readVarint()).isEqualTo(value);
+      }
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package io.slicewatch.engine.rows;
+
+import static io.slicewatch.engine.rows.Rig.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What random traces do not show: the contents of evidence, rule changes, and refusals. */
+class EngineCasesTest {
+  private static final String SETTLED =
+      """
+      event hold(hold: key)
+      event capture(hold: key, amount: decimal)
+      event release(hold: key)
+      rule settled per hold {
+        state start    { on hold -> open }
+        state open     { on capture -> captured  on release -> done  after 30s fail "open" -> done }
+        state captured { on capture fail "twice"  after 3m -> done }
+      }
+      """;
+
+  @Test
+  void aTimeoutShowsTheOpeningEventAndWhatWasExpected() {
+    Rig rig = new Rig(SETTLED);
+    rig.emit(SECOND, "hold", "hold", "h1");
+    rig.advance(31 * SECOND);
+
+    Verdict verdict = rig.verdicts.getFirst();
+    assertThat(verdict.binding()).isEqualTo(Map.of("hold", "h1"));
+    assertThat(verdict.evidence())
+        .containsExactly(
+            new Evidence.Event("hold", "app", SECOND, "start", "open", Map.of(), ""),
+            new Evidence.Deadline(31 * SECOND, "open", "done", List.of("capture", "release")));
+  }
+
+  @Test
+  void twoFailuresThatLookAlikeHaveTheirOwnIdsAndShowTheirFields() {
+    Rig rig = new Rig(SETTLED);
+    rig.emit(0, "hold", "hold", "h1");
+    for (int i = 0; i < 3; i++) {
+      rig.emit(SECOND, "capture", "hold", "h1", "amount", new BigDecimal("12.5"));
+    }
+    rig.advance(SECOND);
+
+    assertThat(rig.verdicts).extracting(Verdict::id).hasSize(2).doesNotHaveDuplicates();
+    Map<String, String> fields = Map.of("hold", "h1", "amount", "12.5");
+    assertThat(rig.verdicts.getFirst().evidence())
+        .containsExactly(
+            new Evidence.Event("hold", "app", 0, "start", "open", Map.of(), ""),
+            new Evidence.Event("capture", "app", SECOND, "open", "captured", Map.of(), ""),
+            new Evidence.Event("capture", "app", SECOND, "captured", "captured", fields, ""));
+  }
+
+  @Test
+  void instancesOfAChangedRuleFinishUnderItsOldTextAndARemovedRuleForgetsThem() {
+    List<AppliedRules> history = new ArrayList<>(List.of(applied(SETTLED, 0)));
+    Rig rig = new Rig(Program.of(history, 1), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    rig.emit(SECOND, "hold", "hold", "old");
+    rig.advance(SECOND);
+
+    history.add(applied(SETTLED.replace("30s", "5s"), 10 * SECOND));
+    history.add(applied("event hold(hold: key)", 50 * SECOND));
+    rig.engine.setProgram(Program.of(history, 1));
+    rig.emit(10 * SECOND, "hold", "hold", "new");
+    rig.emit(44 * SECOND, "hold", "hold", "just in time");
+    rig.emit(45 * SECOND, "hold", "hold", "forgotten");
+    rig.advance(100 * SECOND);
+
+    assertThat(rig.summaries())
+        .containsExactlyInAnyOrder("[old] 31 open", "[new] 15 open", "[just in time] 49 open");
+    assertThat(rig.engine.rows()).isZero();
+  }
+
+  @Test
+  void rowsLargerThanAPageAreKeptSpilledAndRestored() {
+    String rules =
+        """
+        event say(a: key, b: key, words: text)
+        rule repeats per a, b {
+          var last: text = ""
+          state start { on say if words == last fail "again"  on say set last = words }
+        }
+        """;
+    Rig rig = new Rig(rules).limitMemory(0);
+    for (int i = 0; i < 40; i++) {
+      rig.emit(i, "say", "a", "é".repeat(256), "b", "#" + i % 20, "words", "w".repeat(i * 500 + 1));
+      rig.advance(i);
+    }
+    assertThat(rig.engine.coldBytes()).isGreaterThan(200_000);
+
+    Rig restored = new Rig(rules).restore(rig.snapshot());
+    for (Rig each : List.of(rig, restored)) {
+      each.emit(50, "say", "a", "é".repeat(256), "b", "#1", "words", "w".repeat(21 * 500 + 1));
+      each.emit(51, "say", "a", "é".repeat(256), "b", "#2", "words", "w".repeat(21 * 500 + 1));
+      each.advance(60);
+      assertThat(each.verdicts).extracting(Verdict::timeNs).containsExactly(50L);
+    }
+  }
+
+  @Test
+  void aDamagedOrIncompleteSnapshotIsRefused() {
+    Rig rig = new Rig(SETTLED);
+    rig.emit(0, "hold", "hold", "h1");
+    rig.advance(0);
+    List<byte[]> chunks = rig.snapshot();
+    List<byte[]> low = Rig.drain(rig.engine.snapshot(PositionRange.part(0, 2)));
+    rig.advance(1);
+    List<byte[]> atTwoCuts = new ArrayList<>(low);
+    atTwoCuts.addAll(Rig.drain(rig.engine.snapshot(PositionRange.part(1, 2))));
+
+    assertRefused(SETTLED, chunks.subList(0, 2), "lacks its end");
+    assertRefused(SETTLED, List.of(chunks.get(0), chunks.get(2)), "in place of chunk 1");
+    assertRefused(SETTLED, low, "do not cover");
+    assertRefused(SETTLED, atTwoCuts, "different cuts");
+    assertRefused(SETTLED.replace("30s", "5s"), chunks, "program lacks");
+    chunks.get(1)[20] ^= 1;
+    assertRefused(SETTLED, chunks, "damaged");
+  }
+
+  @Test
+  void aDigestTellsVariablesAndDeadlinesApart() {
+    String rules =
+        """
+        event put(k: key, n: int)
+        rule last per k {
+          var value: int = 0
+          state start { on put set value = n -> kept }
+          state kept  { after 1h -> done }
+        }
+        """;
+    Set<List<Long>> digests = new HashSet<>();
+    for (long[] trace : new long[][] {{1, 2, 0}, {2, 1, 0}, {1, 3, 0}, {1, 2, 1}}) {
+      Rig rig = new Rig(rules);
+      rig.emit(0, "put", "k", "a", "n", trace[0]);
+      rig.emit(trace[2], "put", "k", "b", "n", trace[1]);
+      rig.advance(SECOND);
+      digests.add(rig.digests());
+    }
+    assertThat(digests).hasSize(4);
+  }
+
+  @Test
+  void anEventBehindTheCutAndAClosedEngineAreRefused() {
+    Rig rig = new Rig(SETTLED);
+    rig.advance(SECOND);
+    rig.emit(SECOND, "hold", "hold", "h1");
+
+    assertThatThrownBy(rig::flush).hasMessageContaining("not after the cut");
+    rig.close();
+    assertThatThrownBy(rig::flush).hasMessageContaining("closed");
+  }
+
+  private static AppliedRules applied(String text, long fromNs) {
+    return new AppliedRules(RuleSet.compile(text), fromNs, Set.of());
+  }
+
+  private static void assertRefused(String rules, List<byte[]> chunks, String why) {
+    assertThatThrownBy(() -> new Rig(rules).restore(chunks))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(why);
+  }
+}

@@ -1,0 +1,208 @@
+package io.slicewatch.engine.rows;
+
+import static io.slicewatch.engine.rows.Rig.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.HeapColdStore;
+import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.RuleStats;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What instances cost. Work is measured by the cold pages that it has to read, not by time. */
+class MemoryUseTest {
+  private static final int MIB = 1 << 20;
+  private static final long HOUR = 3600 * SECOND;
+  private static final String REMEMBERED =
+      """
+      event seen(id: key)
+      rule once per id {
+        state start { on seen -> known }
+        state known { on seen fail "again"  after 1h fail "expired" -> done }
+      }
+      """;
+  private static final String CHILDREN =
+      """
+      event hold(account: key, hold: key)
+      event release(hold: key)
+      event flip(account: key)
+      event erase(account: key)
+      rule children per account, hold {
+        state start  { on hold -> open }
+        state open   { on release or erase -> done  on flip -> frozen  after 7d -> done }
+        state frozen { on release -> done  on flip -> open  after 10s fail "frozen" -> done }
+      }
+      """;
+
+  private int reads;
+
+  @Test
+  void anInstanceWithAUuidFitsInSeventyTwoBytes() {
+    try (Rig rig = new Rig(REMEMBERED)) {
+      see(rig, 0, 500_000);
+
+      assertThat(rig.engine.rows()).isEqualTo(500_000);
+      assertThat(rig.engine.bytes() / 500_000).isLessThanOrEqualTo(72);
+      assertThat(rig.snapshot().stream().mapToLong(chunk -> chunk.length).sum() / 500_000)
+          .isLessThanOrEqualTo(48);
+    }
+  }
+
+  @Test
+  void cancelledTimersLeaveNothingAndScatteredSurvivorsArePacked() {
+    try (Rig rig = new Rig(CHILDREN)) {
+      for (int i = 0; i < 200_000; i++) {
+        rig.emit(0, "hold", "account", "a" + i % 1000, "hold", uuid(i));
+      }
+      rig.advance(0);
+      long peakBytes = rig.engine.bytes();
+      IntStream.range(0, 200_000)
+          .filter(i -> i % 50 != 0)
+          .forEach(i -> rig.emit(1, "release", "hold", uuid(i)));
+      IntStream.range(1, 400).forEach(rig::advance);
+
+      assertThat(rig.engine.rows()).isEqualTo(4000);
+      assertThat(peakBytes).isGreaterThan(16 * MIB);
+      assertThat(rig.engine.bytes()).isLessThan(6 * MIB);
+    }
+  }
+
+  @Test
+  void rulesThatNothingMatchesTakeNoMemory() {
+    String rules =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> REMEMBERED.replace("seen", "seen" + i).replace("once", "once" + i))
+            .collect(Collectors.joining());
+    try (Rig rig = new Rig(rules)) {
+      rig.emit(0, "seen7", "id", "x");
+      rig.advance(SECOND);
+
+      assertThat(rig.engine.stats()).extracting(RuleStats::rule).containsExactly(7);
+      assertThat(rig.engine.bytes()).isLessThan(64 * 1024);
+    }
+  }
+
+  @Test
+  void idleRowsGoToDiskWhereEventsTimersAndSnapshotsStillReachThem() {
+    MemoryBudget budget = new MemoryBudget(5 * MIB);
+    try (Rig rig = counted(REMEMBERED, budget)) {
+      see(rig, 0, 300_000);
+      // Among this many keys, about ten pairs have the same 32-bit hash.
+      assertThat(reads).as("reads for new keys").isLessThan(30);
+      assertThat(rig.engine.bytes()).isLessThan(9 * MIB);
+      assertThat(budget.coldBytes()).isGreaterThan(12 * MIB);
+
+      List<byte[]> chunks = rig.snapshot();
+      assertThat(rig.engine.bytes()).isLessThan(9 * MIB);
+      try (Rig restored = new Rig(REMEMBERED).limitMemory(5 * MIB).restore(chunks)) {
+        assertThat(restored.digests()).isEqualTo(rig.digests());
+        assertThat(restored.engine.bytes()).isLessThan(9 * MIB);
+      }
+
+      rig.emit(SECOND, "seen", "id", uuid(100_000));
+      rig.advance(HOUR + 1);
+      assertThat(rig.summaries())
+          .containsExactly(
+              "[" + uuid(100_000) + "] 1 again",
+              "[" + uuid(0) + "] 3600 expired",
+              "[" + uuid(1) + "] 3600 expired");
+    }
+    assertThat(budget.coldBytes()).isZero();
+  }
+
+  @Test
+  void aBudgetIsExhaustedOnlyWhileWhatMustStayDoesNotFit() {
+    MemoryBudget budget = new MemoryBudget(100 * MIB);
+    budget.add(400 * MIB, 100 * MIB);
+    assertThat(budget.allowance(100 * MIB)).isEqualTo(25 * MIB);
+    assertThat(budget.isExhausted()).isFalse();
+
+    budget.add(100 * MIB, 100 * MIB);
+    assertThat(budget.isExhausted()).isTrue();
+  }
+
+  @Test
+  void aParentsEventTouchesNoChild() {
+    try (Rig rig = counted(CHILDREN, new MemoryBudget(0))) {
+      int children = 50_000;
+      IntStream.range(0, children)
+          .forEach(i -> rig.emit(0, "hold", "account", "a", "hold", uuid(i)));
+      IntStream.range(0, 10).forEach(rig::advance);
+      reads = 0;
+      for (int flip = 1; flip <= 1001; flip++) {
+        rig.emit(flip * 1_000_000L, "flip", "account", "a");
+      }
+      rig.advance(2 * SECOND);
+
+      assertThat(reads).isZero();
+      assertThat(rig.engine.stats().getFirst().byState()).containsExactly(0, 0, children);
+
+      IntStream.range(7, children).forEach(i -> rig.emit(3 * SECOND, "release", "hold", uuid(i)));
+      rig.advance(HOUR);
+      assertThat(rig.verdicts).hasSize(7).allMatch(verdict -> verdict.timeNs() == 11_001_000_000L);
+      assertThat(rig.engine.rows()).isZero();
+    }
+  }
+
+  @Test
+  void childrenThatEndTogetherAreGoneAtOnceAndFreedLater() {
+    try (Rig rig = new Rig(CHILDREN)) {
+      IntStream.range(0, 100_000)
+          .forEach(i -> rig.emit(0, "hold", "account", "a", "hold", uuid(i)));
+      rig.emit(1, "erase", "account", "a");
+      rig.emit(2, "hold", "account", "a", "hold", uuid(5));
+      rig.advance(2);
+      assertThat(rig.engine.rows()).isEqualTo(1);
+      assertThat(rig.engine.bytes()).isGreaterThan(8 * MIB);
+
+      IntStream.range(3, 200).forEach(rig::advance);
+      assertThat(rig.instances()).hasSize(1);
+      assertThat(rig.engine.bytes()).isLessThan(5 * MIB);
+    }
+  }
+
+  private Rig counted(String rules, MemoryBudget budget) {
+    ColdStore pages = new HeapColdStore();
+    Rig rig = new Rig(rules);
+    rig.engine.limitMemory(
+        budget,
+        () ->
+            new ColdStore() {
+              @Override
+              public boolean put(int page, byte[] bytes) {
+                return pages.put(page, bytes);
+              }
+
+              @Override
+              public void get(int page, byte[] bytes) {
+                reads++;
+                pages.get(page, bytes);
+              }
+
+              @Override
+              public void delete(int page) {
+                pages.delete(page);
+              }
+
+              @Override
+              public void close() {
+                pages.close();
+              }
+            });
+    return rig;
+  }
+
+  /** Emits one event a nanosecond, each with a new key. */
+  private static void see(Rig rig, int from, int to) {
+    IntStream.range(from, to).forEach(i -> rig.emit(i, "seen", "id", uuid(i)));
+    rig.advance(to);
+  }
+
+  private static String uuid(int number) {
+    return new UUID(number * 0x9E37_79B9_7F4A_7C15L, number).toString();
+  }
+}
