@@ -64,9 +64,7 @@ class TutorialTest {
   }
 
   private Process start(String command) throws IOException {
-    List<String> words = JavaCommand.of("tool.options");
-    words.addAll(List.of(command.split(" ", -1)));
-    return new ProcessBuilder(words)
+    return Processes.command(command.split(" ", -1))
         .directory(folder.toFile())
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
