@@ -20,6 +20,7 @@
   <modules>
     <module>wire</module>
     <module>emitter</module>
+    <module>opentelemetry</module>
     <module>rules</module>
     <module>reference</module>
     <module>engine</module>

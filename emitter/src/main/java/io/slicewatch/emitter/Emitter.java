@@ -64,6 +64,11 @@ public final class Emitter implements AutoCloseable {
     return session.clock().tag();
   }
 
+  /** Returns a {@link #tag} that also follows another, for passing on a tag that was received. */
+  public long tagAfter(long received) {
+    return session.clock().latest(received, tag());
+  }
+
   /**
    * Promises that every later event has a later time than this. With {@link
    * EmitterBuilder#ownTimes}, rules that use this source's types wait for its promises, so make one

@@ -145,6 +145,7 @@ public final class EmitterBuilder {
     Sender sender = HostSenders.of(Destination.of(cluster, credentials, spoolDirectory));
     Supplier<Emitter> factory = factory(sender);
     Emitter emitter = factory.get();
+    WarmUp.startOnce(sender);
     if (closeOnExit) {
       ExitHook.watch(emitter, ownTimes ? null : factory);
     }

@@ -43,6 +43,10 @@ final class Recorder {
     onceClosed = handler;
   }
 
+  long latestTag(long one, long other) {
+    return clock.latest(one, other);
+  }
+
   EmitStatus record(Event event, boolean lost) {
     EmitStatus status = write(event, lost);
     return status == EmitStatus.CLOSED ? onceClosed.apply(event, lost) : status;

@@ -90,6 +90,18 @@ class TimeTest {
   }
 
   @Test
+  void aServiceThatPassesOnATagKeepsItsOrder() {
+    Emitter emitter = host.connect(Holds.source());
+    long nowNs = emitter.clusterTimeNs();
+    long lead = CausalTag.parse("damaged");
+    assertThat(emitter.tagAfter(CausalTag.NONE)).isEqualTo(nowNs);
+    assertThat(emitter.tagAfter(nowNs + 5)).isEqualTo(nowNs + 5);
+    assertThat(emitter.tagAfter(lead)).isEqualTo(nowNs + lead);
+    hold(emitter, "a").after(lead).after(nowNs - 5).emit();
+    assertThat(times()).containsExactly(nowNs + lead + 1);
+  }
+
+  @Test
   void ownTimesAreKeptExactlyAndABrokenPromiseIsRefused() {
     Emitter emitter = host.connect(Holds.source().ownTimes());
     long baseNs = emitter.clusterTimeNs() - 10_000 * MS;

@@ -3,6 +3,7 @@ package io.slicewatch.emitter.sender;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolLayout;
+import io.slicewatch.emitter.spool.SpoolMemory;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.SourceInfo;
@@ -62,6 +63,13 @@ public final class Sender {
     }
     Ring ring = new Ring(spool, clock::latestStamp, hurry);
     return start(new Session(this, spool, clock, ring, sharesConnection));
+  }
+
+  /** Returns a session that takes events and never sends them. Any thread. */
+  public Session rehearse(SourceInfo source, SpoolLayout layout) {
+    Spool spool = Spool.create((bytes, peak) -> SpoolMemory.unshared(bytes), layout, source, seeds);
+    SourceClock clock = new SourceClock(time, source.ownTimes());
+    return new Session(this, spool, clock, new Ring(spool, clock::latestStamp, hurry), false);
   }
 
   /** Sends what is left in the spool of a process that is dead, and closes its source. */

@@ -104,6 +104,18 @@ public final class SourceClock {
     return Math.min(leadNs + MIN_LEAD_NS, MAX_LEAD_NS);
   }
 
+  /** Returns a tag that follows two others, either of which may be a lead. Any thread. */
+  public long latest(long one, long other) {
+    long greater = Math.max(one, other);
+    long lesser = Math.min(one, other);
+    if (!isLead(lesser) || isLead(greater)) {
+      return greater;
+    }
+    return provisional
+        ? Math.min(lesser + MIN_LEAD_NS, MAX_LEAD_NS)
+        : Math.max(greater, time.nowNs() + lesser);
+  }
+
   /** Takes the caller's word that its later events are later than this. Any thread. */
   public void promise(long timeNs) {
     raise(ownPromiseNs, Math.min(timeNs, Long.MAX_VALUE - 1));

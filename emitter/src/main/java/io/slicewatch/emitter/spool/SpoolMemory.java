@@ -9,4 +9,18 @@ public interface SpoolMemory {
 
   /** Forgets the spool, once its source is closed. The buffer must stay usable. */
   void delete();
+
+  /** Returns memory that no other process will ever see. */
+  static SpoolMemory unshared(int bytes) {
+    ByteBuffer buffer = ByteBuffer.allocateDirect(bytes);
+    return new SpoolMemory() {
+      @Override
+      public ByteBuffer buffer() {
+        return buffer;
+      }
+
+      @Override
+      public void delete() {}
+    };
+  }
 }

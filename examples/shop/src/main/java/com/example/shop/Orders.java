@@ -1,0 +1,39 @@
+package com.example.shop;
+
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EventType;
+import io.slicewatch.opentelemetry.Causality;
+import java.io.IOException;
+
+/** Takes customers' orders, and lets them withdraw one for as long as the warehouse allows. */
+public final class Orders {
+  private static final EventType ORDERED = EventType.named("ordered").key("order");
+  private static final EventType WITHDRAWN = EventType.named("withdrawn").key("order");
+
+  private Orders() {}
+
+  /** Takes its own port and the warehouse's. */
+  public static void main(String[] args) throws IOException {
+    Emitter emitter = Emitter.builder("orders").declare(ORDERED, WITHDRAWN).connect();
+    Causality causality = new Causality(emitter);
+    Service service = new Service(causality, Integer.parseInt(args[0]));
+    String warehouse = "http://127.0.0.1:" + args[1];
+
+    service.on(
+        "/order/",
+        order -> {
+          causality.event(ORDERED).set("order", order).emit();
+          return service.call(warehouse + "/pack/" + order);
+        });
+    service.on(
+        "/withdraw/",
+        order -> {
+          boolean stopped = service.call(warehouse + "/stop/" + order);
+          if (stopped) {
+            causality.event(WITHDRAWN).set("order", order).emit();
+          }
+          return stopped;
+        });
+    service.start();
+  }
+}
