@@ -164,6 +164,7 @@ public final class Simulation {
           new VerdictsMatchReference(tenant, cluster.map().changes(), untilNs).check(verdicts);
     }
 
+    await(Invariant.SYNCED_ON_TWO_DISKS, recovery::damage);
     Map<Integer, Long> trimTo = new TreeMap<>();
     if (random.nextInt(TRIM_ONE_IN) == 0) {
       cluster.map().lanes().forEach(lane -> trimTo.put(lane.id(), lane.open().firstOffset() + 1));

@@ -169,7 +169,8 @@ final class Auditor {
                 BLOCK_BYTES,
                 fetched -> repair(segment, range, offset, fetched));
           } else {
-            advance(range, offset, entries);
+            // A process that was killed may have left these in the page cache alone.
+            files.syncChunkOf(offset, () -> advance(range, offset, entries));
           }
         });
   }

@@ -56,6 +56,7 @@ final class Backup implements Replica {
   @Override
   public void tick() {
     watch.tick();
+    copy.tick();
     report();
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.log;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.slicewatch.cluster.log.LogMessage.Prepare;
 import io.slicewatch.cluster.map.Segment;
 
@@ -8,11 +10,14 @@ import io.slicewatch.cluster.map.Segment;
  * one, which is all the group commit there is.
  */
 final class OpenCopy {
+  private static final long HEAD_AGAIN_TICKS = MINUTES.toNanos(10) / PeerWatch.TICK_NS;
+
   private final Segment segment;
   private final SegmentFiles files;
   private final Tail tail;
   private Head head;
   private long synced;
+  private long ticks;
   private boolean syncing;
   private boolean savingHead;
   private Runnable onSynced = () -> {};
@@ -60,6 +65,13 @@ final class OpenCopy {
     if (!savingHead) {
       savingHead = true;
       files.saveHead(newer, () -> savingHead = false);
+    }
+  }
+
+  /** Writes the head again now and then, since nothing reads it and so would find it damaged. */
+  void tick() {
+    if (++ticks % HEAD_AGAIN_TICKS == 0) {
+      saveHead(head);
     }
   }
 

@@ -124,6 +124,7 @@ final class Primary implements Replica, Log {
   public void tick() {
     ticksSinceResend = Math.min(ticksSinceResend + 1, RESEND_EVERY_TICKS);
     watch.tick();
+    copy.tick();
     disks.tick(tail.end(), copy.synced(), backupSynced);
     site.send(backup, new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
   }

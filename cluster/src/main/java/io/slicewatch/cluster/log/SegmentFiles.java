@@ -68,6 +68,11 @@ final class SegmentFiles {
     syncFrom(written, 0, done);
   }
 
+  void syncChunkOf(long offset, Runnable done) {
+    Chunk chunk = chunkOf(offset);
+    syncFrom(chunk == null ? List.of() : List.of(chunk), 0, done);
+  }
+
   private static void syncFrom(List<Chunk> written, int index, Runnable done) {
     if (index == written.size()) {
       done.run();

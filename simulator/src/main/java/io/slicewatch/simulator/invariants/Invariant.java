@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 
 /** What every run is checked for. The first six are the design's invariants, in its order. */
 public enum Invariant {
-  /** Nothing counts as committed before it is synced on two disks, on two machines. */
+  /** An entry is synced on two machines before it is committed, and again after any damage. */
   SYNCED_ON_TWO_DISKS,
   /** Each rule sees its events once and in the contract's order: verdicts equal the reference's. */
   CONTRACT_ORDER,

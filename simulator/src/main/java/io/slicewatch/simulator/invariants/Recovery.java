@@ -15,11 +15,13 @@ import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tells what a cluster still lacks after the faults have stopped. */
 public final class Recovery {
@@ -59,6 +61,33 @@ public final class Recovery {
         : List.of("the subscriber is at " + subscriber.cursor() + " of " + reply);
   }
 
+  /** The entries that a node should hold, and that are missing or damaged on its disk. */
+  public List<String> damage() {
+    List<String> damage = new ArrayList<>();
+    for (LogChain log : cluster.map().logs()) {
+      for (int i = 0; i < log.segments().size(); i++) {
+        Segment segment = log.segments().get(i);
+        int from = (int) Math.max(segment.firstOffset(), log.trimOffset());
+        for (int node : segment.holders()) {
+          LogStatus status = statusOf(node, log);
+          long end =
+              segment.equals(log.open()) && status != null ? status.committedEnd() : log.endOf(i);
+          FakeDisk disk = cluster.world().host(node).disk();
+          int lacking = SyncedEntries.of(disk, log.id(), segment.epoch(), from).nextClearBit(from);
+          if (lacking < end) {
+            damage.add("node " + node + " lacks entry " + lacking + " of " + log);
+          }
+        }
+      }
+    }
+    return damage;
+  }
+
+  private @Nullable LogStatus statusOf(int node, LogChain log) {
+    Actor actor = cluster.world().host(node).actor(Address.log(node, log.id()));
+    return actor instanceof LogActor running ? running.status() : null;
+  }
+
   /** Folders that the map no longer gives to their nodes, and lanes that are not being trimmed. */
   public List<String> leftovers(Map<Integer, Long> trimTo) {
     List<String> leftovers = new ArrayList<>();
@@ -95,8 +124,7 @@ public final class Recovery {
     for (int node : log.nodes()) {
       int place = log.open().holders().indexOf(node);
       Role expected = place < 0 ? Role.SPARE : place == 0 ? Role.PRIMARY : Role.BACKUP;
-      Actor actor = cluster.world().host(node).actor(Address.log(node, log.id()));
-      LogStatus status = actor instanceof LogActor running ? running.status() : null;
+      LogStatus status = statusOf(node, log);
       if (status == null || status.role() != expected || status.unreadable()) {
         shortfalls.add(
             "node " + node + " should be " + expected + " of " + log + ", and is " + status);

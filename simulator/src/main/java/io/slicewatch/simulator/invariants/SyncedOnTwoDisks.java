@@ -1,7 +1,6 @@
 package io.slicewatch.simulator.invariants;
 
 import io.slicewatch.cluster.log.LogMessage;
-import io.slicewatch.cluster.log.RecordFormat;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.runtime.Address;
@@ -9,11 +8,6 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Network;
-import java.util.Comparator;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /** Looks on both disks for the newest entry that a primary calls committed. */
@@ -50,18 +44,8 @@ public final class SyncedOnTwoDisks implements Network.Observer {
 
   private void check(LogChain chain, int node, long offset) {
     FakeDisk disk = cluster.world().host(node).disk();
-    long epoch = chain.open().epoch();
-    String folder = "log/" + chain.id() + "/" + HexFormat.of().toHexDigits(epoch) + "/";
-    String upTo = folder + String.format(Locale.ROOT, "%018d.entries", offset);
     boolean synced =
-        disk.paths().stream()
-            .filter(path -> path.startsWith(folder) && path.compareTo(upTo) <= 0)
-            .max(Comparator.naturalOrder())
-            .flatMap(path -> Optional.ofNullable(disk.durableBytes(path)))
-            .map(new RecordFormat(epoch)::salvage)
-            .orElse(List.of())
-            .stream()
-            .anyMatch(header -> header.offset() == offset);
+        SyncedEntries.of(disk, chain.id(), chain.open().epoch(), offset).get((int) offset);
     Invariant.SYNCED_ON_TWO_DISKS.require(
         synced || hasBadDisk.test(node),
         () ->

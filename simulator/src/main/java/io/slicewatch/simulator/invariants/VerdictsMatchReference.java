@@ -10,6 +10,8 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.simulator.load.Tenant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -94,7 +96,10 @@ public final class VerdictsMatchReference {
     }
     boolean doubts = verdicts.stream().anyMatch(verdict -> !verdict.isViolation());
     Invariant.NO_SILENT_MISS.require(
-        doubts || expected.stream().filter(Finding::isViolation).allMatch(violations::contains),
+        doubts
+            || expected.stream()
+                .filter(Finding::isViolation)
+                .allMatch(new HashSet<>(violations)::contains),
         () -> "missing, and no inconclusive verdict: " + firstOf(expected, violations));
   }
 
@@ -143,8 +148,10 @@ public final class VerdictsMatchReference {
   }
 
   private static String firstOf(List<Finding> these, List<Finding> lessThose) {
-    List<Finding> rest = new ArrayList<>(these);
-    lessThose.forEach(rest::remove);
+    Map<Finding, Integer> left = new HashMap<>();
+    lessThose.forEach(finding -> left.merge(finding, 1, Integer::sum));
+    List<Finding> rest =
+        these.stream().filter(finding -> left.merge(finding, -1, Integer::sum) < 0).toList();
     return rest.size()
         + " of "
         + these.size()
