@@ -13,13 +13,17 @@ final class Census {
   private static final long[] AGES_NS =
       RuleStats.AGES.stream().mapToLong(age -> age.toNanos()).toArray();
 
+  /** Ages come from the pages of about this many rows. */
+  private static final int ROWS_READ_FOR_AGES = 50_000;
+
   private Census() {}
 
   /** Returns the figures of the rules that have started, by index. */
   static List<RuleStats> stats(List<RuleRun> runs, RowStore store, long[] cutsNs) {
     long[][] byAge = new long[cutsNs.length][];
     runs.forEach(run -> byAge[run.index] = new long[AGES_NS.length + 1]);
-    for (int id = store.pages.nextInUse(0); id >= 0; id = store.pages.nextInUse(id + 1)) {
+    int stride = 1 + (int) (store.liveRows / ROWS_READ_FOR_AGES);
+    for (int id = store.pages.nextInUse(0); id >= 0; id = store.pages.nextInUse(id + stride)) {
       RowPage page = store.pageIfLive(id);
       if (page != null) {
         int rule = page.table.run.index;
@@ -27,9 +31,23 @@ final class Census {
       }
     }
     return runs.stream()
-        .map(run -> new RuleStats(run.index, run.matches, run.countByState(), byAge[run.index]))
+        .map(run -> stats(run, byAge[run.index], cutsNs[run.index]))
         .sorted(Comparator.comparingInt(RuleStats::rule))
         .toList();
+  }
+
+  /** Scales a sample of ages to the exact count. What is left over is as old as the oldest page. */
+  private static RuleStats stats(RuleRun run, long[] sampled, long nowNs) {
+    long[] byState = run.countByState();
+    long count = LongStream.of(byState).sum();
+    double scale = (double) count / Math.max(1, LongStream.of(sampled).sum());
+    long[] byAge = LongStream.of(sampled).map(rows -> (long) (rows * scale)).toArray();
+    long oldestNs = nowNs;
+    for (Table table : run.tables) {
+      oldestNs = Math.min(oldestNs, table.shelves.oldestOpenedNs());
+    }
+    byAge[ageClass(oldestNs, nowNs)] += count - LongStream.of(byAge).sum();
+    return new RuleStats(run.index, run.matches, byState, byAge);
   }
 
   /** Returns the first positions of rows at even steps through the pages, in unsigned order. */

@@ -69,6 +69,10 @@ final class Shelves {
     return page.equals(open[page.shelf]);
   }
 
+  long oldestOpenedNs() {
+    return oldest == null ? Long.MAX_VALUE : oldest.openedNs;
+  }
+
   /** Visits the pages, oldest first. */
   void forEach(Consumer<RowPage> visitor) {
     for (RowPage page = oldest; page != null; page = page.next) {
