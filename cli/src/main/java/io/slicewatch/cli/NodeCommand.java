@@ -1,11 +1,14 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.SpoolAgent;
 import io.slicewatch.server.Membership;
 import io.slicewatch.server.Node;
 import io.slicewatch.server.NodeSettings;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.security.ClusterKey;
+import io.slicewatch.server.security.Role;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -130,6 +133,9 @@ final class NodeCommand implements Callable<Integer> {
         throw CommandFailure.badInput(String.valueOf(e.getMessage()));
       }
       node.start(entry(Membership.read(path), settings, key));
+      SpoolAgent.startInNode(
+          settings.endpoint(),
+          key == null ? null : Credentials.parse(key.clientFile(ClusterKey.newToken(Role.EMIT))));
       if (local != null) {
         System.in.transferTo(OutputStream.nullOutputStream());
         Runtime.getRuntime().halt(0);

@@ -104,12 +104,20 @@ class EmitterCasesTest {
     Process agent = start(host, CLASS_PATH, Main.class.getName(), "agent");
     assertThat(agent.inputReader().readLine()).startsWith("closed \"pay\"");
 
+    // The nodes adopt from the default place.
+    App beside = new App("pay", Map.of());
+    String besideTag = beside.emit("capture beside", beside.emit("hold beside"));
+    beside.process.destroyForcibly().waitFor();
+
     App witness = new App("witness", newHost());
     witness.emit("release exit", exitTag);
     witness.emit("release kill", killTag);
+    witness.emit("release beside", besideTag);
     assertThat(verdictsUpTo(witness))
-        .containsExactly(
-            "violation exit released after capture", "violation kill released after capture");
+        .containsExactlyInAnyOrder(
+            "violation exit released after capture",
+            "violation kill released after capture",
+            "violation beside released after capture");
   }
 
   @Test

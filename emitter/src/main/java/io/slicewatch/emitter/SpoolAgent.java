@@ -35,6 +35,11 @@ public final class SpoolAgent implements AutoCloseable {
     return new SpoolAgent(HostSenders.adoptEvery(INTERVAL, destination, report));
   }
 
+  /** Adopts for as long as a node runs, as often as an emitter does. Null means no TLS. */
+  public static void startInNode(String endpoint, @Nullable Credentials credentials) {
+    HostSenders.adoptAs(credentials, Destination.of(endpoint, null, null));
+  }
+
   /** Stops looking for spools. Those already adopted are still sent. */
   @Override
   public void close() {

@@ -46,6 +46,7 @@ final class FakeLane {
 
   private final Map<Long, Source> sources = new LinkedHashMap<>();
   private final LongSupplier clock;
+  volatile String clusterId = "test";
   List<String> nodes;
   String primary;
   long version;
@@ -86,7 +87,7 @@ final class FakeLane {
             new ClockReading(Request.stampOf(bytes, 0, bytes.length), nowNs, nowNs);
         if (lane != 0 || !node.equals(primary)) {
           List<Reply.LaneAddress> lanes = List.of(new Reply.LaneAddress(0, primary, true));
-          return List.of(new Reply.Directory("test", version, lanes, nodes, reading));
+          return List.of(new Reply.Directory(clusterId, version, lanes, nodes, reading));
         } else if (DataFrame.isData(bytes, 0, bytes.length)) {
           return data(bytes, reading);
         }

@@ -7,7 +7,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -103,6 +106,30 @@ class ProcessTest {
     }
     adoptOne();
     assertThat(node.lane.only().ending).isEqualTo(Ending.UNKNOWN_TAIL);
+  }
+
+  @Test
+  void anotherClustersSpoolIsLeftUntilItIsAWeekOld() throws Exception {
+    startAndAwait().destroyForcibly().waitFor();
+    node.lane.clusterId = "its successor";
+    Path folder;
+    try (Stream<Path> folders = Files.list(spools)) {
+      folder = folders.findFirst().orElseThrow();
+    }
+    Path mark = folder.resolve("found-dead");
+    try (SpoolAgent agent = agent()) {
+      while (!Files.exists(mark)) {
+        Thread.sleep(10);
+      }
+    }
+    assertThat(folder.resolve("0.spool")).exists();
+    Files.setLastModifiedTime(mark, FileTime.from(Instant.now().minus(Duration.ofDays(8))));
+    try (SpoolAgent agent = agent()) {
+      while (Files.exists(folder.resolve("0.spool"))) {
+        Thread.sleep(10);
+      }
+    }
+    assertThat(node.lane.only().ending).isNull();
   }
 
   private SpoolAgent agent() {

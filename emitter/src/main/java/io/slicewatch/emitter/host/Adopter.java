@@ -7,6 +7,7 @@ import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.WireException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the spools of dead processes on this host, and hands those of its cluster to a sender.
@@ -34,6 +36,11 @@ final class Adopter {
   /** A dead process's spool that no adopter recognizes belongs to a cluster that is gone. */
   private static final Duration KEEP_ORPHANS = Duration.ofDays(7);
 
+  private static final int PEEK_BYTES = 64;
+
+  /** Folders that were passed over are looked at again this often, since they may have expired. */
+  private static final Duration LOOK_AGAIN = Duration.ofHours(1);
+
   /** The folders that this process has locked. Opening such a lock again would free it. */
   private static final Set<Path> HELD = new HashSet<>();
 
@@ -45,6 +52,7 @@ final class Adopter {
   /** Folders that have nothing for the cluster with the given ID. */
   private final Map<Path, String> passedOver = new HashMap<>();
 
+  private long scans;
   private volatile boolean stopped;
 
   Adopter(Sender sender, SpoolFiles spools, Duration interval, Consumer<String> report) {
@@ -75,7 +83,8 @@ final class Adopter {
     for (Path root : spools.rootsToScan()) {
       attempt(root, () -> folders.addAll(SpoolFiles.list(root)));
     }
-    passedOver.keySet().retainAll(folders);
+    boolean lookAgain = ++scans % LOOK_AGAIN.dividedBy(interval) == 0;
+    passedOver.keySet().retainAll(lookAgain ? Set.of() : folders);
     folders.removeAll(HELD);
     for (Path folder : folders) {
       ProcessIdentity.ofFolder(String.valueOf(folder.getFileName()))
@@ -94,9 +103,10 @@ final class Adopter {
       if (!sender.confirmCluster()) {
         return;
       }
+      boolean expired = hasExpired(folder);
       for (Path file : SpoolFiles.list(folder)) {
         if (file.toString().endsWith(SpoolFile.SUFFIX)) {
-          attempt(file, () -> adopt(SpoolFile.map(file, 0), owner, closing));
+          attempt(file, () -> adoptOrExpire(file, owner, expired, closing));
         }
       }
       passedOver.put(folder, sender.clusterId());
@@ -118,48 +128,44 @@ final class Adopter {
             });
   }
 
-  private void adopt(SpoolFile file, ProcessIdentity owner, List<CompletableFuture<?>> closing)
+  private void adoptOrExpire(
+      Path file, ProcessIdentity owner, boolean expired, List<CompletableFuture<?>> closing)
       throws IOException {
-    Spool spool;
-    try {
-      spool = Spool.open(file);
-    } catch (WireException e) {
-      Warnings.warn("deleting " + file.path() + ": " + e.getMessage(), null);
-      file.delete();
-      return;
-    } catch (UnsupportedOperationException anotherVersion) {
-      deleteIfOrphaned(file);
-      return;
+    Spool spool = openIfOurs(file);
+    if (spool != null) {
+      if (!owner.isOfThisBoot()) {
+        spool.discardRecords();
+      }
+      String closed = "closed \"" + spool.source().name() + "\" of process " + owner.pid();
+      closing.add(sender.adopt(spool).ended().thenRun(() -> report.accept(closed)));
+    } else if (expired && Files.deleteIfExists(file)) {
+      Warnings.warn("deleted spools in " + file.getParent() + " that no cluster has claimed", null);
     }
-    if (!sender.recognizes(spool)) {
-      deleteIfOrphaned(file);
-      return;
-    }
-    if (!owner.isOfThisBoot()) {
-      spool.discardRecords();
-    }
-    String source = "\"" + spool.source().name() + "\" of process " + owner.pid();
-    closing.add(
-        sender
-            .adopt(spool)
-            .ended()
-            .thenAccept(totals ->
-                report.accept(
-                    "closed " + source + " after its last " + totals.accepted() + " events")));
   }
 
-  /** The spool's age counts from when a scan first passed over it, since mapped writes set none. */
-  private static void deleteIfOrphaned(SpoolFile file) throws IOException {
-    Path mark = file.path().resolveSibling(file.path().getFileName() + ".seen");
+  private @Nullable Spool openIfOurs(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      if (Spool.isOfAnotherCluster(in.readNBytes(PEEK_BYTES), sender.clusterId())) {
+        return null;
+      }
+      Spool spool = Spool.open(SpoolFile.map(file, 0));
+      return sender.recognizes(spool) ? spool : null;
+    } catch (WireException e) {
+      Warnings.warn("deleting " + file + ": " + e.getMessage(), null);
+      Files.delete(file);
+      return null;
+    } catch (UnsupportedOperationException anotherVersion) {
+      return null;
+    }
+  }
+
+  /** A folder's age counts from when its process was first found dead. */
+  private static boolean hasExpired(Path folder) throws IOException {
+    Path mark = folder.resolve("found-dead");
     if (!Files.exists(mark)) {
       Files.createFile(mark);
-    } else if (Files.getLastModifiedTime(mark)
-        .toInstant()
-        .plus(KEEP_ORPHANS)
-        .isBefore(Instant.now())) {
-      Warnings.warn("deleting " + file.path() + ", which no cluster has claimed in 7 days", null);
-      file.delete();
     }
+    return Files.getLastModifiedTime(mark).toInstant().plus(KEEP_ORPHANS).isBefore(Instant.now());
   }
 
   private interface Io {

@@ -4,12 +4,11 @@ import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.spool.SpoolMemory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The platform of a real process. */
@@ -19,35 +18,14 @@ final class HostPlatform implements Platform {
   /** Incarnations must differ between processes that start alike, such as from one snapshot. */
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private static final long CREDENTIALS_CHECK_NS = 1_000_000_000;
-
   private final EventLoop loop;
   private final SpoolFiles spools;
-  private final @Nullable Path credentialsFile;
-  private @Nullable Credentials credentials;
-  private @Nullable FileTime credentialsModified;
-  private long credentialsCheckedNs = System.nanoTime();
+  private final Supplier<@Nullable Credentials> credentials;
 
-  HostPlatform(EventLoop loop, SpoolFiles spools, @Nullable Path credentialsFile) {
+  HostPlatform(EventLoop loop, SpoolFiles spools, Supplier<@Nullable Credentials> credentials) {
     this.loop = loop;
     this.spools = spools;
-    this.credentialsFile = credentialsFile;
-    try {
-      loadCredentials();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the credentials: " + e, e);
-    }
-  }
-
-  /** Reads the file if it has changed, so that a token can be replaced without a restart. */
-  private void loadCredentials() throws IOException {
-    if (credentialsFile != null) {
-      FileTime modified = Files.getLastModifiedTime(credentialsFile);
-      if (!modified.equals(credentialsModified)) {
-        credentials = Credentials.read(credentialsFile);
-        credentialsModified = modified;
-      }
-    }
+    this.credentials = credentials;
   }
 
   private static String findHostName() {
@@ -98,15 +76,7 @@ final class HostPlatform implements Platform {
 
   @Override
   public Connection connect(String address, int lane, Listener listener) {
-    if (System.nanoTime() - credentialsCheckedNs > CREDENTIALS_CHECK_NS) {
-      credentialsCheckedNs = System.nanoTime();
-      try {
-        loadCredentials();
-      } catch (IOException e) {
-        warn("keeping the old credentials: " + e);
-      }
-    }
-    TcpConnection connection = new TcpConnection(loop, credentials, lane, listener);
+    TcpConnection connection = new TcpConnection(loop, credentials.get(), lane, listener);
     connection.connect(address);
     return connection;
   }

@@ -1,10 +1,14 @@
 package io.slicewatch.emitter.host;
 
+import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.sender.Sender;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** This process's senders: one for each destination, all on one thread. */
 public final class HostSenders {
@@ -20,9 +24,9 @@ public final class HostSenders {
   public static synchronized Sender of(Destination destination) {
     Sender sender = SENDERS.get(destination);
     if (sender == null) {
-      sender = newSender(destination);
+      sender = newSender(destination, credentialsOf(destination));
       SENDERS.put(destination, sender);
-      new Adopter(sender, spoolsOf(destination), ADOPTION_INTERVAL, message -> {}).start();
+      adopt(sender, destination, ADOPTION_INTERVAL, message -> {});
     }
     return sender;
   }
@@ -30,9 +34,12 @@ public final class HostSenders {
   /** Adopts spools and does nothing else. Returns what stops it. */
   public static Runnable adoptEvery(
       Duration interval, Destination destination, Consumer<String> report) {
-    Adopter adopter = new Adopter(newSender(destination), spoolsOf(destination), interval, report);
-    adopter.start();
-    return adopter::stop;
+    return adopt(newSender(destination, credentialsOf(destination)), destination, interval, report);
+  }
+
+  /** Adopts with the given credentials, whatever the destination's are. */
+  public static void adoptAs(@Nullable Credentials credentials, Destination destination) {
+    adopt(newSender(destination, () -> credentials), destination, ADOPTION_INTERVAL, message -> {});
   }
 
   /** Removes this process's spool folders if they hold no spool. */
@@ -40,10 +47,22 @@ public final class HostSenders {
     SpoolFiles.removeOwnFoldersIfEmpty();
   }
 
-  private static Sender newSender(Destination destination) {
-    HostPlatform platform =
-        new HostPlatform(LOOP, spoolsOf(destination), destination.credentials());
-    return new Sender(platform, destination.seeds());
+  private static Runnable adopt(
+      Sender sender, Destination destination, Duration interval, Consumer<String> report) {
+    Adopter adopter = new Adopter(sender, spoolsOf(destination), interval, report);
+    adopter.start();
+    return adopter::stop;
+  }
+
+  private static Sender newSender(
+      Destination destination, Supplier<@Nullable Credentials> credentials) {
+    return new Sender(
+        new HostPlatform(LOOP, spoolsOf(destination), credentials), destination.seeds());
+  }
+
+  private static Supplier<@Nullable Credentials> credentialsOf(Destination destination) {
+    Path file = destination.credentials();
+    return file == null ? () -> null : new CredentialsFile(file)::current;
   }
 
   private static SpoolFiles spoolsOf(Destination destination) {

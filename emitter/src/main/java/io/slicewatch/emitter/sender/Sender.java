@@ -87,8 +87,12 @@ public final class Sender {
   /** Returns whether a spool was meant for the cluster as last heard of. */
   public boolean recognizes(Spool spool) {
     return spool.lane() == Spool.NO_LANE
-        ? !Collections.disjoint(spool.seeds(), directory.addresses())
+        ? !Collections.disjoint(normalized(spool.seeds()), normalized(directory.addresses()))
         : spool.isBoundTo(clusterId());
+  }
+
+  private static List<String> normalized(List<String> addresses) {
+    return addresses.stream().map(address -> address.replace("localhost:", "127.0.0.1:")).toList();
   }
 
   /** Returns the cluster's ID as last heard, or an empty string. */

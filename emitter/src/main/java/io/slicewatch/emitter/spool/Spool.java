@@ -145,6 +145,18 @@ public final class Spool {
     return lane() != NO_LANE && Words.getLong(buffer, CLUSTER) == fingerprint(clusterId);
   }
 
+  /**
+   * Returns whether the first bytes of a spool show that it has picked a lane in another cluster,
+   * which spares mapping it.
+   */
+  public static boolean isOfAnotherCluster(byte[] start, String clusterId) {
+    ByteBuffer header = ByteBuffer.wrap(start).order(ByteOrder.nativeOrder());
+    return start.length >= LANE + Integer.BYTES
+        && header.getInt(0) == MAGIC
+        && header.getInt(LANE) != NO_LANE
+        && header.getLong(CLUSTER) != fingerprint(clusterId);
+  }
+
   /** Records the lane, which must happen before anything is sent to it. */
   public void bind(String clusterId, int lane) {
     Words.publishInt(buffer, LANE, NO_LANE);
