@@ -17,6 +17,7 @@ import io.slicewatch.server.http.Route;
 import java.io.ByteArrayOutputStream;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -28,7 +29,17 @@ final class VerdictRoutes {
   private static final long MAX_HOLD_NS = 500_000_000;
   private static final int MAX_NODES_NAMED = 8;
 
+  /**
+   * A follower that keeps up gets at most one answer in this time, since each costs more than its
+   * verdicts.
+   */
+  private static final long GATHER_NS = 40_000_000;
+
   private final ClusterAccess cluster;
+
+  // Where and when a reader last caught up.
+  private volatile long endSeen;
+  private volatile long endSeenNs = System.nanoTime() - GATHER_NS;
 
   VerdictRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
@@ -40,7 +51,8 @@ final class VerdictRoutes {
 
   private Answer page(Call call) {
     long waitNs = MILLISECONDS.toNanos(call.number("wait_ms", 0, MAX_WAIT_MS));
-    long untilNs = System.nanoTime() + waitNs;
+    long startNs = System.nanoTime();
+    long untilNs = startNs + waitNs;
     boolean fromEnd = "end".equals(call.parameter("from"));
     long from = fromEnd ? 0 : call.number("from", 0, Long.MAX_VALUE);
     long end = 0;
@@ -52,6 +64,9 @@ final class VerdictRoutes {
               .end();
       from = fromEnd ? end : from;
     }
+    if (waitNs > GATHER_NS && from >= endSeen) {
+      LockSupport.parkNanos(endSeenNs + GATHER_NS - startNs);
+    }
     VerdictMessage.Page page;
     do {
       long holdNs = Math.clamp(untilNs - System.nanoTime(), 0, MAX_HOLD_NS);
@@ -60,6 +75,10 @@ final class VerdictRoutes {
       from = Math.max(from, page.next());
     } while (page.batches().isEmpty() && untilNs - System.nanoTime() > 0);
 
+    if (!page.batches().isEmpty() && page.next() >= page.end()) {
+      endSeen = page.next();
+      endSeenNs = System.nanoTime();
+    }
     ClusterMap map = cluster.map();
     String nodes =
         map.members().stream()

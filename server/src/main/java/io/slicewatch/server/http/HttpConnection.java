@@ -45,6 +45,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final long MAX_SKIPPED_BYTES = 1L << 30;
 
   private final HttpService service;
+  private final HeldBytes.Holder holder;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private @Nullable HttpRequest request;
   private @Nullable Route route;
@@ -53,8 +54,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private long bodyBytes;
   private @Nullable Future<?> timeout;
 
-  HttpConnection(HttpService service) {
+  HttpConnection(HttpService service, Channel channel) {
     this.service = service;
+    this.holder = () -> Sockets.abort(channel);
   }
 
   @Override
@@ -114,7 +116,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (refusal == null && bytes.isReadable()) {
       body.writeBytes(ByteBufUtil.getBytes(bytes));
-      IoLoop.of(channel).held().hold(channel, bodyBytes);
+      IoLoop.of(channel).held().hold(holder, bodyBytes);
     } else if (refusal != null && bodyBytes > MAX_SKIPPED_BYTES) {
       refuseAndClose(channel, refusal);
     }
@@ -135,7 +137,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     Call call = new Call(query, head.headers(), body.toByteArray());
     request = null;
     body = new ByteArrayOutputStream(0);
-    IoLoop.of(channel).held().release(channel);
+    IoLoop.of(channel).held().release(holder);
     Consumer<Answer> done =
         answer -> channel.eventLoop().execute(() -> respond(channel, head, answer));
     if (refusal != null) {
@@ -156,12 +158,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HeldBytes held = IoLoop.of(channel).held();
     ChannelFuture written = channel.writeAndFlush(response);
     if (!written.isDone()) {
-      held.hold(channel, answer.body().length);
+      held.hold(holder, answer.body().length);
     }
     Sockets.when(
         written,
         whole -> {
-          held.release(channel);
+          held.release(holder);
           if (whole && keepAlive) {
             channel.config().setAutoRead(true);
           } else {
@@ -207,7 +209,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     cancelTimeout();
-    IoLoop.of(context.channel()).held().release(context.channel());
+    IoLoop.of(context.channel()).held().release(holder);
   }
 
   @Override

@@ -64,7 +64,9 @@ public final class HttpService {
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(64 << 10);
     pipeline.addLast(
-        new HttpServerCodec(limits), new FlowControlHandler(), new HttpConnection(this));
+        new HttpServerCodec(limits),
+        new FlowControlHandler(),
+        new HttpConnection(this, pipeline.channel()));
   }
 
   /** Finds the route of a request whose body has yet to come, or refuses it. */

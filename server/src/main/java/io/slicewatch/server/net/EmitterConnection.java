@@ -1,11 +1,5 @@
 package io.slicewatch.server.net;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.WriteBufferWaterMark;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.security.Token;
@@ -17,30 +11,35 @@ import org.jspecify.annotations.Nullable;
  * An emitter's connection. It lives on its lane's own thread, so a frame goes from the socket to
  * the lane with no queue and no allocation. An emitter that does not read its replies is closed.
  */
-final class EmitterConnection extends FrameHandler implements ClientListener.Client {
-  private static final int UNREAD_BYTES_ALLOWED_FREE = 16 << 10;
+abstract class EmitterConnection extends FrameSplitter implements ClientListener.Client {
   private static final int MAX_UNREAD_BYTES = 4 << 20;
 
   private final Listening listening;
   private final @Nullable Token token;
+
+  /** Counted apart from a half-read frame, so that either can be released alone. */
+  private final HeldBytes.Holder unreadReplies = () -> abort();
+
   private ClientListener.@Nullable Connection accepted;
   private boolean closing;
 
-  EmitterConnection(Channel channel, Listening listening, @Nullable Token token) {
-    super(channel, Protocol.MAX_FRAME_BYTES, false);
+  EmitterConnection(Listening listening, @Nullable Token token) {
+    super(listening.loop, Protocol.MAX_FRAME_BYTES, false);
     this.listening = listening;
     this.token = token;
   }
 
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
+  /** Writes a frame, by the end of this round of the loop. */
+  abstract void write(byte[] payload);
+
+  abstract void closeOnceWritten();
+
+  /** Introduces the connection to its listener. */
+  final void open() {
     if (listening.isStopped()) {
       close();
       return;
     }
-    channel
-        .config()
-        .setWriteBufferWaterMark(new WriteBufferWaterMark(1, UNREAD_BYTES_ALLOWED_FREE));
     listening.add(this);
     try {
       accepted = listening.listener.accept(this);
@@ -50,7 +49,7 @@ final class EmitterConnection extends FrameHandler implements ClientListener.Cli
   }
 
   @Override
-  void frame(byte[] bytes, int offset, int length) {
+  final void frame(byte[] bytes, int offset, int length) {
     loop.countFrame();
     try {
       if (accepted != null) {
@@ -62,51 +61,47 @@ final class EmitterConnection extends FrameHandler implements ClientListener.Cli
   }
 
   @Override
-  public void send(byte[] payload) {
-    if (closing || !channel.isActive()) {
-      return;
-    }
-    ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + payload.length);
-    Sockets.write(channel, frame.writeInt(payload.length).writeBytes(payload));
-    loop.flushSoon(channel);
-    if (!channel.isWritable()) {
-      long unreadBytes = channel.bytesBeforeWritable();
-      loop.held().hold(channel, unreadBytes);
-      if (unreadBytes > MAX_UNREAD_BYTES) {
-        Sockets.abort(channel);
-      }
+  public final void send(byte[] payload) {
+    if (!closing) {
+      write(payload);
     }
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (channel.isWritable()) {
-      loop.held().release(channel);
-    }
-  }
-
-  @Override
-  public void close() {
+  public final void close() {
     if (!closing) {
       closing = true;
       stopReading();
-      Sockets.writeLast(channel, Unpooled.EMPTY_BUFFER);
+      closeOnceWritten();
     }
   }
 
-  void closeIf(Predicate<Token> revoked) {
+  /** Records how much the socket has no room for. */
+  final void setUnreadBytes(long bytes) {
+    if (bytes == 0) {
+      loop.held().release(unreadReplies);
+    } else if (bytes > MAX_UNREAD_BYTES) {
+      abort();
+    } else {
+      loop.held().hold(unreadReplies, bytes);
+    }
+  }
+
+  final void closeIf(Predicate<Token> revoked) {
     if (token != null && revoked.test(token)) {
       close();
     }
   }
 
-  void forgetListener() {
+  final void forgetListener() {
     accepted = null;
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    super.channelInactive(context);
+  final void ended() {
+    super.ended();
+    closing = true;
+    setUnreadBytes(0);
     listening.remove(this);
     try {
       if (accepted != null) {

@@ -7,8 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
@@ -152,22 +154,26 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     received.skipBytes(openingBytes);
     if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
+    } else if (tls == null && DirectEmitter.canTakeOver(channel)) {
+      decide();
+      channel.config().setAutoRead(false);
+      DirectEmitter.takeOver((EpollSocketChannel) channel, listening, received);
     } else {
       Token checked = token;
-      handOver(channel, listening.loop, () -> new EmitterConnection(channel, listening, checked));
+      handOver(
+          channel,
+          listening.loop,
+          () -> new PipelineEmitter(channel, listening, checked).newHandler());
     }
   }
 
-  private void handOver(Channel channel, IoLoop loop, Supplier<FrameHandler> handler) {
+  private void handOver(Channel channel, IoLoop loop, Supplier<ChannelHandler> handler) {
     decide();
     channel.config().setAutoRead(false);
     Sockets.move(
         channel,
         loop,
         () -> {
-          if (tls == null) {
-            loop.shareReadBuffer(channel);
-          }
           channel.pipeline().addLast(handler.get());
           passOn(channel);
           channel.config().setAutoRead(true);

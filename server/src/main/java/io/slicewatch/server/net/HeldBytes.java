@@ -1,6 +1,5 @@
 package io.slicewatch.server.net;
 
-import io.netty.channel.Channel;
 import java.util.LinkedHashMap;
 
 /**
@@ -9,25 +8,31 @@ import java.util.LinkedHashMap;
  * themselves.
  */
 public final class HeldBytes {
+  /** A connection, or one direction of one. */
+  public interface Holder {
+    /** Closes the connection at once, dropping what has not been written. */
+    void abort();
+  }
+
   private static final long LIMIT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 16, 40L << 20, 128L << 20);
 
-  private final LinkedHashMap<Channel, Long> holders = new LinkedHashMap<>();
+  private final LinkedHashMap<Holder, Long> holders = new LinkedHashMap<>();
   private long totalBytes;
 
   /** Records what a connection holds now. It keeps its place in line until it is released. */
-  public void hold(Channel channel, long bytes) {
-    Long before = holders.put(channel, bytes);
+  public void hold(Holder holder, long bytes) {
+    Long before = holders.put(holder, bytes);
     totalBytes += bytes - (before == null ? 0 : before);
     while (totalBytes > LIMIT_BYTES) {
-      Channel slowest = holders.firstEntry().getKey();
+      Holder slowest = holders.firstEntry().getKey();
       release(slowest);
-      Sockets.abort(slowest);
+      slowest.abort();
     }
   }
 
-  public void release(Channel channel) {
-    Long before = holders.remove(channel);
+  public void release(Holder holder) {
+    Long before = holders.remove(holder);
     totalBytes -= before == null ? 0 : before;
   }
 }

@@ -3,7 +3,7 @@ package io.slicewatch.server.net;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IoLoop extends SingleThreadIoEventLoop {
   private static final boolean EPOLL = Epoll.isAvailable();
-  private static final long PACE_NS = Long.getLong("slicewatch.paceMicros", 3000) * 1000;
+  private static final long PACE_NS = Long.getLong("slicewatch.paceMicros", 5000) * 1000;
   private static final long WINDOW_NS = 100_000_000;
   private static final int BUSY_FRAMES_PER_WINDOW = 100;
   private static final long MAX_TASKS_BETWEEN_READS_MS = 10;
@@ -40,6 +40,8 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   private final List<Channel> unflushed = new ArrayList<>();
   private byte @Nullable [] scratch;
   private @Nullable ByteBuf readBuffer;
+  private @Nullable ByteBuf writeBuffer;
+  private @Nullable DirectEmitter writer;
   private long windowStartNs = System.nanoTime();
   private long lastVisitNs;
   private int framesInWindow;
@@ -97,13 +99,35 @@ public final class IoLoop extends SingleThreadIoEventLoop {
     return scratch;
   }
 
-  /** Makes a channel read into this loop's one buffer. Its handler must keep none of it. */
-  void shareReadBuffer(Channel channel) {
+  /** The buffer that every direct connection reads into. */
+  ByteBuf readBuffer() {
     if (readBuffer == null) {
-      readBuffer = Unpooled.unreleasableBuffer(Unpooled.directBuffer(READ_BYTES, READ_BYTES));
+      readBuffer = ByteBufAllocator.DEFAULT.directBuffer(READ_BYTES, READ_BYTES);
     }
-    ByteBuf shared = readBuffer;
-    channel.config().setAllocator(new SharedBufferAllocator(shared));
+    return readBuffer;
+  }
+
+  /**
+   * The buffer that direct connections write into. It is sent when another needs it, or the round
+   * ends.
+   */
+  ByteBuf writeBufferFor(DirectEmitter connection) {
+    if (writeBuffer == null) {
+      writeBuffer = ByteBufAllocator.DEFAULT.directBuffer(READ_BYTES);
+    }
+    if (!connection.equals(writer) || writeBuffer.readableBytes() > READ_BYTES / 2) {
+      flushWriteBuffer();
+      writer = connection;
+    }
+    return writeBuffer;
+  }
+
+  void flushWriteBuffer() {
+    if (writer != null && writeBuffer != null) {
+      writer.flush(writeBuffer);
+      writer = null;
+      writeBuffer.clear();
+    }
   }
 
   /** Flushes a channel after this round of work, so that several writes make one system call. */
@@ -132,6 +156,7 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   }
 
   private void flushAll() {
+    flushWriteBuffer();
     for (int i = 0; i < unflushed.size(); i++) {
       unflushed.get(i).flush();
     }

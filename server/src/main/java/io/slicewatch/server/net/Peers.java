@@ -1,6 +1,7 @@
 package io.slicewatch.server.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.server.security.Guard;
 import java.util.ArrayList;
@@ -124,24 +125,30 @@ public final class Peers implements AutoCloseable {
   }
 
   /** The reader of an admitted link. It replaces the link before it, which may be half open. */
-  FrameHandler newReader(Channel channel, PeerHello hello) {
+  ChannelHandler newReader(Channel channel, PeerHello hello) {
     Channel before = incoming.put(new LinkId(hello.from(), hello.traffic()), channel);
     if (before != null) {
       Sockets.abort(before);
     }
-    return new FrameHandler(channel, Envelope.MAX_BYTES, true) {
-      @Override
-      void frame(byte[] bytes, int offset, int length) {
-        receivedBytes.add(Integer.BYTES + length);
-        if (hello.traffic() != Traffic.CONTROL) {
-          loop.countFrame();
-        }
-        Envelope envelope = Envelope.decode(hello, bytes, offset, length);
-        if (envelope != null) {
-          receiver.receive(envelope, length);
-        }
-      }
-    };
+    return new FramePipe(
+        new FrameSplitter(IoLoop.of(channel), Envelope.MAX_BYTES, true) {
+          @Override
+          public void abort() {
+            Sockets.abort(channel);
+          }
+
+          @Override
+          void frame(byte[] bytes, int offset, int length) {
+            receivedBytes.add(Integer.BYTES + length);
+            if (hello.traffic() != Traffic.CONTROL) {
+              loop.countFrame();
+            }
+            Envelope envelope = Envelope.decode(hello, bytes, offset, length);
+            if (envelope != null) {
+              receiver.receive(envelope, length);
+            }
+          }
+        });
   }
 
   void warn(String problem) {

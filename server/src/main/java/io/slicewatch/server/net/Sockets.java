@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 /** Steps on a channel whose outcome nobody waits for. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Sockets {
+  /** How long a closing connection waits for a client that does not read. */
+  static final int LAST_WRITE_SECONDS = 5;
+
   private Sockets() {}
 
   /** Closes at once, dropping what has not been written. */
@@ -27,7 +30,8 @@ public final class Sockets {
 
   /** Writes a last message and closes, but waits only briefly for a client that does not read. */
   public static void writeLast(Channel channel, Object message) {
-    Future<?> giveUp = channel.eventLoop().schedule(() -> abort(channel), 5, SECONDS);
+    Future<?> giveUp =
+        channel.eventLoop().schedule(() -> abort(channel), LAST_WRITE_SECONDS, SECONDS);
     channel.closeFuture().addListener(_ -> giveUp.cancel(false));
     channel.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
   }

@@ -3,6 +3,7 @@ package io.slicewatch.server.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
@@ -130,6 +131,34 @@ class PortTest {
       for (Socket socket : slow) {
         socket.close();
       }
+    }
+  }
+
+  @Test
+  void repliesWaitForASlowReaderButNotForOneThatNeverReads() throws Exception {
+    byte[] payload = new byte[64 << 10];
+    new Random(1).nextBytes(payload);
+    try (Socket slow = new Socket();
+        Socket deaf = openLane(LANE)) {
+      slow.setReceiveBufferSize(4096);
+      slow.connect(deaf.getRemoteSocketAddress());
+      slow.getOutputStream().write(Protocol.preamble(LANE));
+      for (int i = 0; i < 60; i++) {
+        slow.getOutputStream().write(frame(payload));
+      }
+      for (int i = 0; i < 60; i++) {
+        assertThat(Arrays.equals(readFrame(slow), payload)).isTrue();
+      }
+
+      assertThatThrownBy(
+              () -> {
+                for (int i = 0; i < 10_000; i++) {
+                  deaf.getOutputStream().write(frame(payload));
+                }
+              })
+          .isInstanceOf(IOException.class);
+      assertThat(closed.poll(60, SECONDS)).isEqualTo("lane");
+      assertEchoes(slow);
     }
   }
 

@@ -1,16 +1,10 @@
 package io.slicewatch.server.net;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Cuts a connection's bytes into frames, each a 32-bit big-endian length and a payload.
@@ -18,27 +12,24 @@ import org.slf4j.LoggerFactory;
  * <p>A whole frame is handed over from the loop's scratch array. So a connection owns memory only
  * while a frame is half read, and then about as much as has arrived, whatever length was claimed.
  */
-abstract class FrameHandler extends ChannelInboundHandlerAdapter {
-  private static final Logger LOG = LoggerFactory.getLogger(FrameHandler.class);
+abstract class FrameSplitter implements HeldBytes.Holder {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final byte[] NONE = new byte[0];
-  private static final int TRUSTED_BUFFER_BYTES = 1 << 20;
+  private static final int MAX_KEPT_BYTES = 2 << 20;
 
-  final Channel channel;
   final IoLoop loop;
   private final int maxFrameBytes;
   private final boolean trusted;
   private byte[] partial = NONE;
   private int partialBytes;
-  private boolean ended;
+  private boolean stopped;
 
   /**
    * A trusted connection keeps its buffer between frames, and is not among the loop's held bytes.
    */
-  FrameHandler(Channel channel, int maxFrameBytes, boolean trusted) {
-    this.channel = channel;
-    this.loop = IoLoop.of(channel);
+  FrameSplitter(IoLoop loop, int maxFrameBytes, boolean trusted) {
+    this.loop = loop;
     this.maxFrameBytes = maxFrameBytes;
     this.trusted = trusted;
   }
@@ -48,22 +39,23 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
   /** Hands over no more frames. */
   final void stopReading() {
-    ended = true;
+    stopped = true;
   }
 
-  @Override
-  public final void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf in = (ByteBuf) message;
-    try {
-      while (in.isReadable() && !ended) {
-        if (partialBytes > 0) {
-          continueFrame(in);
-        } else {
-          readFrames(in);
-        }
+  /** The connection has ended. */
+  void ended() {
+    stopReading();
+    loop.held().release(this);
+  }
+
+  /** Takes all of the buffer's bytes, and keeps no reference to it. */
+  final void read(ByteBuf in) {
+    while (in.isReadable() && !stopped) {
+      if (partialBytes > 0) {
+        continueFrame(in);
+      } else {
+        readFrames(in);
       }
-    } finally {
-      in.release();
     }
   }
 
@@ -72,17 +64,15 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     int end = Math.min(in.readableBytes(), bytes.length);
     in.readBytes(bytes, 0, end);
     int at = 0;
-    while (end - at >= Integer.BYTES && !ended) {
+    while (end - at >= Integer.BYTES) {
       int length = lengthAt(bytes, at);
-      if (length > end - at - Integer.BYTES) {
+      if (stopped || length > end - at - Integer.BYTES) {
         break;
       }
-      if (!ended) {
-        frame(bytes, at + Integer.BYTES, length);
-      }
+      frame(bytes, at + Integer.BYTES, length);
       at += Integer.BYTES + length;
     }
-    if (at < end && !ended) {
+    if (at < end && !stopped) {
       makeRoom(end - at);
       System.arraycopy(bytes, at, partial, 0, end - at);
       partialBytes = end - at;
@@ -90,28 +80,30 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void continueFrame(ByteBuf in) {
-    int wanted = Integer.BYTES + (partialBytes < Integer.BYTES ? 0 : lengthAt(partial, 0));
-    int count = Math.min(wanted - partialBytes, in.readableBytes());
+    int count = Math.min(wantedBytes() - partialBytes, in.readableBytes());
     makeRoom(partialBytes + count);
     in.readBytes(partial, partialBytes, count);
     partialBytes += count;
-    if (partialBytes >= Integer.BYTES
-        && partialBytes == Integer.BYTES + lengthAt(partial, 0)
-        && !ended) {
+    if (partialBytes == wantedBytes() && !stopped) {
       frame(partial, Integer.BYTES, partialBytes - Integer.BYTES);
       partialBytes = 0;
-      if (!trusted || partial.length > 2 * TRUSTED_BUFFER_BYTES) {
+      if (!trusted || partial.length > MAX_KEPT_BYTES) {
         partial = NONE;
-        loop.held().release(channel);
+        loop.held().release(this);
       }
     }
+  }
+
+  /** The size of the half-read frame with its length, as far as that is known. */
+  private int wantedBytes() {
+    return Integer.BYTES + (partialBytes < Integer.BYTES ? 0 : lengthAt(partial, 0));
   }
 
   private int lengthAt(byte[] bytes, int offset) {
     int length = (int) INT.get(bytes, offset);
     if (length <= 0 || length > maxFrameBytes) {
       stopReading();
-      Sockets.abort(channel);
+      abort();
       return 0;
     }
     return length;
@@ -122,24 +114,9 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
       partial =
           Arrays.copyOf(
               partial, Math.max(bytes, Math.min(2 * bytes, maxFrameBytes + Integer.BYTES)));
-      if (!trusted) {
-        loop.held().hold(channel, partial.length);
+      if (!trusted && !stopped) {
+        loop.held().hold(this, partial.length);
       }
     }
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    stopReading();
-    loop.held().release(channel);
-  }
-
-  @Override
-  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
-      LOG.warn("Closing the connection from {}", channel.remoteAddress(), cause);
-    }
-    stopReading();
-    Sockets.abort(channel);
   }
 }
