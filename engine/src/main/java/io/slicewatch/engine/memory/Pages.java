@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * reach a cold row without knowing that it is cold: asking for its address brings the page back.
  * Pages leave or move only when the owner says so, and addresses stay good until then.
  *
- * <p>A page is one block, unless a single row needs more. Each has a count for its owner, kept in
- * the low bits of its address so that one load serves both. It is at most 255.
+ * <p>A page is one block, unless a single row needs more. Each has a count of 8 bits and a label of
+ * 16 for its owner, kept in the spare bits of its address so that one load serves all three.
  */
 public final class Pages implements AutoCloseable {
   /** Page numbers fit 22 bits, which is 16 GiB of rows. Page 0 is never used. */
@@ -29,7 +29,8 @@ public final class Pages implements AutoCloseable {
   private static final int NO_BLOCK = -1;
   private static final long COUNT = 0xFF;
   private static final long TOUCHED = 0x100;
-  private static final long ADDRESS = -Slabs.BLOCK_BYTES;
+  private static final int LABEL_SHIFT = 48;
+  private static final long ADDRESS = (1L << LABEL_SHIFT) - Slabs.BLOCK_BYTES;
 
   private final Slabs slabs;
   private final BitSet used = new BitSet();
@@ -37,7 +38,7 @@ public final class Pages implements AutoCloseable {
   private final Map<Integer, MemorySegment> large = new HashMap<>();
   private final Map<Integer, Integer> coldLargeBytes = new HashMap<>();
 
-  /** For each page: its address, or 0 if it is cold, plus TOUCHED and its count. */
+  /** For each page: its address, or 0 if it is cold, plus its label, TOUCHED and its count. */
   private long[] table = new long[8];
 
   /** For each page in memory: its block, unless it is large. */
@@ -125,6 +126,14 @@ public final class Pages implements AutoCloseable {
     return count(page);
   }
 
+  public int label(int page) {
+    return (int) (table[page] >>> LABEL_SHIFT);
+  }
+
+  public void setLabel(int page, int label) {
+    table[page] = (table[page] & ((1L << LABEL_SHIFT) - 1)) | (long) label << LABEL_SHIFT;
+  }
+
   /** Tells whether {@link #address} was asked for the page since the last call of this. */
   public boolean takeTouched(int page) {
     boolean touched = (table[page] & TOUCHED) != 0;
@@ -175,7 +184,7 @@ public final class Pages implements AutoCloseable {
       return false;
     }
     displace(page);
-    table[page] &= COUNT;
+    table[page] &= ~(ADDRESS | TOUCHED);
     coldBytes += bytes;
     if (bytes > Slabs.BLOCK_BYTES) {
       coldLargeBytes.put(page, bytes);

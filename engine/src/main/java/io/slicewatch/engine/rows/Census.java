@@ -27,7 +27,7 @@ final class Census {
       RowPage page = store.pageIfLive(id);
       if (page != null) {
         int rule = page.table.run.index;
-        byAge[rule][ageClass(page.openedNs, cutsNs[rule])] += store.pages.count(id);
+        byAge[rule][ageClass(store.openedNs(page), cutsNs[rule])] += store.pages.count(id);
       }
     }
     return runs.stream()
@@ -44,7 +44,8 @@ final class Census {
     long[] byAge = LongStream.of(sampled).map(rows -> (long) (rows * scale)).toArray();
     long oldestNs = nowNs;
     for (Table table : run.tables) {
-      oldestNs = Math.min(oldestNs, table.shelves.oldestOpenedNs());
+      RowPage oldest = table.shelves.oldest();
+      oldestNs = oldest == null ? oldestNs : Math.min(oldestNs, table.store.openedNs(oldest));
     }
     byAge[ageClass(oldestNs, nowNs)] += count - LongStream.of(byAge).sum();
     return new RuleStats(run.index, run.matches, byState, byAge);
@@ -60,7 +61,7 @@ final class Census {
       int live = store.pages.count(id);
       for (; rowsToSkip < live; rowsToSkip += stride) {
         Table table = store.page(id).table;
-        table.loadKeys(liveRow(store, store.page(id), (int) rowsToSkip), keys);
+        table.loadKeys(store.page(id).liveRow(store.pages.peek(id), (int) rowsToSkip), keys);
         flipped.add(
             table.run.rule.layout().firstPosition(table.mask, keys.hashes) ^ Long.MIN_VALUE);
       }
@@ -75,14 +76,5 @@ final class Census {
       ageClass++;
     }
     return ageClass;
-  }
-
-  private static long liveRow(RowStore store, RowPage page, int ordinal) {
-    long address = store.pages.peek(page.id);
-    for (int left = ordinal; ; address += page.table.layout.size(address)) {
-      if (!RowLayout.isEnded(address) && left-- == 0) {
-        return address;
-      }
-    }
   }
 }

@@ -4,8 +4,8 @@ import io.slicewatch.engine.memory.Slabs;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is known about one page of rows without reading it. Rows are appended and never reused; an
- * ended row stays as a hole until the page is empty or is evacuated.
+ * What is known about one page of rows without reading it. An ended row stays as a hole until a new
+ * row fills it, or the page is empty or is evacuated.
  */
 final class RowPage extends Due {
   /** Comparing keys may read a word that starts in a row's last bytes. */
@@ -19,7 +19,7 @@ final class RowPage extends Due {
   final int id;
   Table table;
 
-  /** Which of its table's open pages this is or was. */
+  /** The number of its shelf. */
   int shelf;
 
   int usedBytes;
@@ -27,7 +27,7 @@ final class RowPage extends Due {
   /** How many rows have been appended, ended ones included. */
   int rows;
 
-  /** When the first of them was opened, which stands for the age of all. */
+  /** For a cold page: when one of its rows was opened, which stands for the age of all. */
   long openedNs;
 
   long lastDeadlineNs;
@@ -52,6 +52,21 @@ final class RowPage extends Due {
   RowPage(int id, Table table) {
     this.id = id;
     this.table = table;
+  }
+
+  void unsort() {
+    sorted = false;
+    order = null;
+  }
+
+  /** Returns the address of a row that has not ended, by its place among those. */
+  long liveRow(long base, int ordinal) {
+    int left = ordinal;
+    for (long row = base; ; row += table.layout.size(row)) {
+      if (!RowLayout.isEnded(row) && left-- == 0) {
+        return row;
+      }
+    }
   }
 
   void reset(Table owner, int newShelf) {

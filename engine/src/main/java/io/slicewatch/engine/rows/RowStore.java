@@ -93,6 +93,21 @@ final class RowStore implements AutoCloseable {
     return pages.count(id) > 0 ? byId[id] : null;
   }
 
+  /** Returns when one of a live page's rows was opened. It reads no cold page. */
+  long openedNs(RowPage page) {
+    long base = pages.addressIfNear(page.id);
+    return base == 0 ? page.openedNs : RowLayout.openedNs(page.liveRow(base, 0));
+  }
+
+  /** Sends a page to the cold store, and tells whether there was room. */
+  boolean spill(int id) {
+    RowPage page = pageIfLive(id);
+    if (page != null) {
+      page.openedNs = openedNs(page);
+    }
+    return pages.spill(id);
+  }
+
   RowPage newPage(Table table, int shelf, int rowBytes) {
     int id = pages.allocate(rowBytes + RowPage.SLACK_BYTES);
     if (id >= byId.length) {

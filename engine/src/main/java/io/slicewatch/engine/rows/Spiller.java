@@ -58,7 +58,7 @@ final class Spiller {
       int left = Math.min(maxPages, store.pages.residentPages());
       for (; left > 0 && residentBytes() > allowance; left--) {
         hand = store.pages.nextResident(hand);
-        if (!store.pages.takeTouched(hand) && !store.pages.spill(hand)) {
+        if (!store.pages.takeTouched(hand) && !store.spill(hand)) {
           break;
         }
       }

@@ -132,7 +132,7 @@ final class Table {
   int append(BoundKeys keys, Row row, Frame frame) {
     int size = layout.size(keys, frame);
     layout.usualBytes = size;
-    int ref = shelves.append(size, row.state, row.deadlineNs, row.openedNs);
+    int ref = shelves.place(size, row.state, row.deadlineNs);
     long address = store.address(ref);
     keys.store(address + layout.keysOffset, mask);
     layout.write(address, row, frame);
@@ -164,7 +164,7 @@ final class Table {
     int newRef = ref;
     long newAddress = address;
     if (!inPlace) {
-      newRef = shelves.append(layout.size(keys, frame), row.state, row.deadlineNs, row.openedNs);
+      newRef = shelves.place(layout.size(keys, frame), row.state, row.deadlineNs);
       newAddress = store.address(newRef);
       keys.store(newAddress + layout.keysOffset, mask);
       index.replace(hash, ref, newRef);
@@ -207,8 +207,7 @@ final class Table {
     int size = layout.size(address);
     long deadlineNs = group == null ? layout.deadlineNs(address) : Timer.NEVER;
     store.beforeChange(RowStore.pageOf(ref));
-    int newRef =
-        shelves.append(size, RowLayout.state(address), deadlineNs, RowLayout.openedNs(address));
+    int newRef = shelves.placeAtEnd(size, RowLayout.state(address), deadlineNs);
     long newAddress = store.address(newRef);
     Memory.copy(address, newAddress, size);
     index.replace(keys.hash(mask), ref, newRef);

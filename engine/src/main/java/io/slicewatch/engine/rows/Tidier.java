@@ -8,7 +8,8 @@ import java.util.function.IntConsumer;
  *
  * <p>Most pages empty by themselves. The others keep a few long-lived rows among holes, and a hand
  * that goes round all pages evacuates them. Moving a row costs about as much as a step, so the hand
- * takes only pages that are three quarters holes, unless holes are twice the rows overall.
+ * takes only pages that are three quarters holes, or half if holes are twice the rows overall or
+ * the page gets new rows and so will never empty.
  */
 final class Tidier {
   private final RowStore store;
@@ -66,7 +67,8 @@ final class Tidier {
       if (page == null || store.pages.isCold(pageHand)) {
         continue;
       }
-      int holesPerRow = store.holes > 2 * store.liveRows ? 1 : 3;
+      boolean eager = store.holes > 2 * store.liveRows || page.table.shelves.isRefilled(pageHand);
+      int holesPerRow = eager ? 1 : 3;
       if (store.pages.count(pageHand) * (holesPerRow + 1) <= page.rows
           && !page.table.shelves.isOpen(page)) {
         evacuate(page);

@@ -34,8 +34,16 @@ final class Timers {
    */
   private void fireRows(RuleRun run, RowPage page, long untilNs) {
     Table table = page.table;
+    if (!page.sorted && page.order == null) {
+      long earliestNs = earliestDeadlineNs(page);
+      if (earliestNs > page.dueNs) {
+        run.timers.schedule(page, earliestNs);
+        return;
+      }
+    }
     for (boolean more = true; more; ) {
       long base = store.pages.address(page.id);
+      table.shelves.beforeTimer(page);
       int offset = page.sorted ? firstInPlace(page, base) : firstInOrder(page, base);
       long deadlineNs = table.layout.deadlineNs(base + offset);
       if (deadlineNs > untilNs || deadlineNs > run.timers.secondDueNs()) {
@@ -55,6 +63,20 @@ final class Timers {
       }
       spiller.relieve();
     }
+  }
+
+  /** Most unsorted pages come due for a row that has long ended, and need not be sorted yet. */
+  private long earliestDeadlineNs(RowPage page) {
+    RowLayout layout = page.table.layout;
+    long base = store.pages.address(page.id);
+    store.prefetch.fetchBlock(base);
+    long earliestNs = Long.MAX_VALUE;
+    for (long row = base; row < base + page.usedBytes; row += layout.size(row)) {
+      if (!RowLayout.isEnded(row)) {
+        earliestNs = Math.min(earliestNs, layout.deadlineNs(row));
+      }
+    }
+    return earliestNs;
   }
 
   private static int firstInPlace(RowPage page, long base) {

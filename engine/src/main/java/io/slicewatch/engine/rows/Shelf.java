@@ -1,0 +1,72 @@
+package io.slicewatch.engine.rows;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one kind of row goes: an open page, and the holes that new rows may fill instead.
+ *
+ * <p>Filling holes keeps pages full with no moving of rows, and writes where the cache is warm. But
+ * it puts a page's deadlines out of order, and a hole fits only one size. So a shelf does it only
+ * while its rows are of one size and nearly all end before their deadlines, as open holds do.
+ */
+final class Shelf {
+  private static final int MAX_HOLES = 2048;
+  private static final int MAX_CREDIT = 1024;
+
+  /** A timer, or a change of size, cancels the credit of this many ended rows. */
+  private static final int PENALTY = 32;
+
+  @Nullable RowPage open;
+
+  /** The latest deadline of any row so far. */
+  long latestDeadlineNs = Long.MIN_VALUE;
+
+  private int[] holes = {};
+  private int holeCount;
+  private int rowBytes;
+  private int credit;
+
+  /** Returns the ref of a hole for a new row, or NONE. */
+  int takeHole(int size) {
+    if (size != rowBytes) {
+      rowBytes = size;
+      holeCount = 0;
+      penalize();
+    }
+    return holeCount == 0 ? RowStore.NONE : holes[--holeCount];
+  }
+
+  /** Notes that a row has ended, and tells whether to {@link #offerHole} its place. */
+  boolean wantsHole() {
+    credit = Math.min(MAX_CREDIT, credit + 1);
+    return credit > 0 && holeCount < MAX_HOLES;
+  }
+
+  void offerHole(int ref, int size) {
+    if (size == rowBytes) {
+      if (holeCount == holes.length) {
+        holes = Arrays.copyOf(holes, Math.max(4, 2 * holeCount));
+      }
+      holes[holeCount++] = ref;
+    }
+  }
+
+  void penalize() {
+    credit = Math.max(-MAX_CREDIT, credit - PENALTY);
+  }
+
+  /** Call when a page is freed. */
+  void forget(RowPage page) {
+    int kept = 0;
+    for (int i = 0; i < holeCount; i++) {
+      if (RowStore.pageOf(holes[i]) != page.id) {
+        holes[kept++] = holes[i];
+      }
+    }
+    holeCount = kept;
+    if (page.equals(open)) {
+      open = null;
+    }
+  }
+}
