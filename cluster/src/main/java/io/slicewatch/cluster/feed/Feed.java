@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * them, twins share one batch, and each node gets one message. Nothing is queued for a subscriber.
  * One whose window is full simply falls behind, and its input waits in the log.
  *
- * <p>Those at the end of the log always come first. Then the group that is furthest behind moves up
- * to the next group and joins it, so the fifty shards of a restarted node cost one pass over the
- * log, not fifty. Entries in memory go before those on disk, and catching up pauses for half as
- * long as it has worked, so that the lane's own work is never starved.
+ * <p>Those at the end of the log always come first, then those whose entries are still in memory,
+ * then the {@linkplain Subscribers#mostUrgent most urgent} of the rest. A group that reaches the
+ * next joins it, so the fifty shards of a restarted node cost one pass over the log, not fifty.
+ * Catching up pauses for half as long as it has worked, so that the lane's own work is not starved.
  */
 public final class Feed {
   /** A delivery is routed inside the processor's cache, unless that would make its batches tiny. */
@@ -194,7 +194,8 @@ public final class Feed {
       serve(waiting.tailMap(nearOffset, true), recent.from(nearOffset));
       catchUpAfter((context.monotonicNs() - startNs) / 2);
     } else if (!reading && !waiting.isEmpty() && waiting.firstKey() < recent.firstOffset()) {
-      long offset = waiting.firstKey();
+      long offset =
+          subscribers.mostUrgent(waiting.headMap(recent.firstOffset(), false), liveOffset);
       reading = true;
       log.read(offset, READ_BYTES, read -> serveRead(offset, read));
     }

@@ -21,6 +21,9 @@ final class Subscribers {
   /** Windows are for one copy. This keeps a node's many copies from flooding its link together. */
   private static final long CATCH_UP_BYTES_PER_NODE = 24 << 20;
 
+  /** A few seconds of a busy lane: what a failover or a pause leaves a subscriber short of. */
+  private static final int NEAR_ENTRIES = 128;
+
   private final Map<Long, Subscriber> byCopy = new LinkedHashMap<>();
 
   /** Opens, renews or restarts each of a node's subscriptions. */
@@ -69,7 +72,7 @@ final class Subscribers {
   /**
    * The subscribers that lack entries and can take more, by their next offset.
    *
-   * @param liveOffset those from here on are keeping up, and are never held back for a link's sake
+   * @param liveOffset those near this are keeping up, and are never held back for a link's sake
    */
   NavigableMap<Long, List<Subscriber>> waiting(
       int change, long liveOffset, long endOffset, long nowNs) {
@@ -89,11 +92,32 @@ final class Subscribers {
           && each.change <= change
           && each.hasRoom()
           && nowNs - each.retryNs >= 0
-          && (each.nextOffset >= liveOffset || !flooded.contains(each.address.node()))) {
+          && (each.nextOffset >= liveOffset - NEAR_ENTRIES
+              || !flooded.contains(each.address.node()))) {
         waiting.computeIfAbsent(each.nextOffset, _ -> new ArrayList<>()).add(each);
       }
     }
     return waiting;
+  }
+
+  /**
+   * Picks the offset to read next for groups that are behind. Alerts wait only for the copy of each
+   * range that is furthest ahead, so those come first, and before the others those that are nearly
+   * there. Otherwise it is the lowest, which takes the other groups along as it passes.
+   */
+  long mostUrgent(NavigableMap<Long, List<Subscriber>> groups, long liveOffset) {
+    Map<PositionRange, Long> furthest = new HashMap<>();
+    all().forEach(each -> furthest.merge(each.range, each.nextOffset, Math::max));
+    for (long fromOffset : new long[] {liveOffset - NEAR_ENTRIES, 0}) {
+      for (Map.Entry<Long, List<Subscriber>> group : groups.entrySet()) {
+        if (group.getKey() >= fromOffset
+            && group.getValue().stream()
+                .anyMatch(each -> group.getKey().equals(furthest.get(each.range)))) {
+          return group.getKey();
+        }
+      }
+    }
+    return groups.firstKey();
   }
 
   /**

@@ -107,7 +107,7 @@ final class Checker {
         more |= parts.cutNs(rule) > beforeNs[rule];
       }
     }
-    intake.worked(parts::cutNs, frontiers.commonNs(), progressNs);
+    intake.worked(parts::cutNs, frontiers.commonNs(), isOutOfMemory() ? 0 : progressNs);
     if (more) {
       turnAfter(0);
     }
@@ -194,9 +194,17 @@ final class Checker {
     return lagNs;
   }
 
+  /**
+   * Whether the node has no room for more instances. The copy then finishes what it has and takes
+   * no more, so that its twin carries on alone or the lanes refuse events.
+   */
+  boolean isOutOfMemory() {
+    return home.services.rowBudget().isExhausted();
+  }
+
   /** Whether the copy is as far as any other could be. */
   boolean isCaughtUp() {
-    return parts.isWhole() && lagNs <= STEP_NS && turnedAtEnd;
+    return !isOutOfMemory() && parts.isWhole() && lagNs <= STEP_NS && turnedAtEnd;
   }
 
   void close() {

@@ -67,7 +67,9 @@ final class Checkpoints {
     double ageNs = (home.context.monotonicNs() - startedNs) / stretch;
     double grownBytes = (checker.intake().entryBytes() - entryBytesAtStart) / stretch;
     long stateBytes =
-        (synced == null ? checker.parts().bytes() : sizeBytes) * home.map().shards().size() / 2;
+        (synced == null ? checker.parts().stateBytes() : sizeBytes)
+            * home.map().shards().size()
+            / 2;
     boolean due =
         (ageNs >= MIN_PERIOD_NS && grownBytes >= stateBytes)
             || (ageNs >= BUSY_PERIOD_NS && grownBytes * IDLE_RATIO >= stateBytes)

@@ -139,6 +139,11 @@ final class Parts {
     return engines.stream().mapToLong(Engine::bytes).sum();
   }
 
+  /** The size of all the state, in memory or not. */
+  long stateBytes() {
+    return bytes() + engines.stream().mapToLong(Engine::coldBytes).sum();
+  }
+
   void close() {
     stopPouring();
     engines.forEach(Engine::close);

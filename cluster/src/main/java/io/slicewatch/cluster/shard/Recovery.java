@@ -61,6 +61,7 @@ final class Recovery {
   private final List<Part> parts = new ArrayList<>();
   private final Map<Long, Integer> failuresByDonor = new HashMap<>();
   private int failures;
+  private @Nullable StateReader loading;
   private @Nullable Transfer transfer;
   private Context.@Nullable Timer timer;
   private String phase = "starting";
@@ -87,7 +88,8 @@ final class Recovery {
     }
     phase = "loading its checkpoint";
     CheckpointFile file = new CheckpointFile(home, numbers.getLast());
-    loadRest(file, new StateReader(home, home.range), numbers);
+    loading = new StateReader(home, home.range);
+    loadRest(file, loading, numbers);
   }
 
   private void loadRest(CheckpointFile file, StateReader reader, List<Long> numbers) {
@@ -110,6 +112,7 @@ final class Recovery {
         reader.close();
         after(0, () -> load(numbers.subList(0, numbers.size() - 1)));
       }
+      loading = null;
       file.close();
       if (!parts.isEmpty()) {
         finish();
@@ -164,8 +167,12 @@ final class Recovery {
   private void ask(Transfer current) {
     if (current.tries++ == TRIES_PER_PAGE || home.map().shard(current.donor.id()) == null) {
       fail(current, "it does not answer");
-      return;
+    } else {
+      request(current);
     }
+  }
+
+  private void request(Transfer current) {
     home.context.send(
         Address.shard(current.donor.node(), current.donor.id()),
         new FetchState(current.id, current.range.first(), current.range.last(), current.page));
@@ -190,7 +197,7 @@ final class Recovery {
     current.page++;
     current.tries = 0;
     if (!page.last()) {
-      ask(current);
+      request(current);
     }
     try {
       page.chunks().forEach(current.reader::add);
@@ -238,6 +245,9 @@ final class Recovery {
   /** Frees what has been gathered, when the copy stops. */
   void close() {
     parts.forEach(part -> part.engine().close());
+    if (loading != null) {
+      loading.close();
+    }
     if (transfer != null) {
       transfer.reader.close();
     }

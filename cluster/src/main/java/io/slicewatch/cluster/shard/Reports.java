@@ -53,7 +53,7 @@ final class Reports {
         cores,
         eventsPerSecond,
         parts.rows(),
-        parts.bytes(),
+        parts.stateBytes(),
         checker.lagNs(),
         steps.split(),
         LoadSample.split(rows, home.range),
@@ -76,7 +76,7 @@ final class Reports {
     Inbox inbox = checker.intake().inbox();
     return new ShardStatus(
         home.copy.id(),
-        parts.isWhole() ? "running" : "merging",
+        phase(),
         Math.max(0, home.services.clock().nowNs() - Math.max(0, leadNs)),
         checker.intake().events(),
         parts.rows(),
@@ -90,6 +90,13 @@ final class Reports {
         digests.mismatches(),
         rules,
         hotKeys);
+  }
+
+  private String phase() {
+    if (checker.isOutOfMemory()) {
+      return "out of memory: add a node, or give this one more memory or disk";
+    }
+    return checker.parts().isWhole() ? "running" : "merging";
   }
 
   private static long countVerdicts(byte[] batch) {

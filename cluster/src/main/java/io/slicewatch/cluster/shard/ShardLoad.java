@@ -9,6 +9,7 @@ import java.util.List;
  * <p>A split at position p makes the ranges [first, p] and [p + 1, last].
  *
  * @param cores the share of one core that the copy used since its last report
+ * @param bytes the size of its state, idle rows on disk included
  * @param lagNs how far the copy is behind the lanes, apart from waiting for sources
  * @param loadSplit the split that halves the steps, or the last position if none would help
  * @param rowSplit the split that about halves the rows, or the last position if none would help

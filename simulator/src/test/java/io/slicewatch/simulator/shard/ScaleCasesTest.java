@@ -186,4 +186,23 @@ class ScaleCasesTest {
       assertThat(rig.inconclusive()).isEmpty();
     }
   }
+
+  @Test
+  void aStormOfDeadlinesOnSlowDisksIsDeliveredWholeAndDelaysNoOtherRule() {
+    int holds = 200_000;
+    try (ShardRig rig = new ShardRig(SETTLED)) {
+      Application source = rig.source("auth", "hold", "ping");
+      rig.play(holds, 1, i -> source.emit("hold", Map.of("hold", "h" + i)));
+      rig.run(28);
+      rig.cluster.hosts().forEach(host -> host.disk().setSyncTime(Duration.ofMillis(80)));
+      List<Long> epochs = rig.cluster.map().logs().stream().map(log -> log.open().epoch()).toList();
+
+      rig.play(40, 4, i -> source.emit("ping", Map.of("id", "p" + i)));
+      rig.await(() -> rig.subscriber.deliveries().size() == holds + 40);
+
+      assertThat(rig.violated("settled", "hold").stream().distinct().count()).isEqualTo(holds);
+      assertThat(rig.longestDelay("pinged")).isLessThan(ON_TIME);
+      assertThat(rig.cluster.map().logs()).map(log -> log.open().epoch()).isEqualTo(epochs);
+    }
+  }
 }

@@ -4,15 +4,18 @@ import static io.slicewatch.wire.FieldType.BOOL;
 import static io.slicewatch.wire.FieldType.INT;
 import static io.slicewatch.wire.FieldType.KEY;
 import static io.slicewatch.wire.FieldType.TEXT;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.Inspection;
 import io.slicewatch.cluster.shard.ShardMessage;
 import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
@@ -147,6 +150,29 @@ class ShardTest {
       assertThat(rig.status(copy).digestsCompared()).isPositive();
       assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
       assertEachAccountPaid(rig, source, 400);
+    }
+  }
+
+  @Test
+  void nodesWithNoRoomForMoreInstancesSaySoAndRefuseEventsUntilTheyHaveSome() {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      Application source = rig.source("till", "pay", "audit");
+      List<MemoryBudget> budgets = new ArrayList<>();
+      for (Host host : rig.cluster.hosts()) {
+        NodeAgent agent = (NodeAgent) requireNonNull(host.actor(Address.agent(host.id())));
+        budgets.add(requireNonNull(agent.services()).rowBudget());
+      }
+      budgets.forEach(budget -> budget.add(0, 1L << 40));
+      rig.play(2000, 20, i -> pay(source, i));
+      boolean[] accepted = {false};
+      source.whenAccepted(() -> accepted[0] = true);
+      rig.run(5);
+
+      assertThat(accepted[0]).isFalse();
+      assertThat(rig.status(rig.copies().getFirst()).phase()).startsWith("out of memory");
+
+      budgets.forEach(budget -> budget.add(0, -1L << 40));
+      assertEachAccountPaid(rig, source, 100);
     }
   }
 

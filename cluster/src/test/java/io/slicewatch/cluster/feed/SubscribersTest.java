@@ -1,0 +1,59 @@
+package io.slicewatch.cluster.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.feed.FeedMessage.Subscription;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.engine.PositionRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SubscribersTest {
+  private static final long END = 10_000;
+  private static final PositionRange LOW = PositionRange.part(0, 2);
+  private static final PositionRange HIGH = PositionRange.part(1, 2);
+
+  private final Subscribers subscribers = new Subscribers();
+  private long sessions;
+
+  private void subscribe(long copy, PositionRange range, long offset, long takenNs) {
+    Subscription subscription =
+        new Subscription(
+            copy, sessions++, range.first(), range.last(), 0, offset, offset, 1000, takenNs);
+    subscribers.update(Address.agent(0), List.of(subscription), 0);
+  }
+
+  private long mostUrgent() {
+    return subscribers.mostUrgent(subscribers.waiting(0, END, END, 0), END);
+  }
+
+  @Test
+  void aRestartedCopyNeverKeepsTheTwinThatAlertsWaiting() {
+    subscribe(1, LOW, 100, 0);
+    subscribe(2, LOW, END - 3, 0);
+    subscribe(3, HIGH, 200, 0);
+    subscribe(4, HIGH, 5000, 0);
+    assertThat(mostUrgent()).isEqualTo(END - 3);
+
+    subscribe(2, LOW, END, 0);
+    assertThat(mostUrgent()).isEqualTo(5000);
+
+    subscribe(4, HIGH, END, 0);
+    assertThat(mostUrgent()).isEqualTo(100);
+  }
+
+  @Test
+  void theLaneIsHeldBackByTheBestCopyOfTheWorstPosition() {
+    subscribe(1, LOW, 0, 50);
+    assertThat(subscribers.takenNs()).isEqualTo(Long.MIN_VALUE);
+
+    subscribe(2, PositionRange.ALL, 0, 10);
+    assertThat(subscribers.takenNs()).isEqualTo(10);
+
+    subscribe(3, PositionRange.part(2, 4), 0, 70);
+    assertThat(subscribers.takenNs()).isEqualTo(10);
+
+    subscribe(4, PositionRange.part(3, 4), 0, 30);
+    assertThat(subscribers.takenNs()).isEqualTo(30);
+  }
+}
