@@ -54,10 +54,7 @@ final class DemoCommand implements Callable<Integer> {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       client.applyRules(Map.of(RULES, rules), false, false);
       String endpoints = String.join(",", cluster.endpoints());
-      say(
-          "It is ready. In another terminal, try: ./slicewatch status --cluster "
-              + cluster.endpoints().getFirst()
-              + "\n");
+      say("It is ready. Watch it in the console: http://" + cluster.endpoints().getFirst() + "/\n");
       Thread follower =
           Thread.ofPlatform()
               .daemon()

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.server.api.Api;
 import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.console.Console;
 import io.slicewatch.server.delivery.Couriers;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.disk.FileDisk;
@@ -20,6 +21,7 @@ import io.slicewatch.server.security.Guard;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,7 +98,9 @@ public final class Node {
     runtime.spawn(
         ProcessStatus.address(self.id()),
         context -> new ProcessKeeper(context, runtime, folder, port, guard, membership, follow));
-    HttpService http = new HttpService(Api.routes(cluster), guard);
+    HttpService http =
+        new HttpService(
+            Stream.concat(Api.routes(cluster).stream(), Console.routes().stream()).toList(), guard);
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",

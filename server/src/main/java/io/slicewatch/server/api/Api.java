@@ -23,6 +23,7 @@ public final class Api {
             new EventRoutes(cluster).routes(),
             new VerdictRoutes(cluster).routes(),
             new InstanceRoutes(cluster).routes(),
+            new MachineRoutes(cluster).routes(),
             new MetricRoutes(cluster).routes(),
             List.of(Route.open("/v1/openapi.json", _ -> description())),
             new SourceRoutes(cluster).routes(),

@@ -1,0 +1,113 @@
+package io.slicewatch.cli;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.microsoft.playwright.Browser;
+import com.microsoft.playwright.BrowserType;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The console in a real browser, on a cluster of real processes. Screenshots go to {@code target}.
+ */
+class ConsoleTest {
+  private static final String MARKUP = "<img src=x onerror=alert(1)>";
+  private static final String EVENTS =
+      """
+      {"event":"hold","source":"auth-17","account":"acct_81","hold":"hold-3012","amount":1200}
+      {"event":"capture","source":"payments-3","hold":"hold-3012","amount":1200}
+      {"event":"release","source":"payments-8","hold":"hold-3012"}
+      {"event":"close","source":"accounts-1","account":"%1$s"}
+      {"event":"hold","source":"auth-4","account":"%1$s","hold":"hold-7","amount":50}
+      {"event":"release","source":"payments-8","hold":"hold-7"}
+      """
+          .formatted(MARKUP);
+
+  @Test
+  void showsAlertsRulesInstancesAndHealth() throws IOException {
+    Optional<Path> chromium =
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
+            .map(folder -> Path.of(folder, "chromium"))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(chromium.isPresent(), "needs chromium on the PATH");
+    Playwright.CreateOptions installedBrowser =
+        new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1"));
+    try (ScratchCluster scratch = new ScratchCluster(3, LocalCluster.freePorts(3));
+        Playwright playwright = Playwright.create(installedBrowser);
+        Browser browser =
+            playwright
+                .chromium()
+                .launch(new BrowserType.LaunchOptions().setExecutablePath(chromium.get()))) {
+      String node = scratch.cluster().endpoints().getFirst();
+      String rules =
+          Files.readString(Path.of("../examples/tallyfin.rules"))
+              + "event typo(id: key) rule idle per id { state start { on typo fail \"x\" } }";
+      new ClusterClient(List.of(node), null).applyRules(Map.of("test.rules", rules), false, false);
+      PlaywrightAssertions.setDefaultAssertionTimeout(60_000);
+      Page page = browser.newPage(new Browser.NewPageOptions().setViewportSize(1280, 860));
+      List<String> faults = new ArrayList<>();
+      page.onPageError(faults::add);
+      page.onRequest(request ->
+          faults.addAll(
+              request.url().startsWith("http://" + node) ? List.of() : List.of(request.url())));
+
+      page.navigate("http://" + node);
+      assertThat(page.getByText("No verdicts here")).isVisible();
+      Assertions.assertThat(new Described(node).post("/v1/events", EVENTS).status()).isEqualTo(200);
+      checkAlerts(page);
+      checkRulesAndLookUp(page);
+      scratch.cluster().processes().getLast().destroyForcibly();
+      page.locator("nav").getByText("Cluster").click();
+      assertThat(page.getByText("2 of 3")).isVisible();
+      assertThat(page.getByText("slicewatch node drain 2")).isVisible();
+      shoot(page, "cluster");
+      Assertions.assertThat(faults).isEmpty();
+    }
+  }
+
+  private static void checkAlerts(Page page) {
+    assertThat(page.locator("tbody tr")).hasCount(2);
+    assertThat(page.getByText(MARKUP)).isVisible();
+    assertThat(page.locator("main img")).hasCount(0);
+    shoot(page, "alerts");
+    page.getByLabel("Filter").fill("3012");
+    assertThat(page.locator("tbody tr")).hasCount(1);
+    page.locator("tbody a").click();
+    page.reload();
+    assertThat(page.locator(".timeline b")).hasText(new String[] {"hold", "capture", "release"});
+    assertThat(page.locator(".line.taken")).hasCount(3);
+    assertThat(page.locator(".line.taken.bad")).containsText("released after capture");
+    shoot(page, "alert");
+  }
+
+  private static void checkRulesAndLookUp(Page page) {
+    page.locator("nav").getByText("Rules").click();
+    assertThat(page.locator("tr:has-text('never matched') a")).hasText("idle");
+    shoot(page, "rules");
+    page.getByText("no_hold_on_closed_account").click();
+    page.getByText("Look up a key").click();
+    page.getByLabel("account", new Page.GetByLabelOptions().setExact(true)).fill(MARKUP);
+    page.getByText("Find").click();
+    assertThat(page.locator("main .pill")).hasText("closed");
+    shoot(page, "lookup");
+  }
+
+  private static void shoot(Page page, String name) {
+    page.screenshot(
+        new Page.ScreenshotOptions().setPath(Path.of("target", "console", name + ".png")));
+  }
+}

@@ -1,0 +1,50 @@
+// Shows the page that the address names, and the cluster's pulse in the header.
+
+import { showAlert } from './alert.js';
+import { pollStatus, watchStatus } from './api.js';
+import { duration, notice } from './dom.js';
+import { showFeed } from './feed.js';
+import { showHealth } from './health.js';
+import { showLookup } from './lookup.js';
+import { showRule, showRules } from './rules.js';
+
+const PAGES = new Map([
+  ['alerts', showFeed],
+  ['alert', showAlert],
+  ['rules', showRules],
+  ['rule', showRule],
+  ['lookup', showLookup],
+  ['cluster', showHealth],
+]);
+
+let leaving = new AbortController();
+
+async function navigate() {
+  leaving.abort();
+  leaving = new AbortController();
+  const [, named, query] = location.hash.match(/^#\/(\w*)\??(.*)$/) ?? [];
+  const name = PAGES.has(named) ? named : 'alerts';
+  const page = document.createElement('div');
+  document.querySelector('main').replaceChildren(page);
+  for (const link of document.querySelectorAll('nav a')) {
+    link.classList.toggle('current', link.hash.startsWith(`#/${name}`));
+  }
+  try {
+    await PAGES.get(name)(page, new URLSearchParams(query), leaving.signal);
+  } catch (error) {
+    page.append(notice(error.message, 'bad'));
+  }
+}
+
+function pulse(text, tone) {
+  Object.assign(document.querySelector('#pulse'), { textContent: text, className: `pill ${tone}` });
+}
+
+watchStatus((status) => {
+  if (!status.ready) pulse('Not ready', 'bad');
+  else if (status.waits.length) pulse(`Waiting (${status.waits.length})`, 'warn');
+  else pulse(status.lag_ms === undefined ? 'Healthy' : `Healthy, ${duration(status.lag_ms)} behind`, 'good');
+});
+pollStatus(() => pulse('This node is not answering', 'bad'));
+addEventListener('hashchange', navigate);
+navigate();

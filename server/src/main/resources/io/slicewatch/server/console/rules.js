@@ -1,0 +1,61 @@
+// The rules with their counts, and one rule in full.
+
+import { get, watchStatus } from './api.js';
+import { diagram } from './diagram.js';
+import { card, chips, count, duration, h, notice, pill, route, table } from './dom.js';
+
+const SHOWN = 300;
+
+const counted = (counts) =>
+  chips(Object.fromEntries(Object.entries(counts).filter(([, n]) => n > 0).map(([name, n]) => [name, count(n)])));
+
+function flags(rule) {
+  return [
+    rule.matches === 0 && rule.instances === 0 && pill('never matched', 'warn'),
+    rule.undeclared_types.length > 0 && pill(`no source declares ${rule.undeclared_types.join(', ')}`, 'warn'),
+    rule.shadow && pill('shadow'),
+  ].filter(Boolean);
+}
+
+const COLUMNS = [
+  ['Rule', (rule) => [h('a', { href: route('rule', { name: rule.name }) }, rule.name), flags(rule), h('div', { class: 'muted' }, rule.about)]],
+  ['By state', (rule) => counted(rule.instances_by_state)],
+  ['Instances', (rule) => count(rule.instances), true],
+  ['Matches', (rule) => count(rule.matches), true],
+  ['Lag', (rule) => duration(rule.lag_ms), true],
+];
+
+export function showRules(page, query, signal) {
+  let rules = [];
+  const list = h('div');
+  const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Name', input: draw });
+  page.append(h('div', { class: 'bar' }, h('h1', {}, 'Rules'), text), card('', list));
+
+  function draw() {
+    const found = rules.filter((rule) => rule.name.toLowerCase().includes(text.value.trim().toLowerCase()));
+    found.sort((a, b) => flags(b).length - flags(a).length);
+    list.replaceChildren(
+      rules.length ? table(COLUMNS, found.slice(0, SHOWN)) : notice('No rules yet. Load some with "slicewatch rules apply".'),
+      h('footer', {}, `${count(Math.min(found.length, SHOWN))} of ${count(rules.length)}`));
+  }
+  watchStatus((status) => {
+    rules = status.rules;
+    draw();
+  }, signal);
+}
+
+export async function showRule(page, query, signal) {
+  const machine = await get('/v1/machine', { rule: query.get('name') });
+  const facts = h('p', { class: 'facts' });
+  page.append(
+    h('div', { class: 'bar' },
+      h('h1', {}, machine.name),
+      h('a', { class: 'button', href: route('alerts', { rule: machine.name }) }, 'Alerts'),
+      h('a', { class: 'button', href: route('lookup', { rule: machine.name }) }, 'Look up a key')),
+    facts,
+    h('div', { class: 'pair' }, card('Text', h('pre', { class: 'scroll' }, machine.text)), card('States', diagram(machine))));
+  watchStatus((status) => {
+    const rule = status.rules.find((each) => each.name === machine.name);
+    if (rule) facts.replaceChildren(`${count(rule.instances)} instances`, ...counted(rule.instances_by_state), ...flags(rule));
+  }, signal);
+}
