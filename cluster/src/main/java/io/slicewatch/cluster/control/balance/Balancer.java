@@ -32,7 +32,7 @@ public final class Balancer {
   private static final double LEAST_CORES_TO_SPLIT = 0.15;
   private static final double SEQUENTIAL_SHARE = 0.5;
   private static final double LEAST_CORES_BESIDE_A_SLICE = 0.03;
-  private static final double TOO_BUSY = 1.2;
+  static final double TOO_BUSY = 1.2;
 
   private final Plan plan;
   private final List<Range> ranges;
@@ -59,6 +59,7 @@ public final class Balancer {
     if (plan.nodes.size() < 2) {
       return;
     }
+    LogSpreader.spread(plan);
     Balancer balancer = new Balancer(plan);
     balancer.splitHot();
     balancer.splitLarge();

@@ -23,12 +23,14 @@ final class Leveller {
 
   private static final Bar SHARD_BAR = new Bar(0.12, 0.01);
 
-  /** Moving a lane makes all its sources reconnect. */
   private static final Bar LOG_BAR = new Bar(0.25, 0.08);
 
   /** Nodes that are closer than this are even enough, however small the pieces that could move. */
   private static final double LEAST_DIFFERENCE = 0.25;
 
+  private static final int CALM_SECONDS = 60;
+  private static final double BUSY_SHARE = 0.25;
+  private static final int MANY_CONNECTIONS = 9_000;
   private static final int TAKERS_TRIED = 12;
   private static final int MOST_GIVERS_A_ROUND = 32;
 
@@ -91,18 +93,33 @@ final class Leveller {
         blocked = true;
       }
     }
-    for (LogChain log : plan.map().logs()) {
-      List<Integer> pair = log.open().holders();
-      boolean atRest = pair.size() == 2 && pair.equals(log.candidates().subList(0, 2));
-      if (!movedLog && atRest && pair.contains(giver.id()) && pair.stream().allMatch(this::works)) {
-        takers.forEach(taker -> tryLog(log, giver, taker));
-      }
+    if (best == null && !blocked && mayLoseALog(giver)) {
+      tryLogs(giver, takers);
     }
     return best;
   }
 
-  private boolean works(int node) {
-    return plan.member(node).available();
+  /** Moving a lane stalls all its sources, so it is the last resort of a node in real need. */
+  private boolean mayLoseALog(Member node) {
+    Weight load = pressure.on(node);
+    boolean busy =
+        pressure.cpu(node) > Balancer.TOO_BUSY && load.cores() > BUSY_SHARE * node.cores();
+    return !movedLog
+        && plan.loads.calmSeconds() >= CALM_SECONDS
+        && (busy || load.connections() > MANY_CONNECTIONS);
+  }
+
+  private void tryLogs(Member giver, List<Member> takers) {
+    for (LogChain log : plan.map().logs()) {
+      List<Integer> pair = log.open().holders();
+      boolean atRest = pair.size() == 2 && pair.equals(log.candidates().subList(0, 2));
+      if (plan.loads.isInUse(log.id())
+          && atRest
+          && pair.contains(giver.id())
+          && pair.stream().allMatch(plan::isAvailable)) {
+        takers.forEach(taker -> tryLog(log, giver, taker));
+      }
+    }
   }
 
   private void tryCopy(Range range, Member giver, Member taker) {
@@ -131,29 +148,24 @@ final class Leveller {
     int primary = log.open().holders().get(0);
     int backup = log.open().holders().get(1);
     if (giver.id() == backup) {
-      offerLog(log, gain(giver, taker, Weight.ofBackup(load), LOG_BAR), primary, taker.id());
+      offerLog(log, giver, gain(giver, taker, Weight.ofBackup(load), LOG_BAR), primary, taker.id());
     } else if (taker.id() == backup) {
       Weight swapped = Weight.ofPrimary(load).plus(Weight.ofBackup(load).times(-1));
-      offerLog(log, gain(giver, taker, swapped, LOG_BAR), backup, primary);
+      offerLog(log, giver, gain(giver, taker, swapped, LOG_BAR), backup, primary);
     } else {
-      offerLog(log, gain(giver, taker, Weight.ofPrimary(load), LOG_BAR), taker.id(), backup);
+      offerLog(log, giver, gain(giver, taker, Weight.ofPrimary(load), LOG_BAR), taker.id(), backup);
     }
   }
 
-  private void offerLog(LogChain log, double gain, int primary, int backup) {
+  private void offerLog(LogChain log, Member giver, double gain, int primary, int backup) {
     if (plan.canPair(primary, backup)) {
       offer(
           gain,
           () -> {
             movedLog = true;
-            plan.moveLog(log, primary, backup);
-            plan.note("move %s to nodes %d and %d".formatted(nameOf(log), primary, backup));
+            plan.moveLog(log, primary, backup, ", to relieve node " + giver.id());
           });
     }
-  }
-
-  static String nameOf(LogChain log) {
-    return log.id() == LogChain.VERDICTS ? "the verdict log" : "lane " + log.id();
   }
 
   private void offer(double gain, Runnable make) {

@@ -3,6 +3,8 @@ package io.slicewatch.cluster.control.balance;
 import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.engine.PositionRange;
@@ -30,6 +32,9 @@ public final class LoadHistory {
   private final Map<Long, ShardLoad> reports = new HashMap<>();
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
   private Map<PositionRange, RangeLoad> ranges = Map.of();
+  private List<Long> lastEpochs = List.of();
+  private List<Member> lastMembers = List.of();
+  private int calmSeconds;
 
   public void record(ClusterMap map, ShardLoad report) {
     ShardCopy copy = map.shard(report.copy());
@@ -47,7 +52,8 @@ public final class LoadHistory {
                 now.lane(),
                 smooth(old.cpuCores(), now.cpuCores()),
                 now.eventsPerSecond(),
-                now.connections()));
+                // Sources take a while to come back to a lane that has just failed over.
+                Math.max(now.connections(), old.connections() * 9 / 10)));
   }
 
   /** Moves on by a second. */
@@ -61,10 +67,19 @@ public final class LoadHistory {
       next.put(range.positions(), cheapest(range).map(now -> update(known, now)).orElse(known));
     }
     ranges = next;
+
+    List<Long> epochs = map.logs().stream().map(log -> log.open().epoch()).toList();
+    boolean calm =
+        epochs.equals(lastEpochs)
+            && map.members().equals(lastMembers)
+            && loads().isInUse(LogChain.VERDICTS);
+    calmSeconds = calm ? calmSeconds + 1 : 0;
+    lastEpochs = epochs;
+    lastMembers = map.members();
   }
 
   public Loads loads() {
-    return new Loads(ranges, lanes);
+    return new Loads(ranges, lanes, calmSeconds);
   }
 
   /** The latest report of a copy that runs. */

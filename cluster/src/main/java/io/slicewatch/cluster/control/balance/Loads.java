@@ -1,12 +1,18 @@
 package io.slicewatch.cluster.control.balance;
 
 import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.engine.PositionRange;
 import java.util.Map;
 
-/** What shards and lanes cost, as far as it has been measured. */
-public record Loads(Map<PositionRange, RangeLoad> ranges, Map<Integer, LaneLoad> lanes) {
-  public static final Loads NONE = new Loads(Map.of(), Map.of());
+/**
+ * What shards and lanes cost, as far as it has been measured.
+ *
+ * @param calmSeconds for how long sources have been connected, with no node or log coming or going
+ */
+public record Loads(
+    Map<PositionRange, RangeLoad> ranges, Map<Integer, LaneLoad> lanes, int calmSeconds) {
+  public static final Loads NONE = new Loads(Map.of(), Map.of(), 0);
 
   /**
    * What one copy of a range costs.
@@ -38,6 +44,13 @@ public record Loads(Map<PositionRange, RangeLoad> ranges, Map<Integer, LaneLoad>
 
   RangeLoad of(PositionRange positions) {
     return ranges.getOrDefault(positions, RangeLoad.guess(0, 0, 0));
+  }
+
+  /** Whether moving this log may hold anyone up. */
+  boolean isInUse(int log) {
+    return log == LogChain.VERDICTS
+        ? lanes.values().stream().anyMatch(lane -> lane.connections() > 0)
+        : ofLog(log).connections() > 0 || (!lanes.isEmpty() && !lanes.containsKey(log));
   }
 
   LaneLoad ofLog(int id) {

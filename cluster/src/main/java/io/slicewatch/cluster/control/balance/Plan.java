@@ -99,6 +99,10 @@ public final class Plan {
     return Objects.requireNonNull(map.member(node));
   }
 
+  boolean isAvailable(int node) {
+    return member(node).available();
+  }
+
   /** Whether a node may hold the twin of a copy on another, or on {@link #NOBODY}. */
   boolean canPair(int node, int other) {
     return other == NOBODY || pairing.canPair(node, other);
@@ -190,7 +194,9 @@ public final class Plan {
     addCopy(range.positions(), weightOf(range), node, NOBODY, false);
   }
 
-  void moveLog(LogChain log, int primary, int backup) {
+  void moveLog(LogChain log, int primary, int backup, String why) {
+    String name = log.id() == LogChain.VERDICTS ? "the verdict log" : "lane " + log.id();
+    note("move %s to nodes %d and %d%s".formatted(name, primary, backup, why));
     Weight asPrimary = Weight.ofPrimary(loads.ofLog(log.id()));
     Weight asBackup = Weight.ofBackup(loads.ofLog(log.id()));
     pressure.add(log.candidates().get(0), asPrimary.times(-1));

@@ -71,10 +71,7 @@ public final class Shuffler {
     for (Member backup : nodes) {
       int primary = nodes.getFirst().id();
       if (plan.canPair(primary, backup.id())) {
-        plan.moveLog(log, primary, backup.id());
-        plan.note(
-            "move %s to nodes %d and %d, as asked"
-                .formatted(Leveller.nameOf(log), primary, backup.id()));
+        plan.moveLog(log, primary, backup.id(), ", as asked");
         return;
       }
     }

@@ -55,7 +55,12 @@ public final class Sizing {
       plan.addLog(lane, 0);
     }
     plan.addLog(LogChain.VERDICTS, 0);
-    return plan.map();
+    LogSpreader.spread(plan);
+    ClusterMap spread = plan.map();
+    for (LogChain log : spread.logs()) {
+      spread = spread.with(LogChain.create(log.id(), 0, log.candidates().subList(0, 2)));
+    }
+    return spread;
   }
 
   /** How many lanes the cluster should add. */

@@ -113,13 +113,28 @@ class BalancerTest {
   }
 
   @Test
-  void busyLanesMoveApart() {
+  void busyLanesMoveApartButNotInTheirFirstMinute() {
     Model model = new Model(1, 4, 4, 2);
     model.map.lanes().stream()
         .filter(lane -> lane.primary().node() == 0)
         .forEach(lane -> model.laneCores.put(lane.id(), 0.6));
-    model.run(60);
+    assertThat(model.decisionsIn(55)).noneMatch(note -> note.contains("to relieve"));
+    model.run(20);
     assertThat(model.map.members()).allMatch(node -> model.coresOn(node.id()) < 0.7);
+  }
+
+  @Test
+  void unusedLogsSpreadEvenlyOverNodesThatJoin() {
+    Model model = new Model(1, 2, 2, 4);
+    for (int node = 2; node < 5; node++) {
+      model.join("m" + node, 4);
+      model.run(2);
+    }
+    assertThat(model.map.logs()).hasSize(5);
+    for (int role : List.of(0, 1)) {
+      assertThat(model.map.logs().stream().map(log -> log.open().holders().get(role)))
+          .doesNotHaveDuplicates();
+    }
   }
 
   @Test
@@ -156,6 +171,6 @@ class BalancerTest {
 
   private static Loads lanesWith(int connections) {
     LaneLoad each = new LaneLoad(0, 0.1, 0, connections);
-    return new Loads(Map.of(), Map.of(0, each, 1, each, 2, each));
+    return new Loads(Map.of(), Map.of(0, each, 1, each, 2, each), 0);
   }
 }

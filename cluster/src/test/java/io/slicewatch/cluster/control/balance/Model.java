@@ -121,7 +121,8 @@ final class Model {
       if (!wanted.equals(log.open().holders())) {
         map = map.with(log.continuedBy(new Segment(log.open().epoch() + 1, 0, wanted, List.of())));
       }
-      history.record(new LaneLoad(log.id(), noisy(laneCores.getOrDefault(log.id(), 0.0)), 0, 0));
+      double cores = laneCores.getOrDefault(log.id(), 0.0);
+      history.record(new LaneLoad(log.id(), noisy(cores), 0, cores > 0 ? 100 : 0));
     }
     history.advance(map);
     Plan plan = new Plan(map, history.loads());
