@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,23 +20,19 @@ final class TcpConnection implements Platform.Connection {
   private static final int CONGESTED_BYTES = 1 << 20;
   private static final Pattern NEEDS_NO_LOOKUP = Pattern.compile("[0-9.]+|.*:.*|localhost");
 
-  /** A slow name server must not hold up other connections. Its thread ends when idle. */
-  private static final Executor LOOKUPS =
-      Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "slicewatch-dns");
-        thread.setDaemon(true);
-        return thread;
-      });
+  private static final Executor LOOKUPS = Helpers.pool("slicewatch-dns", 4);
 
   private final EventLoop loop;
   private final Platform.Listener listener;
   private final @Nullable Credentials credentials;
+  private final String ticketName;
   private final ByteQueue unsent = new ByteQueue();
   private final ByteQueue encrypted;
   private final ByteQueue received = new ByteQueue();
   private @Nullable Tls tls;
   private @Nullable SelectionKey key;
   private boolean flushDue;
+  private boolean inputEnded;
   private boolean closed;
 
   private interface Io {
@@ -49,6 +44,8 @@ final class TcpConnection implements Platform.Connection {
     this.loop = loop;
     this.listener = listener;
     this.credentials = credentials;
+    this.ticketName =
+        lane == Protocol.DIRECTORY ? "directory" : "source-" + System.identityHashCode(listener);
     this.encrypted = credentials == null ? unsent : new ByteQueue();
     unsent.add(Protocol.preamble(lane), 0, Protocol.PREAMBLE_BYTES);
     if (credentials != null) {
@@ -80,7 +77,12 @@ final class TcpConnection implements Platform.Connection {
       throw new IOException("unknown host");
     }
     if (credentials != null) {
-      tls = new Tls(credentials.sslContext(), address.getHostString(), address.getPort());
+      tls =
+          new Tls(
+              credentials.sslContext(),
+              ticketName,
+              loop::execute,
+              () -> guarded(this::resumeHandshake));
     }
     SocketChannel channel = SocketChannel.open();
     Runnable onReady = () -> guarded(this::ready);
@@ -110,6 +112,9 @@ final class TcpConnection implements Platform.Connection {
   @Override
   public void close() {
     closed = true;
+    if (tls != null) {
+      tls.abandon();
+    }
     if (key != null) {
       try {
         key.channel().close();
@@ -150,18 +155,27 @@ final class TcpConnection implements Platform.Connection {
 
   private void read(SocketChannel channel) throws IOException {
     ByteBuffer arrived = loop.readBuffer.clear();
-    boolean ended = channel.read(arrived) < 0;
-    arrived.flip();
+    inputEnded = channel.read(arrived) < 0;
+    take(arrived.flip());
+  }
+
+  private void resumeHandshake() throws IOException {
+    take(loop.readBuffer.limit(0));
+    if (!closed) {
+      write();
+    }
+  }
+
+  private void take(ByteBuffer arrived) throws IOException {
     if (tls == null) {
       received.add(arrived);
     } else {
-      while (tls.decrypt(arrived, received)) {
+      do {
         tls.encrypt(unsent, encrypted);
-      }
-      ended |= tls.isClosed();
+      } while (tls.decrypt(arrived, received));
     }
     deliverFrames();
-    if (ended) {
+    if (tls == null ? inputEnded : tls.isClosed() || (inputEnded && !tls.isBusy())) {
       throw new IOException("the node closed the connection");
     }
   }
