@@ -1,0 +1,30 @@
+# A load generator that can prove a verdict wrong
+
+## The problem
+
+The benchmark must check verdicts by identity at 2M events/s, from many machines, with expectations that owe nothing to
+the engine. Replaying the whole trace through the reference interpreter would cost far more than the cluster does.
+
+## Decisions
+
+**Violations are stories, and the rest of the traffic is right by construction.** Each story keeps seconds away from
+any deadline that it does not mean to miss, and chains its events by causal tags, so its verdict does not depend on
+timing. Accounts that close belong to one story each: closing one from the common pool would make the verdicts of
+holds from other machines depend on clock error.
+
+**Keys say who made them.** The last characters of a key, modulo the number of parts, name the part that checks it. A
+false verdict on any key is therefore somebody's, and parts never talk to each other.
+
+**Counting alerts cannot show a repeated event**, since the four rules ignore most repeats. So the run ends with an
+audit: each thread tells the running total what it sent to the hot account. The rule counts the audits, so their order
+does not matter. A first design had one final check three seconds after the end, which a late machine would have failed.
+
+**A constant rate with no tail.** Holds at a fixed rate give half the load at first, and need 20 s more at the end.
+Instead each slot takes a settlement if one is due and otherwise a hold, and the last slots settle early.
+
+## Wrong guesses
+
+- We meant to match a verdict's time to the nanosecond, against the tag taken after `emit`. A tag is only an upper
+  bound, because the sender's promise may move the clock meanwhile. The time is matched between two readings.
+- The first run on separate machines stalled for 6 s at each move of a lane, which no run on loopback had shown. Loopback
+  has no TLS, and a move makes every source of the lane shake hands again.
