@@ -15,6 +15,7 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.Route;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -24,7 +25,10 @@ import tools.jackson.core.JsonGenerator;
 
 /** Reads stored verdicts a page at a time, and waits at the end for new ones. */
 final class VerdictRoutes {
-  private static final int PAGE_BYTES = 512 << 10;
+  /** Each page is a round trip through several threads, so a storm needs large ones. */
+  private static final int PAGE_BYTES = 2 << 20;
+
+  private static final int JSON_BYTES_A_BYTE = 3;
   private static final long MAX_WAIT_MS = 30_000;
   private static final long MAX_HOLD_NS = 500_000_000;
   private static final int MAX_NODES_NAMED = 8;
@@ -93,17 +97,30 @@ final class VerdictRoutes {
         .with("Slicewatch-Nodes", nodes);
   }
 
+  /**
+   * Writing JSON is most of the cost of a storm's delivery, so batches are written side by side.
+   */
   private static byte[] toLines(VerdictMessage.Page page, @Nullable String rule) {
-    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    List<byte[]> batches = page.batches();
+    boolean large = batches.stream().mapToInt(batch -> batch.length).sum() > PAGE_BYTES / 4;
+    List<byte[]> parts =
+        (large ? batches.parallelStream() : batches.stream())
+            .map(batch -> toLines(batch, rule))
+            .toList();
+    ByteBuffer lines = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+    parts.forEach(lines::put);
+    return lines.array();
+  }
+
+  private static byte[] toLines(byte[] bytes, @Nullable String rule) {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream(JSON_BYTES_A_BYTE * bytes.length);
     try (JsonGenerator json =
         Answer.JSON.writer().withRootValueSeparator("").createGenerator(lines)) {
-      for (byte[] bytes : page.batches()) {
-        for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
-          Verdict verdict = VerdictCodec.decode(bytes, batch.offset(), batch.length());
-          if (rule == null || rule.equals(verdict.rule().name())) {
-            VerdictJson.write(json, verdict);
-            json.writeRaw('\n');
-          }
+      for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
+        Verdict verdict = VerdictCodec.decode(bytes, batch.offset(), batch.length());
+        if (rule == null || rule.equals(verdict.rule().name())) {
+          VerdictJson.write(json, verdict);
+          json.writeRaw('\n');
         }
       }
     }
