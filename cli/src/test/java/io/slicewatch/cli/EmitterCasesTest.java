@@ -35,6 +35,7 @@ class EmitterCasesTest {
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
   private static final String CLASS_PATH = System.getProperty("java.class.path");
   private static final Path SHOP = Path.of("../examples/shop");
+  private static final String TRACE_ID = "4bf92f3577b34da6a3ce929d0e0e4736";
   private static final Duration DAY = Duration.ofDays(1);
 
   /** A lost capture shows at the next release, so no test depends on a deadline. */
@@ -187,6 +188,7 @@ class EmitterCasesTest {
         .containsExactly("violation " + order + " sent after the customer withdrew it");
     assertThat(verdicts.getFirst().path("evidence").findValuesAsString("source"))
         .containsExactly("orders", "warehouse");
+    assertThat(verdicts.getFirst().path("evidence").findValuesAsString("trace")).contains(TRACE_ID);
   }
 
   private String compileShop() throws IOException {
@@ -210,6 +212,7 @@ class EmitterCasesTest {
   private static boolean post(String port, String path) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .header("traceparent", "00-" + TRACE_ID + "-00f067aa0ba902b7-01")
             .POST(HttpRequest.BodyPublishers.noBody())
             .build();
     try (HttpClient http = HttpClient.newHttpClient()) {

@@ -45,6 +45,24 @@ class DeliveryTest {
   }
 
   @Test
+  void withNoClusterOnlyASourceThatHasEventsKeepsItsSpool() {
+    host.silent.addAll(VirtualHost.NODES);
+    Emitter unused = host.connect(Holds.source());
+    Emitter used = host.connect(Holds.source());
+    hold(used, "a").emit();
+    CompletableFuture<Delivery> unusedClosed = unused.closeAsync();
+    CompletableFuture<Delivery> usedClosed = used.closeAsync();
+    host.run(10_000);
+    assertThat(unusedClosed).isCompletedWithValue(Delivery.ACCEPTED);
+    assertThat(usedClosed).isNotDone();
+    assertThat(host.spools).hasSize(1);
+    host.silent.clear();
+    host.run(10_000);
+    assertThat(usedClosed).isCompletedWithValue(Delivery.ACCEPTED);
+    assertThat(host.lane.only().texts()).containsExactly("a 1");
+  }
+
+  @Test
   void aSilentPrimaryIsLeftWithinTwoSeconds() {
     for (int seed = 0; seed < 200; seed++) {
       VirtualHost rig = new VirtualHost(seed);

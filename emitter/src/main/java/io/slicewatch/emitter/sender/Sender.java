@@ -186,6 +186,7 @@ public final class Sender {
 
   void forget(Session session) {
     sessions.remove(session);
+    withoutLane.remove(session);
   }
 
   DirectoryWatch directory() {

@@ -126,7 +126,11 @@ public final class Session {
     ring().close();
     sender.execute(() -> {
       wantsToClose = true;
-      send(false);
+      if (state == State.APART && isUnheardOf()) {
+        end(null);
+      } else {
+        send(false);
+      }
     });
     return ended;
   }
@@ -203,6 +207,11 @@ public final class Session {
         owesFrame = false;
       }
     }
+  }
+
+  /** Returns whether the source has emitted nothing, and no lane can know of it. */
+  private boolean isUnheardOf() {
+    return spool.lane() == Spool.NO_LANE && outbox.isDrained() && !outbox.isBlind();
   }
 
   private boolean isFinished() {
@@ -361,9 +370,8 @@ public final class Session {
     detach();
     sender.forget(this);
     spool.delete();
-    if (failure != null) {
-      welcomed.completeExceptionally(failure);
-    }
+    welcomed.completeExceptionally(
+        failure == null ? new IllegalStateException("the emitter was closed") : failure);
     flushes.forEach(flush -> settle(flush.done(), failure));
     settle(ended, failure);
   }
