@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.Request.Ending;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -93,6 +94,23 @@ class DeliveryTest {
     assertThat(texts.get(buffered + 99_999)).isEqualTo("OVERFLOW " + prefix + (199_999 + buffered));
     assertThat(texts.get(texts.size() - 1)).isEqualTo("OVERFLOW x" + (110_001 - texts.size()));
     assertThat(emitter.stats().dropped()).isEqualTo(110_000 - buffered);
+  }
+
+  @Test
+  void aFullFileSystemMakesDropsAndNoNewPageIsTouched() {
+    Emitter emitter = host.connect(Holds.source().bufferBytes(1 << 20));
+    host.spareBytes = 0;
+    host.run(300);
+    for (int i = 0; i < 5000; i++) {
+      hold(emitter, "h" + i).emit();
+    }
+    ByteBuffer spool = host.spools.get(0).buffer();
+    int touched = 4096 + (32 << 10);
+    int untouched = spool.capacity() - touched;
+    assertThat(spool.slice(touched, untouched)).isEqualTo(ByteBuffer.allocate(untouched));
+    host.run(3000);
+    assertThat(emitter.stats().dropped()).isEqualTo(5000 - emitter.stats().accepted()).isPositive();
+    assertThat(hold(emitter, "later").emit()).isEqualTo(EmitStatus.BUFFERED);
   }
 
   @Test

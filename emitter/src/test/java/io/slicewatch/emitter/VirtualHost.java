@@ -31,6 +31,7 @@ final class VirtualHost implements Platform {
   final Set<String> silent = new HashSet<>();
 
   long hopNs = 200_000;
+  long spareBytes = Long.MAX_VALUE;
 
   /** How much faster than the cluster's the host's clock runs. */
   long driftPerMillion;
@@ -153,6 +154,11 @@ final class VirtualHost implements Platform {
     @Override
     public ByteBuffer buffer() {
       return buffer;
+    }
+
+    @Override
+    public long spareBytes() {
+      return spareBytes;
     }
 
     @Override

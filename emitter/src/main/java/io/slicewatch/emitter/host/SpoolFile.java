@@ -7,9 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /** A sparse file mapped into memory. It holds no file descriptor. */
-record SpoolFile(Path path, ByteBuffer buffer) implements SpoolMemory {
+record SpoolFile(Path folder, Path path, ByteBuffer buffer) implements SpoolMemory {
   static final String SUFFIX = ".spool";
 
   /** Maps a file, first growing it to a size if it is smaller. */
@@ -19,8 +20,16 @@ record SpoolFile(Path path, ByteBuffer buffer) implements SpoolMemory {
         file.setLength(leastBytes);
       }
       long bytes = Math.min(file.length(), Integer.MAX_VALUE);
-      return new SpoolFile(path, file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, bytes));
+      return new SpoolFile(
+          Objects.requireNonNull(path.getParent()),
+          path,
+          file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, bytes));
     }
+  }
+
+  @Override
+  public long spareBytes() {
+    return SpoolFiles.spareBytes(folder);
   }
 
   @Override

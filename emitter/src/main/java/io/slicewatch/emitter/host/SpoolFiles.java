@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,11 @@ final class SpoolFiles {
 
   private static final Map<Path, OwnFolder> OWN_FOLDERS = new HashMap<>();
   private static long spoolsCreated;
+
+  private record Spare(long bytes, long measuredNs) {}
+
+  private static final long SPARE_FRESH_NS = 50_000_000;
+  private static final Map<Path, Spare> SPARE = new ConcurrentHashMap<>();
 
   private final List<Path> roots = new ArrayList<>();
   private final boolean chosenByUser;
@@ -104,7 +111,7 @@ final class SpoolFiles {
         folder = claimFolder(root);
         OWN_FOLDERS.put(root, folder);
       }
-      // A mapped page that finds no space kills its writer, so a nearly full place is refused.
+
       if (root.toFile().getUsableSpace() < likelyPeakBytes) {
         throw new IOException("under " + (likelyPeakBytes >> 20) + " MiB is free");
       }
@@ -133,6 +140,21 @@ final class SpoolFiles {
       throw new IOException("files cannot be locked there");
     }
     return new OwnFolder(Files.move(folder, root.resolve(name)), lock);
+  }
+
+  /** Returns the free space beside a process's folder, which thousands of spools may ask for. */
+  static long spareBytes(Path folder) {
+    Spare spare = SPARE.get(folder);
+    if (spare == null || System.nanoTime() - spare.measuredNs() > SPARE_FRESH_NS) {
+      // A mapping outlives the removal of its folder, so this asks the nearest one that is left.
+      File place = folder.toFile();
+      while (!place.exists() && place.getParentFile() != null) {
+        place = place.getParentFile();
+      }
+      spare = new Spare(place.getUsableSpace(), System.nanoTime());
+      SPARE.put(folder, spare);
+    }
+    return spare.bytes();
   }
 
   private static FileAttribute<?>[] privately(String permissions) {

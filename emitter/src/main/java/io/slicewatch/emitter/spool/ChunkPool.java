@@ -5,14 +5,20 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** The free chunks of a ring. The lowest is taken first, so that few are ever touched. */
 final class ChunkPool {
-  private final int chunks;
+
   private final AtomicLongArray taken;
   private final AtomicInteger inUse = new AtomicInteger();
   private final AtomicInteger everUsed = new AtomicInteger();
+  private volatile int chunks;
 
   ChunkPool(int chunks) {
     this.chunks = chunks;
     this.taken = new AtomicLongArray((chunks + 63) / 64);
+  }
+
+  /** Hands out only the first so many chunks from now on. */
+  void limitTo(int usableChunks) {
+    chunks = usableChunks;
   }
 
   /** Returns a chunk, or -1 if none is free. */

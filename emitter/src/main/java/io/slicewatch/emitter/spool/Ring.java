@@ -32,6 +32,8 @@ public final class Ring {
 
   private static final int BLIND_RECORD_BYTES = Records.HEADER_BYTES + Long.BYTES;
   private static final int HURRY_BYTES = 1 << 20;
+  private static final int LEAST_CHUNKS = 2;
+  private static final long RESERVED_BYTES = 4 << 20;
 
   private final Spool spool;
   private final ByteBuffer buffer;
@@ -43,6 +45,8 @@ public final class Ring {
   private final Runnable hurry;
   private final AtomicLong dropsInARow = new AtomicLong();
   private final AtomicLong blindDrops = new AtomicLong();
+  private volatile int eventChunks;
+  private int usableChunks;
   private int touchedChunks;
   private int chunksAtLastTouch;
 
@@ -68,7 +72,7 @@ public final class Ring {
 
   /** Returns whether there is room for events, and not only for records of drops. */
   public boolean hasRoom() {
-    return pool.inUse() <= layout.eventChunks();
+    return pool.inUse() <= eventChunks;
   }
 
   /** Returns whether so much is unacknowledged that the sender should not be lazy. */
@@ -206,12 +210,29 @@ public final class Ring {
   public void touchAhead() {
     int used = pool.everUsed();
     int growth = chunksAtLastTouch == 0 ? 0 : used - chunksAtLastTouch;
-    int wanted = Math.min(layout.totalChunks(), used + 1 + Math.min(2 * growth, 4 * hurryChunks));
+    limitToSpareMemory(used);
+    int wanted = Math.min(usableChunks, used + 1 + Math.min(2 * growth, 4 * hurryChunks));
     chunksAtLastTouch = used;
     for (; touchedChunks < wanted; touchedChunks++) {
       for (int page = 0; page < layout.chunkBytes(); page += Spool.PAGE_BYTES) {
         Words.getAndAdd(buffer, spool.chunkAddress(touchedChunks) + page, 0);
       }
+    }
+  }
+
+  /**
+   * A mapped page that its file system has no room for fails in the thread that writes it. So until
+   * the next tick, this ring may grow by only a share of what is spare, and beyond that it drops.
+   */
+  private void limitToSpareMemory(int used) {
+    long growth = Math.max(0, spool.spareBytes() - RESERVED_BYTES) / 4 / layout.chunkBytes();
+    int owned = Math.max(LEAST_CHUNKS, Math.max(used, touchedChunks));
+    int usable = (int) Math.min(layout.totalChunks(), owned + growth);
+    if (usable != usableChunks) {
+      usableChunks = usable;
+      pool.limitTo(usable);
+      int forEvents = usable == layout.totalChunks() ? usable : usable - usable / 4;
+      eventChunks = Math.min(layout.eventChunks(), forEvents);
     }
   }
 }

@@ -240,6 +240,10 @@ public final class Spool {
     memory.delete();
   }
 
+  long spareBytes() {
+    return memory.spareBytes();
+  }
+
   long tail() {
     return Words.getLong(buffer, TAIL);
   }

@@ -7,6 +7,11 @@ public interface SpoolMemory {
   /** Returns a direct buffer, aligned to 8 bytes and all zeros when new. */
   ByteBuffer buffer();
 
+  /** Returns about how many more bytes can be touched, by this spool and all beside it. */
+  default long spareBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Forgets the spool, once its source is closed. The buffer must stay usable. */
   void delete();
 
