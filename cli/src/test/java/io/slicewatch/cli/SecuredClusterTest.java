@@ -61,6 +61,10 @@ class SecuredClusterTest {
         .hasMessageContaining("needs a token for admin");
     assertThatThrownBy(() -> reader.call("POST", "/v1/events", List.of()))
         .hasMessageContaining("needs a token for emit");
+    Path forged = folder.resolve("forged.credentials");
+    Files.writeString(forged, Files.readString(fileOf(Role.READ)).replace("sw1_read", "sw1_admin"));
+    assertThatThrownBy(() -> new ClusterClient(List.of(cluster), forged).status())
+        .hasMessageContaining("not this cluster's");
     try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
       plain.getOutputStream().write(Protocol.preamble(0));
       assertThat(new DataInputStream(plain.getInputStream()).readInt())

@@ -32,6 +32,7 @@ public final class Port implements AutoCloseable {
       Peers peers, Listeners listeners, Consumer<ChannelPipeline> http, @Nullable Guard guard) {}
 
   private static final int BACKLOG = 16_384;
+  private static final int MAX_LOOPS = 8;
 
   private final List<IoLoop> loops = new ArrayList<>();
   private final AtomicInteger open = new AtomicInteger();
@@ -46,7 +47,7 @@ public final class Port implements AutoCloseable {
     long files = Machine.openFileLimit();
     maxConnections = files - Math.min(files / 8, 1000);
     maxClients = files - Math.min(files / 4, 2000);
-    for (int i = 0; i < Math.clamp(cores / 2, 1, 4); i++) {
+    for (int i = 0; i < Math.min(cores, MAX_LOOPS); i++) {
       loops.add(new IoLoop("port-" + i));
     }
     server = IoLoop.newServerChannel();

@@ -25,6 +25,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -47,6 +48,9 @@ public final class ClusterKey {
   private final PrivateKey key;
   private final X509Certificate certificate;
   private final SecretKeySpec signingKey;
+
+  /** The texts of the tokens that have passed. It holds no more than were issued. */
+  private final Map<Token, byte[]> verified = new ConcurrentHashMap<>();
 
   private ClusterKey(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
     this.key = key;
@@ -144,11 +148,15 @@ public final class ClusterKey {
   }
 
   public String sign(Token token) {
+    return token.unsignedText() + HexFormat.of().formatHex(derive(token.unsignedText()));
+  }
+
+  /** A secret that only this key gives, and that differs for each text. */
+  byte[] derive(String text) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
       mac.init(signingKey);
-      return token.unsignedText()
-          + HexFormat.of().formatHex(mac.doFinal(token.unsignedText().getBytes(US_ASCII)));
+      return mac.doFinal(text.getBytes(US_ASCII));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
@@ -157,10 +165,16 @@ public final class ClusterKey {
   /** The token that this text stands for, or null unless this key signed it. */
   @Nullable Token verify(String text) {
     Token token = Token.claimedBy(text);
-    return token != null
-            && MessageDigest.isEqual(sign(token).getBytes(US_ASCII), text.getBytes(US_ASCII))
-        ? token
-        : null;
+    if (token == null) {
+      return null;
+    }
+    byte[] known = verified.get(token);
+    byte[] genuine = known != null ? known : sign(token).getBytes(US_ASCII);
+    if (!MessageDigest.isEqual(genuine, text.getBytes(US_ASCII))) {
+      return null;
+    }
+    verified.putIfAbsent(token, genuine);
+    return token;
   }
 
   PrivateKey key() {

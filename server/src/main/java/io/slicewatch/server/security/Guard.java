@@ -2,9 +2,14 @@ package io.slicewatch.server.security;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLException;
@@ -12,13 +17,21 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
-/** Decides, on a secured node, whether a connection is a peer's and what a token allows. */
+/**
+ * Decides, on a secured node, whether a connection is a peer's and what a token allows.
+ *
+ * <p>When a lane moves, thousands of emitters shake hands with one node at once. So TLS runs in
+ * BoringSSL where that loads, which needs no warming up, and every node takes the others' session
+ * tickets, which spares the emitter a signature check.
+ */
 public final class Guard {
   private static final String TLS = "TLSv1.3";
 
   /** The cheapest suite of TLS 1.3 on processors with AES instructions, and one for the others. */
   private static final List<String> SUITES =
       List.of("TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256");
+
+  private static final int TICKET_KEY_BYTES = 16;
 
   private final ClusterKey key;
   private final SslContext accepting;
@@ -27,16 +40,24 @@ public final class Guard {
 
   public Guard(ClusterKey key) throws SSLException {
     this.key = key;
+    SslProvider provider = OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK;
     accepting =
         SslContextBuilder.forServer(key.key(), key.certificate())
+            .sslProvider(provider)
             .trustManager(key.certificate())
             .clientAuth(ClientAuth.OPTIONAL)
             .protocols(TLS)
             .ciphers(SUITES)
             .sessionCacheSize(1024)
             .build();
+    if (accepting.sessionContext() instanceof OpenSslSessionContext sessions) {
+      sessions.setTicketKeys(
+          new OpenSslSessionTicketKey(
+              ticketKey("name"), ticketKey("signing"), ticketKey("encryption")));
+    }
     connecting =
         SslContextBuilder.forClient()
+            .sslProvider(provider)
             .keyManager(key.key(), key.certificate())
             .trustManager(key.certificate())
             .endpointIdentificationAlgorithm(null)
@@ -78,5 +99,9 @@ public final class Guard {
 
   public void setRevoked(Set<String> ids) {
     revoked = Set.copyOf(ids);
+  }
+
+  private byte[] ticketKey(String use) {
+    return Arrays.copyOf(key.derive("ticket " + use), TICKET_KEY_BYTES);
   }
 }
