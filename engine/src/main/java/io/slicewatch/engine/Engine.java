@@ -1,7 +1,6 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
@@ -43,8 +42,8 @@ public interface Engine extends Instances, AutoCloseable {
 
   long cutNs(int rule);
 
-  /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
-  Rehearsal rehearse(int rule);
+  /** Returns the engine's reasoning about gaps. */
+  GapHooks gaps();
 
   /** Moves to the program for a longer history, or for the same one with its last time fixed. */
   void setProgram(Program program);

@@ -50,7 +50,7 @@ public interface GapHooks {
   /** The rule's cut has moved to this time. Its timers have fired. */
   void advanced(int rule, long timeNs);
 
-  /** See {@link Engine#rehearse}. */
+  /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
   Rehearsal rehearse(int rule);
 
   /** Returns what a snapshot of part of the engine's range must carry. */
@@ -64,4 +64,7 @@ public interface GapHooks {
 
   /** Returns about how much of the heap is held. */
   long bytes();
+
+  /** Sets how much of the heap may be held. With less, more verdicts are inconclusive. */
+  void setMaxBytes(long bytes);
 }

@@ -2,7 +2,6 @@ package io.slicewatch.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.rules.program.EventType;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * of randomness they are split, merged and restarted as they go, and get blocks of any size.
  */
 public final class Fleet {
-  private static final int AMPLE_CASES = 1 << 20;
 
   private final Program program;
   private final @Nullable RandomGenerator random;
@@ -31,8 +29,8 @@ public final class Fleet {
   private final Map<VerdictId, Verdict> verdicts = new LinkedHashMap<>();
   private final BitSet allRules = new BitSet();
   private final EventBlock block;
-  private int caseLimit = AMPLE_CASES;
-  private final List<Doubts> doubts = new ArrayList<>();
+  private long doubtRoomBytes = 1L << 30;
+  private long doubtBytesAtEnd;
 
   private Fleet(Program program, @Nullable RandomGenerator random) {
     this.program = program;
@@ -50,8 +48,8 @@ public final class Fleet {
     return new Fleet(program, random);
   }
 
-  public Fleet withCaseLimit(int limit) {
-    caseLimit = limit;
+  public Fleet withDoubtRoom(long bytes) {
+    doubtRoomBytes = bytes;
     return this;
   }
 
@@ -69,15 +67,16 @@ public final class Fleet {
     }
     advance(untilNs);
 
+    doubtBytesAtEnd = engines.stream().mapToLong(engine -> engine.gaps().bytes()).sum();
     engines.forEach(Engine::close);
     return verdicts.values().stream()
         .sorted(Comparator.comparingLong(Verdict::timeNs).thenComparing(Verdict::id))
         .toList();
   }
 
-  /** The memory that doubt took when {@link #run} ended, for a {@link #plain} fleet. */
+  /** The memory that doubt took when {@link #run} ended. */
   public long doubtBytesAtEnd() {
-    return doubts.getLast().bytes();
+    return doubtBytesAtEnd;
   }
 
   public static Finding finding(Verdict v) {
@@ -162,16 +161,9 @@ public final class Fleet {
 
   private Engine engine(PositionRange range) {
     int familySize = random == null ? RowEngine.FAMILY_SIZE : random.nextInt(1, 4);
-    return new RowEngine(
-        program,
-        range,
-        sources,
-        this::take,
-        familySize,
-        (engine, sink) -> {
-          doubts.add(new Doubts(engine, sink, caseLimit));
-          return doubts.getLast();
-        });
+    Engine engine = new RowEngine(program, range, sources, this::take, familySize);
+    engine.gaps().setMaxBytes(doubtRoomBytes);
+    return engine;
   }
 
   private void take(Verdict verdict) {

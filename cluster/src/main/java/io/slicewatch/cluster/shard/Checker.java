@@ -68,6 +68,7 @@ final class Checker {
     parts.setProgram(home.program());
     intake.mapChanged();
     scouting.mapChanged();
+    parts.engines().forEach(engine -> engine.gaps().setMaxBytes(home.doubtBytes()));
   }
 
   private void turnAfter(long delayNs) {

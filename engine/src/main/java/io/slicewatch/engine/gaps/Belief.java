@@ -80,6 +80,18 @@ record Belief(List<World> worlds) {
     return of(all);
   }
 
+  /** Keeps what is left of each world if no timer has fired by a time. */
+  Belief outlasting(long timeNs) {
+    List<World> waiting = new ArrayList<>(worlds.size());
+    for (World world : worlds) {
+      World left = world.outlasting(timeNs);
+      if (left != null) {
+        waiting.add(left);
+      }
+    }
+    return of(waiting);
+  }
+
   /** Keeps the plain worlds, and the hidden ones whose cause passes a test. */
   Belief keeping(Predicate<Cause> isPossible) {
     List<World> kept = new ArrayList<>(worlds.size());
@@ -90,6 +102,12 @@ record Belief(List<World> worlds) {
       }
     }
     return kept.size() == worlds.size() ? this : new Belief(kept);
+  }
+
+  List<World> hidden() {
+    List<World> hidden = new ArrayList<>(worlds);
+    hidden.removeIf(World::isPlain);
+    return hidden;
   }
 
   /** Makes every world plain, so that the end of no gap removes it. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A map from bindings that can also find those that an event matches. */
 final class BindingMap<V> {
+  private static final int ENTRY_BYTES = 80;
+  private static final int EXTENSION_BYTES = 160;
+
   private final int[] eventMasks;
   private final Map<Binding, V> values = new HashMap<>();
   private final Map<Binding, Set<Binding>> extensions = new HashMap<>();
@@ -45,6 +48,15 @@ final class BindingMap<V> {
       }
     }
     return old;
+  }
+
+  /** Returns about how much of the heap this takes for a binding, without the value. */
+  int overheadBytes(Binding binding) {
+    int bytes = ENTRY_BYTES + binding.keys().length;
+    for (int mask : eventMasks) {
+      bytes += isPart(mask, binding) ? EXTENSION_BYTES : 0;
+    }
+    return bytes;
   }
 
   private static boolean isPart(int mask, Binding binding) {

@@ -130,8 +130,7 @@ final class Case {
     drops = drops.stream().filter(drop -> gapId != Gap.ALL && drop.gapId() != gapId).toList();
     for (int level = 0; level < possible.length && drops.isEmpty(); level++) {
       if (!possible[level].keeping(_ -> false).isExact()) {
-        List<World> hidden = possible[level].worlds().stream().filter(w -> !w.isPlain()).toList();
-        possible[level] = base[level].join(hidden);
+        possible[level] = base[level].join(possible[level].hidden());
       }
     }
   }

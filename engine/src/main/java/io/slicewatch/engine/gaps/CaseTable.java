@@ -4,26 +4,53 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.program.Timer;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The stored cases of one rule, as bytes, by binding and by the time that each is next due. */
+/**
+ * The stored cases of one rule, as bytes, by binding and by the time that each is next due.
+ *
+ * <p>A case that is put off or removed keeps its old ticket in the queue, and is sorted out when
+ * that comes up. A sorted set that moved it at once took a quarter of all the time spent on doubt.
+ */
 final class CaseTable {
-  /** About what the maps and objects around one case take. */
-  private static final int OVERHEAD_BYTES = 220;
+  /** About what a slot, its ticket and its array's header take. */
+  private static final int OVERHEAD_BYTES = 90;
 
-  private record Slot(long dueNs, Binding binding, byte[] bytes) {}
+  private static final class Slot {
+    final Binding binding;
+    byte[] bytes = {};
+    long dueNs;
+
+    /** The time of the slot's one valid ticket, which is never after {@link #dueNs}. */
+    long ticketNs = Timer.NEVER;
+
+    Slot(Binding binding) {
+      this.binding = binding;
+    }
+  }
+
+  private record Ticket(long timeNs, Slot slot) implements Comparable<Ticket> {
+    @Override
+    public int compareTo(Ticket other) {
+      int byTime = Long.compare(timeNs, other.timeNs);
+      return byTime != 0 ? byTime : slot.binding.compareTo(other.slot.binding);
+    }
+
+    boolean isVoid() {
+      return slot.ticketNs != timeNs;
+    }
+  }
 
   private final BindingMap<Slot> slots;
-  private final TreeSet<Slot> queue =
-      new TreeSet<>(Comparator.comparingLong(Slot::dueNs).thenComparing(Slot::binding));
-  private long bytes;
+  private final PriorityQueue<Ticket> queue = new PriorityQueue<>();
+  private final Room.Account account;
 
-  CaseTable(int[] eventMasks) {
+  CaseTable(int[] eventMasks, Room.Account account) {
+    this.account = account;
     this.slots = new BindingMap<>(eventMasks);
   }
 
@@ -42,23 +69,39 @@ final class CaseTable {
   }
 
   void put(Case doubt, long dueNs) {
-    put(new Slot(dueNs, doubt.binding, DoubtCodec.encode(doubt)));
+    put(doubt.binding, DoubtCodec.encode(doubt), dueNs);
   }
 
-  private void put(Slot slot) {
-    unlist(slots.put(slot.binding, slot));
-    queue.add(slot);
-    bytes += OVERHEAD_BYTES + slot.bytes.length;
+  private void put(Binding binding, byte[] encoded, long dueNs) {
+    Slot slot = slots.get(binding);
+    if (slot == null) {
+      slot = new Slot(binding);
+      slots.put(binding, slot);
+      account.add(OVERHEAD_BYTES + slots.overheadBytes(binding));
+    }
+    account.add(encoded.length - slot.bytes.length);
+    slot.bytes = encoded;
+    slot.dueNs = dueNs;
+    if (dueNs < slot.ticketNs) {
+      issueTicket(slot);
+    }
+  }
+
+  private void issueTicket(Slot slot) {
+    if (queue.size() > 2 * slots.size() + 64) {
+      queue.removeIf(Ticket::isVoid);
+    }
+    slot.ticketNs = slot.dueNs;
+    if (slot.dueNs != Timer.NEVER) {
+      queue.add(new Ticket(slot.dueNs, slot));
+    }
   }
 
   void remove(Binding binding) {
-    unlist(slots.remove(binding));
-  }
-
-  private void unlist(@Nullable Slot slot) {
+    Slot slot = slots.remove(binding);
     if (slot != null) {
-      queue.remove(slot);
-      bytes -= OVERHEAD_BYTES + slot.bytes.length;
+      slot.ticketNs = Timer.NEVER;
+      account.add(-OVERHEAD_BYTES - slots.overheadBytes(binding) - slot.bytes.length);
     }
   }
 
@@ -70,38 +113,51 @@ final class CaseTable {
     return slots.bindings();
   }
 
-  long firstDueNs() {
-    return queue.isEmpty() ? Timer.NEVER : queue.first().dueNs;
+  /**
+   * Returns the case that is due first, if that is by this time. Among equals, it has none of the
+   * others inside it. It stays due until it is put back or removed.
+   */
+  @Nullable Binding firstDueBy(long timeNs) {
+    while (!queue.isEmpty() && queue.element().timeNs <= timeNs) {
+      Ticket first = queue.element();
+      if (!first.isVoid() && first.slot.dueNs == first.timeNs) {
+        return first.slot.binding;
+      }
+      if (!queue.remove().isVoid()) {
+        issueTicket(first.slot);
+      }
+    }
+    return null;
   }
 
-  /** Returns the binding that is due first. Among equals, it has none of the others inside it. */
-  Binding firstDue() {
-    return queue.first().binding;
+  /** The time at which the case from {@link #firstDueBy} is due. */
+  long firstDueNs() {
+    return queue.element().timeNs;
   }
 
   int size() {
     return slots.size();
   }
 
-  long bytes() {
-    return bytes;
-  }
-
   void write(ByteWriter out, Predicate<Binding> isWanted) {
     DoubtCodec.writeAll(
         out,
-        queue.stream().filter(slot -> isWanted.test(slot.binding)).toList(),
+        slots.values().stream().filter(slot -> isWanted.test(slot.binding)).toList(),
         (_, slot) -> {
-          out.writeLong(slot.dueNs);
           DoubtCodec.writeBinding(out, slot.binding);
           out.writeBytes(slot.bytes);
+          out.writeLong(slot.dueNs);
         });
   }
 
   void read(ByteReader in, Predicate<Binding> isWanted) {
-    DoubtCodec.readAll(in, _ -> new Slot(in.readLong(), DoubtCodec.readBinding(in), in.readBytes()))
-        .stream()
-        .filter(slot -> isWanted.test(slot.binding))
-        .forEach(this::put);
+    for (int left = in.readCount(); left > 0; left--) {
+      Binding binding = DoubtCodec.readBinding(in);
+      byte[] encoded = in.readBytes();
+      long dueNs = in.readLong();
+      if (isWanted.test(binding)) {
+        put(binding, encoded, dueNs);
+      }
+    }
   }
 }

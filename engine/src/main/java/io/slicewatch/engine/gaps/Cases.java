@@ -29,15 +29,14 @@ final class Cases {
   final Presumption presumption = new Presumption(timeline);
   final CaseTable table;
   private final Instances rows;
-  private final int limit;
+  private final Room.Account account;
   private RuleShape shape;
 
-  /** Past {@code limit} stored cases, it keeps none that merely narrows the presumption. */
-  Cases(RuleShape shape, Instances rows, int limit) {
+  Cases(RuleShape shape, Instances rows, Room.Account account) {
     this.shape = shape;
     this.rows = rows;
-    this.limit = limit;
-    this.table = new CaseTable(shape.masks);
+    this.account = account;
+    this.table = new CaseTable(shape.masks, account);
   }
 
   RuleShape shape() {
@@ -46,15 +45,6 @@ final class Cases {
 
   void setShape(RuleShape shape) {
     this.shape = shape;
-  }
-
-  boolean isCrowded() {
-    return table.size() >= limit;
-  }
-
-  /** Whether even dropped events with known keys get no more cases. */
-  boolean isFull() {
-    return table.size() >= 2L * limit;
   }
 
   /** Whether any stored case bears on a binding itself. */
@@ -176,18 +166,20 @@ final class Cases {
     if (!shape.isScope(doubt.binding.mask()) || (presumption.isExact() && !isUnderCase)) {
       return doubt.agreesWithRows();
     }
-    if (doubt.row().state() != World.ABSENT) {
-      if (isUnderCase) {
-        return false;
+    boolean mayWiden = account.is(Room.Pressure.TIGHT) || presumption.isWaitedOut();
+    if (doubt.row().state() == World.ABSENT) {
+      if (mayWiden || timeNs - doubt.touchedNs >= GRACE_NS) {
+        return doubt.isWithin(inferred(doubt).possible);
       }
-      return presumption.isBlurred()
-          ? isCrowded() && doubt.isWithin(inferred(doubt).possible)
-          : Presumption.enteredNs(doubt) == timeNs && doubt.agreesWithRows();
+      return doubt.agreesWithRows() && inferred(doubt).agreesWithRows();
     }
-    if (isCrowded() || timeNs - doubt.touchedNs >= GRACE_NS) {
-      return doubt.isWithin(inferred(doubt).possible);
+    if (isUnderCase
+        || !(presumption.isBlurred() ? mayWiden : Presumption.enteredNs(doubt) == timeNs)) {
+      return false;
     }
-    return doubt.agreesWithRows() && inferred(doubt).agreesWithRows();
+    Case inferred = inferred(doubt);
+    return doubt.isWithin(inferred.possible)
+        && (presumption.isBlurred() || inferred.isWithin(doubt.possible));
   }
 
   private Case inferred(Case doubt) {

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -41,10 +42,10 @@ import org.jspecify.annotations.Nullable;
 public final class Doubts implements GapHooks {
   private static final int FORMAT = 1;
 
-  /** The cases that one rule may have in all positions together, at some 300 bytes each. */
-  private static final int CASES_PER_RULE = 1 << 20;
+  /** The room for all positions together, until {@link #setMaxBytes} says otherwise. */
+  private static final long USUAL_BYTES = 1L << 30;
 
-  private static final int LEAST_CASES_PER_ENGINE = 1 << 14;
+  private static final long LEAST_BYTES = 16 << 20;
   private static final int REMEMBERED_REPORTS = 1 << 16;
 
   /** A gap of dropped events that has been reported for a rule. */
@@ -52,27 +53,23 @@ public final class Doubts implements GapHooks {
 
   private final Engine engine;
   private final VerdictSink sink;
-  private final int limit;
+  private final Room room;
   private final Ledger ledger = new Ledger();
   private final Map<Integer, Tracker> trackers = new TreeMap<>();
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
 
-  /** Reasons for an engine, with that engine's share of the room for cases. */
-  public Doubts(Engine engine, VerdictSink sink) {
-    this(engine, sink, share(engine.range()));
-  }
-
-  /** Does the same with room for a given number of cases for each rule. */
-  public Doubts(Engine engine, VerdictSink sink, int limit) {
+  /** Reasons for an engine, which it does not call before the engine calls it. */
+  public Doubts(Engine engine, PositionRange range, VerdictSink sink) {
+    double share = (((range.last() - range.first()) >>> Integer.SIZE) + 1) / 0x1p32;
     this.engine = engine;
     this.sink = sink;
-    this.limit = limit;
+    this.room = new Room(Math.max(LEAST_BYTES, (long) (USUAL_BYTES * share)));
   }
 
-  private static int share(PositionRange range) {
-    long firstKeys = ((range.last() - range.first()) >>> Integer.SIZE) + 1;
-    return (int) Math.max(LEAST_CASES_PER_ENGINE, (firstKeys * CASES_PER_RULE) >>> Integer.SIZE);
+  @Override
+  public void setMaxBytes(long bytes) {
+    room.setMaxBytes(bytes);
   }
 
   @Override
@@ -211,7 +208,7 @@ public final class Doubts implements GapHooks {
       tracker.advanced(Math.min(timeNs, rule.untilNs() - 1));
     }
     if (timeNs >= rule.untilNs() && rule.untilNs() != Long.MAX_VALUE) {
-      trackers.remove(index);
+      Optional.ofNullable(trackers.remove(index)).ifPresent(Tracker::close);
       started.set(index);
     }
   }
@@ -238,7 +235,7 @@ public final class Doubts implements GapHooks {
   private Tracker tracker(RuleVersion rule) {
     Tracker tracker = find(rule.index());
     if (tracker == null) {
-      tracker = new Tracker(engine.program().rule(rule.index()), engine, sink, limit);
+      tracker = new Tracker(engine.program().rule(rule.index()), engine, sink, room);
       trackers.put(rule.index(), tracker);
     }
     return tracker;
@@ -290,6 +287,6 @@ public final class Doubts implements GapHooks {
 
   @Override
   public long bytes() {
-    return trackers.values().stream().mapToLong(Tracker::bytes).sum();
+    return room.usedBytes();
   }
 }

@@ -59,14 +59,7 @@ final class Drift {
     Belief[] beliefs = visit(start);
     for (int level = 0; level < beliefs.length; level++) {
       if (!isStill(start[level], level)) {
-        List<World> waiting = new ArrayList<>(beliefs[level].worlds().size());
-        for (World world : beliefs[level].worlds()) {
-          World left = world.outlasting(timersUntilNs);
-          if (left != null) {
-            waiting.add(left);
-          }
-        }
-        beliefs[level] = Belief.of(waiting);
+        beliefs[level] = beliefs[level].outlasting(timersUntilNs);
       }
     }
     return beliefs;

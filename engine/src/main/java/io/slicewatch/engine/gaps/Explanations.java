@@ -11,6 +11,11 @@ final class Explanations {
   /** Stands for the source of the past, and of gaps that were merged. */
   static final String SEVERAL_SOURCES = "*";
 
+  static final String MAY_BE_FROZEN =
+      " A missing value could have overflowed this rule's arithmetic, and that never times out.";
+  static final String NOT_HELD =
+      " Too many verdicts are waiting, so this one will not be looked at again.";
+
   private Explanations() {}
 
   /** The reason of an inconclusive verdict that hangs on these gaps. */

@@ -19,20 +19,19 @@ import java.util.function.Predicate;
  */
 final class HeldBack {
   private static final long WAIT_FOR_DISMISSAL_NS = 86_400_000_000_000L;
-  private static final int OVERHEAD_BYTES = 350;
+  private static final int OVERHEAD_BYTES = 450;
 
   private record Held(Binding binding, VerdictId id, long timeNs, Cause cause, byte[] verdict) {}
 
   private final BindingMap<Map<VerdictId, Held>> byBinding;
   private final Map<VerdictId, Held> oldestFirst = new LinkedHashMap<>();
   private final Timeline timeline;
-  private final int limit;
-  private long bytes;
+  private final Room.Account account;
 
-  HeldBack(int[] eventMasks, Timeline timeline, int limit) {
+  HeldBack(int[] eventMasks, Timeline timeline, Room.Account account) {
     this.byBinding = new BindingMap<>(eventMasks);
     this.timeline = timeline;
-    this.limit = limit;
+    this.account = account;
   }
 
   /** Returns false if there is no room. */
@@ -44,7 +43,7 @@ final class HeldBack {
       }
       remove(oldest);
     }
-    if (oldestFirst.size() >= limit) {
+    if (account.is(Room.Pressure.FULL)) {
       return false;
     }
     add(new Held(binding, violation.id(), violation.timeNs(), cause, violation.toBytes()));
@@ -94,7 +93,7 @@ final class HeldBack {
       byBinding.put(held.binding, all);
     }
     all.put(held.id, held);
-    bytes += OVERHEAD_BYTES + held.verdict.length;
+    account.add(OVERHEAD_BYTES + held.verdict.length);
   }
 
   private void remove(Held held) {
@@ -103,11 +102,7 @@ final class HeldBack {
     if (all != null && all.remove(held.id) != null && all.isEmpty()) {
       byBinding.remove(held.binding);
     }
-    bytes -= OVERHEAD_BYTES + held.verdict.length;
-  }
-
-  long bytes() {
-    return bytes;
+    account.add(-OVERHEAD_BYTES - held.verdict.length);
   }
 
   void write(ByteWriter out, Predicate<Binding> isWanted) {

@@ -29,7 +29,7 @@ final class Judge implements Case.TimerListener {
   private static final int MAX_GAPS_NAMED = 4;
 
   /** A ruling, and the dropped events behind it. */
-  private record Decision(Ruling ruling, List<Stretch> drops) {}
+  private record Decision(Ruling ruling, List<Stretch> drops, boolean mayBeFrozen) {}
 
   final HeldBack heldBack;
   private final Cases cases;
@@ -37,11 +37,11 @@ final class Judge implements Case.TimerListener {
   private final VerdictSink sink;
   private final Map<VerdictId, Decision> awaited = new HashMap<>();
 
-  Judge(Cases cases, Instances rows, VerdictSink sink, int limit) {
+  Judge(Cases cases, Instances rows, VerdictSink sink, Room.Account account) {
     this.cases = cases;
     this.rows = rows;
     this.sink = sink;
-    this.heldBack = new HeldBack(cases.shape().masks, cases.timeline, limit);
+    this.heldBack = new HeldBack(cases.shape().masks, cases.timeline, account);
   }
 
   @Override
@@ -52,11 +52,12 @@ final class Judge implements Case.TimerListener {
   /** Rules on a step that the engine takes too. */
   void stepped(Case doubt, Outcome outcome, Occasion occasion) {
     Ruling ruling = Ruling.on(outcome, doubt.reported);
-    Decision decision = new Decision(ruling, doubt.drops);
+    boolean isSilent = ruling.kind() == Ruling.Kind.SILENT;
+    Decision decision = new Decision(ruling, doubt.drops, !isSilent && Ruling.mayBeFrozen(outcome));
     boolean isReader = occasion instanceof Occasion.Event event && event.route().isReader();
     if (outcome.inRow().fails()) {
       awaited.put(occasion.id(VIOLATION, doubt.binding), decision);
-    } else if (ruling.kind() != Ruling.Kind.SILENT && (isReader || owns(doubt.binding))) {
+    } else if (!isSilent && (isReader || owns(doubt.binding))) {
       VerdictId id = occasion.id(VIOLATION, doubt.binding);
       List<Evidence> evidence = List.of(occasion.evidence(ruling.move()));
       carryOut(decision, doubt.binding, draft(id, doubt.binding, occasion.timeNs(), evidence));
@@ -132,7 +133,7 @@ final class Judge implements Case.TimerListener {
               Move.staying(World.NONE),
               violation.message(),
               isExact ? null : cases.presumption.causeAt(violation.timeNs()));
-      decision = new Decision(ruling, List.of());
+      decision = new Decision(ruling, List.of(), false);
     }
     carryOut(decision, binding, violation);
   }
@@ -156,13 +157,13 @@ final class Judge implements Case.TimerListener {
       Cause cause = ruling.cause();
       boolean isHeld = ruling.kind() == Ruling.Kind.HELD_BACK;
       List<Stretch> gaps = new ArrayList<>(isHeld ? List.of() : decision.drops);
-      String note = "";
+      String note = decision.mayBeFrozen ? Explanations.MAY_BE_FROZEN : "";
       if (cause != null) {
         gaps.addAll(cases.timeline.blamedFor(cause, MAX_GAPS_NAMED));
         // Dismissing the past says that it is over, not that nothing happened in it.
         boolean isPast = gaps.stream().anyMatch(gap -> gap.gap().reason() == Gap.Reason.PAST);
         if (isHeld && !isPast && !heldBack.hold(binding, violation, cause)) {
-          note = " Too many verdicts are waiting, so this one will not be looked at again.";
+          note += Explanations.NOT_HELD;
         }
       }
       VerdictId id = Verdicts.id(binding, rule(), draft.timeNs(), draft.id().low());

@@ -5,6 +5,7 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li><b>Exact:</b> what its row says.
- *   <li><b>Undisturbed:</b> its row was right when doubt began, or when it entered its state, and
- *       only hidden events have happened to it since. Every other binding gets a case.
+ *   <li><b>Undisturbed:</b> its row was right when doubt began, and only hidden events have
+ *       happened to it since. A row that entered a timed state later was then right, or else what
+ *       hidden events alone would have made of the binding. Every other binding gets a case.
  *   <li><b>Blurred:</b> what its row says, or anything at all that the rule allowed at the last
  *       moment of any gap, carried forward from then. This needs no history, so it serves for news
  *       of a stretch that has been judged, and when there are too many cases to keep.
@@ -34,8 +36,12 @@ final class Presumption {
   private long sinceNs = NOT_YET;
   private long blurredNs = NOT_YET;
   private long endNs = Timer.NEVER;
+  private boolean lacksRoom;
   private long anythingNs = NOT_YET;
   private Belief[] anything = {};
+  private long carriedFromNs = NOT_YET;
+  private long carriedUntilNs = NOT_YET;
+  private Belief[] carried = {};
 
   Presumption(Timeline timeline) {
     this.timeline = timeline;
@@ -73,7 +79,19 @@ final class Presumption {
     blurredNs = isBlurred() ? Math.max(blurredNs, timeNs) : timeNs;
   }
 
+  /** Blurs because there are too many cases. */
+  void giveUpAt(long timeNs) {
+    blurAt(timeNs);
+    lacksRoom = true;
+  }
+
+  /** Whether cases that only narrow the presumption are not worth keeping until it ends. */
+  boolean isWaitedOut() {
+    return lacksRoom && endNs != Timer.NEVER;
+  }
+
   void becomeExact() {
+    lacksRoom = false;
     sinceNs = NOT_YET;
     blurredNs = NOT_YET;
     endNs = Timer.NEVER;
@@ -102,7 +120,9 @@ final class Presumption {
       endNs =
           Value.later(Value.later(Math.max(lastNs, blurredNs) | GRID_MASK, lifetimeNs), lifetimeNs);
     } else {
-      endNs = Value.later(lastNs, extent == null ? 0 : shape.memoryNs(extent.types()));
+      // What hidden events made is gone after the memory, and the rows that met it after a stay.
+      long memoryNs = extent == null ? 0 : shape.memoryNs(extent.types());
+      endNs = Value.later(Value.later(lastNs, memoryNs), shape.longestStayNs());
     }
     endNs = Math.max(endNs, nowNs);
   }
@@ -124,12 +144,13 @@ final class Presumption {
     } else if (!isExact()) {
       long enteredNs = enteredNs(presumed);
       presumed.nextNs = Math.max(sinceNs, enteredNs);
-      if (enteredNs > sinceNs && rows.length > 1) {
-        Belief[] above = of(shape, Binding.EMPTY, Case.nothing(shape), enteredNs).possible;
-        System.arraycopy(above, 0, presumed.possible, 0, rows.length - 1);
+      if (enteredNs >= sinceNs) {
+        int own = rows.length - 1;
+        presumed.possible = of(shape, binding, Case.nothing(shape), enteredNs).possible;
+        presumed.possible[own] = rows[own].join(presumed.possible[own].hidden());
       }
+      presumed.reach(timeline, timeNs, Case.TimerListener.NOBODY);
     }
-    presumed.reach(timeline, timeNs, Case.TimerListener.NOBODY);
     return presumed;
   }
 
@@ -160,8 +181,18 @@ final class Presumption {
   /** Returns all that the rule allowed at a moment, as plain worlds, carried forward to a time. */
   Belief[] allowedAt(RuleShape shape, long momentNs, long timeNs) {
     Belief[] then = anything(shape, momentNs);
-    long fromNs = Math.min(timeNs, (momentNs | GRID_MASK) + 1);
-    return new Drift(shape, 0, 0, fromNs, timeNs, timeNs - 1).carry(then);
+    long untilNs = timeNs | GRID_MASK;
+    if (carriedFromNs != anythingNs || carriedUntilNs != untilNs) {
+      carried =
+          untilNs <= anythingNs
+              ? then
+              : new Drift(shape, 0, 0, anythingNs, untilNs, untilNs).visit(then);
+      carriedFromNs = anythingNs;
+      carriedUntilNs = untilNs;
+    }
+    Belief[] allowed = new Belief[carried.length];
+    Arrays.setAll(allowed, level -> carried[level].outlasting(timeNs - 1));
+    return allowed;
   }
 
   private long lastBlurNs(long timeNs) {
@@ -194,6 +225,7 @@ final class Presumption {
     out.writeLong(sinceNs);
     out.writeLong(blurredNs);
     out.writeLong(endNs);
+    out.writeByte(lacksRoom ? 1 : 0);
   }
 
   /** Takes in what {@link #write} wrote. Where merged engines differ, the wider doubt wins. */
@@ -202,6 +234,7 @@ final class Presumption {
     long otherSinceNs = in.readLong();
     long otherBlurredNs = in.readLong();
     long otherEndNs = in.readLong();
+    lacksRoom |= in.readByte() != 0;
     if (otherSinceNs != NOT_YET) {
       doubtFrom(otherSinceNs);
       endNs = wasExact ? otherEndNs : Math.max(endNs, otherEndNs);

@@ -41,7 +41,7 @@ public final class Rehearsal {
   Rehearsal(Engine engine, RuleVersion rule, Supplier<@Nullable Cases> doubted) {
     this.engine = engine;
     this.shape = new RuleShape(rule);
-    this.rowsAlone = new Cases(shape, engine, 0);
+    this.rowsAlone = new Cases(shape, engine, new Room(0).new Account());
     this.doubted = doubted;
   }
 

@@ -86,7 +86,7 @@ final class RuleShape {
   }
 
   boolean isScope(int mask) {
-    return mask == 0 || scopes.contains(mask);
+    return mask == 0 || mask == levels[levels.length - 1] || scopes.contains(mask);
   }
 
   /** Returns the index of the level with this mask, or -1. */
@@ -136,6 +136,14 @@ final class RuleShape {
 
   boolean loopsByTimers(int state) {
     return timerEdges.loops(state);
+  }
+
+  /** Returns the longest fixed duration of any state. */
+  long longestStayNs() {
+    return IntStream.range(0, version.stateCount())
+        .mapToLong(state -> version.timer(state).durationNs())
+        .max()
+        .orElse(0);
   }
 
   /** Returns the longest that any instance lives, or {@link Timer#NEVER}. */

@@ -69,6 +69,11 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
         isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false), saving);
   }
 
+  /** Whether some world has overflowed, which no timer undoes. */
+  static boolean mayBeFrozen(Outcome outcome) {
+    return outcome.moves().stream().anyMatch(move -> move.to().state() == World.FROZEN);
+  }
+
   /** Whether the message is the very one that the engine's row gives. */
   boolean isMessageExact(Outcome outcome) {
     Move inRow = outcome.inRow();

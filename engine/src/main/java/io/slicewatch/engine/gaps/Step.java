@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,10 +153,10 @@ record Step(
             ? World.NONE.restingOn(world.cause())
             : new World(target >= 0 ? target : world.state(), variables, deadlineNs, world.cause());
     List<Expr> failure = line.source().failure();
-    Value[] message =
-        failure == null
-            ? Move.NO_MESSAGE
-            : failure.stream().map(part -> reckoner.value(part, facts)).toArray(Value[]::new);
+    Value[] message = failure == null ? Move.NO_MESSAGE : new Value[failure.size()];
+    for (int i = 0; failure != null && i < message.length; i++) {
+      message[i] = Objects.requireNonNull(reckoner.value(failure.get(i), facts));
+    }
     return new Move(world.state(), line, message, to, false);
   }
 

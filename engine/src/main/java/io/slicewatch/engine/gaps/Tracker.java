@@ -10,6 +10,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,15 +28,19 @@ import org.jspecify.annotations.Nullable;
 final class Tracker {
   final Judge judge;
   final Cases cases;
+  private final Room.Account forCases;
+  private final Room.Account forHeldBack;
   private final Timeline timeline;
   private final Presumption presumption;
 
   /** The reader that is being applied, if it has yet to be ruled on. */
   private Occasion.@Nullable Event unjudged;
 
-  Tracker(RuleVersion rule, Instances rows, VerdictSink sink, int limit) {
-    this.cases = new Cases(new RuleShape(rule), rows, limit);
-    this.judge = new Judge(cases, rows, sink, limit);
+  Tracker(RuleVersion rule, Instances rows, VerdictSink sink, Room room) {
+    this.forCases = room.new Account();
+    this.forHeldBack = room.new Account();
+    this.cases = new Cases(new RuleShape(rule), rows, forCases);
+    this.judge = new Judge(cases, rows, sink, forHeldBack);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
   }
@@ -61,19 +66,24 @@ final class Tracker {
 
   /** Deals with everything that is due up to and including a time, whose timers have fired. */
   private void pass(long timeNs) {
-    while (Math.min(cases.table.firstDueNs(), presumption.endNs())
-        <= Math.min(timeNs, Long.MAX_VALUE - 1)) {
+    long endNs = presumption.endNs();
+    if (endNs <= timeNs && endNs != Timer.NEVER) {
+      passCases(endNs);
+      cases.sweep(endNs + 1, judge, _ -> {});
+      presumption.becomeExact();
+      cases.sweep(endNs + 1, judge, _ -> {});
+    }
+    passCases(timeNs);
+  }
+
+  private void passCases(long timeNs) {
+    for (Binding next = cases.table.firstDueBy(timeNs);
+        next != null;
+        next = cases.table.firstDueBy(timeNs)) {
       long dueNs = cases.table.firstDueNs();
-      if (dueNs <= presumption.endNs()) {
-        Case due = cases.table.get(cases.shape(), cases.table.firstDue());
-        due.pass(timeline, dueNs, judge);
-        cases.review(due, dueNs);
-      } else {
-        long endNs = presumption.endNs();
-        cases.sweep(endNs + 1, judge, _ -> {});
-        presumption.becomeExact();
-        cases.sweep(endNs + 1, judge, _ -> {});
-      }
+      Case due = cases.table.get(cases.shape(), next);
+      due.pass(timeline, dueNs, judge);
+      cases.review(due, dueNs);
     }
   }
 
@@ -81,8 +91,8 @@ final class Tracker {
     long timeNs = event.timeNs();
     pass(timeNs - 1);
     unjudged = null;
-    if (!presumption.isExact() && !presumption.isBlurred() && cases.isCrowded()) {
-      blur(timeNs);
+    if (!presumption.isExact() && !presumption.isBlurred() && forCases.is(Room.Pressure.CROWDED)) {
+      giveUp(timeNs);
     }
     boolean followsAll = !presumption.isExact() && !presumption.isBlindAt(timeNs);
     if (event.route().isReader()) {
@@ -207,7 +217,7 @@ final class Tracker {
     if (event.route().isReader()) {
       return;
     }
-    if (!cases.isFull() || cases.concern(doubt.binding)) {
+    if (!forCases.is(Room.Pressure.FULL) || cases.concern(doubt.binding)) {
       cases.keep(doubt, timeNs);
       return;
     }
@@ -216,11 +226,11 @@ final class Tracker {
       timeline.add(second, cases.shape().writerBits(second.gap().types()));
     }
     presumption.doubtFrom(second.gap().fromNs());
-    blur(timeNs);
+    giveUp(timeNs);
   }
 
-  private void blur(long timeNs) {
-    presumption.blurAt(timeNs);
+  private void giveUp(long timeNs) {
+    presumption.giveUpAt(timeNs);
     presumption.reconsider(cases.shape(), timeNs);
   }
 
@@ -283,8 +293,10 @@ final class Tracker {
     return timeline.digest();
   }
 
-  long bytes() {
-    return cases.table.bytes() + judge.heldBack.bytes();
+  /** Gives back the room of a rule that has been removed. */
+  void close() {
+    forCases.close();
+    forHeldBack.close();
   }
 
   void write(ByteWriter out, Predicate<Binding> isWanted) {

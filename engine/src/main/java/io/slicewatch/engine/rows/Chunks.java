@@ -9,7 +9,8 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * chunk  = version, kind, its number in the snapshot, body, CRC32C of all that in 8 bytes
- * HEAD   = seed, range, each rule's cut, what the gap hooks saved
+ * HEAD   = seed, range, each rule's cut
+ * GAPS   = a piece of what the gap hooks saved
  * ROWS   = { rule's index, rule's key, level, { a row as in RowCodec, its keys }, 0 }
  * END    = how many rows there were
  * </pre>
@@ -18,8 +19,9 @@ final class Chunks {
   static final int HEAD = 0;
   static final int ROWS = 1;
   static final int END = 2;
+  static final int GAPS = 3;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private Chunks() {}
 

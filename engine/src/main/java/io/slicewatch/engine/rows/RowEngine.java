@@ -17,7 +17,6 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.Timer;
@@ -26,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -61,23 +59,12 @@ public final class RowEngine implements Engine {
   /** Use {@link Engine#create}. Tests lower {@code familySize} to reach groups with few rows. */
   public RowEngine(
       Program program, PositionRange range, Sources sources, VerdictSink sink, int familySize) {
-    this(program, range, sources, sink, familySize, Doubts::new);
-  }
-
-  /** Does the same with given reasoning about gaps. */
-  public RowEngine(
-      Program program,
-      PositionRange range,
-      Sources sources,
-      VerdictSink sink,
-      int familySize,
-      BiFunction<Engine, VerdictSink, GapHooks> gapHooks) {
     this.program = program;
     this.range = range;
     this.sources = sources;
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
-    this.watchers = new Watchers(gapHooks.apply(this, sink));
+    this.watchers = new Watchers(new Doubts(this, range, sink));
     this.stepper = new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller);
     this.timers = new Timers(store, stepper, spiller);
     this.batch = new Batch(this, store.prefetch);
@@ -225,7 +212,6 @@ public final class RowEngine implements Engine {
     for (int rule = 0; rule < cutsNs.length; rule++) {
       head.writeSigned(cutsNs[rule] - (rule == 0 ? 0 : cutsNs[rule - 1]));
     }
-    head.writeBytes(watchers.hooks.snapshot(part));
     return new SnapshotWriter(this, store, started, part, head.toArray());
   }
 
@@ -241,7 +227,6 @@ public final class RowEngine implements Engine {
       }
       cutsNs[rule] = cutNs;
     }
-    watchers.hooks.restore(in.readBytes());
   }
 
   @Override
@@ -322,8 +307,8 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public Rehearsal rehearse(int rule) {
-    return watchers.hooks.rehearse(rule);
+  public GapHooks gaps() {
+    return watchers.hooks;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.rules.program.Frame;
@@ -21,6 +22,7 @@ final class SnapshotReader implements Restore {
   private final RowEngine engine;
   private final Spiller spiller;
   private final List<PositionRange> ranges = new ArrayList<>();
+  private ByteWriter gaps = new ByteWriter(0);
   private final Row row = new Row();
   private final Frame frame = new Frame();
 
@@ -55,11 +57,16 @@ final class SnapshotReader implements Restore {
     }
     if (codec == null) {
       readHead(in);
+    } else if (kind == Chunks.GAPS) {
+      int length = in.readCount();
+      gaps.writeRaw(in.array(), in.skip(length), length);
     } else if (kind == Chunks.ROWS) {
       while (in.hasMore()) {
         readRun(in, codec);
       }
     } else if (in.readVarint() == rows) {
+      engine.gaps().restore(gaps.toArray());
+      gaps = new ByteWriter(0);
       codec = null;
       chunks = 0;
     } else {

@@ -56,6 +56,9 @@ final class SnapshotWriter implements Snapshot {
   private final Frame frame = new Frame();
   private final BoundKeys keys = new BoundKeys();
 
+  private final byte[] gaps;
+
+  private int gapsWritten;
   private int chunks;
   private long rows;
   private boolean closed;
@@ -66,6 +69,7 @@ final class SnapshotWriter implements Snapshot {
     this.engine = engine;
     this.store = store;
     this.filter = range.equals(engine.range()) ? null : range;
+    this.gaps = engine.gaps().snapshot(range);
     this.codec = new RowCodec(engine.sources());
     for (RuleRun run : runs) {
       for (Table table : run.tables) {
@@ -94,7 +98,13 @@ final class SnapshotWriter implements Snapshot {
       return null;
     }
     engine.requireOpen();
-    if (chunks > 0 && parts.isEmpty()) {
+    if (chunks > 0 && gapsWritten < gaps.length) {
+      int length = Math.min(CHUNK_BYTES, gaps.length - gapsWritten);
+      Chunks.start(out, Chunks.GAPS, chunks);
+      out.writeVarint(length);
+      out.writeRaw(gaps, gapsWritten, length);
+      gapsWritten += length;
+    } else if (chunks > 0 && parts.isEmpty()) {
       Chunks.start(out, Chunks.END, chunks);
       out.writeVarint(rows);
       close();

@@ -58,7 +58,7 @@ final class Lookout {
   Lookout(RuleVersion rule, Camp camp) {
     this.rule = rule;
     this.camp = camp;
-    this.rehearsal = camp.engine.rehearse(rule.index());
+    this.rehearsal = camp.engine.gaps().rehearse(rule.index());
     this.prospects = new Prospects(rule);
     this.blockedUntilNs = rule.fromNs();
     for (int trigger = 0; trigger < prospects.triggerCount(); trigger++) {

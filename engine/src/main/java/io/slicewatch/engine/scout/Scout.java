@@ -28,7 +28,7 @@ import java.util.TreeMap;
  */
 public final class Scout implements Inbox.Latecomers {
   /** Waiting this long for a source still leaves an alert inside two seconds, and costs nothing. */
-  public static final long PATIENCE_NS = 1_150_000_000;
+  public static final long PATIENCE_NS = 1_000_000_000;
 
   private final Engine engine;
   private final Program program;

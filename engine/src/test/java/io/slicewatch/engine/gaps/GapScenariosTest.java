@@ -275,14 +275,14 @@ class GapScenariosTest {
       for (int i = 0; i < 2_000 << (2 * round); i++) {
         many.hold(1, "a", "h" + i).capture(2, "h" + i, 1).lost();
       }
-      Fleet cramped = Fleet.plain(program).withCaseLimit(100);
+      Fleet cramped = Fleet.plain(program).withDoubtRoom(200_000);
       cramped.run(many.inputs(), at(3));
       bytes[round] = cramped.doubtBytesAtEnd();
 
       many.hold(700, "a", "afterwards");
       assertThat(
               Tallyfin.summaries(
-                  Fleet.plain(program).withCaseLimit(100).run(many.inputs(), at(800))))
+                  Fleet.plain(program).withDoubtRoom(200_000).run(many.inputs(), at(800))))
           .filteredOn(summary -> !summary.endsWith("inconclusive"))
           .containsExactly(SETTLED + " afterwards 730 neither captured nor released");
     }

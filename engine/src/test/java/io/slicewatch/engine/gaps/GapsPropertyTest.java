@@ -111,7 +111,7 @@ class GapsPropertyTest {
     RandomCase given = new RandomCase(seed, RULES, EVENTS);
     RandomGaps gaps = someGaps(given);
 
-    Fleet cramped = Fleet.restless(given.program, given.random).withCaseLimit(1 + seed % 4);
+    Fleet cramped = Fleet.restless(given.program, given.random).withDoubtRoom(500L << (seed % 4));
 
     assertSound(given, gaps, cramped.run(gaps.inputs(), given.endNs));
   }
