@@ -33,7 +33,7 @@ public final class EventBlock {
   private final long[] originalTimesNs;
   private int size;
 
-  /** A few hundred events are enough for the engine to overlap its cache misses. */
+  /** A few hundred events for each rule are enough for the engine to run at full speed. */
   public EventBlock(int capacity) {
     bytes = new byte[capacity][];
     offsets = new int[capacity];
@@ -91,6 +91,10 @@ public final class EventBlock {
 
   public int size() {
     return size;
+  }
+
+  public int capacity() {
+    return types.length;
   }
 
   public boolean isFull() {

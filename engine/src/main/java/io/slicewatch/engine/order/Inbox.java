@@ -39,7 +39,11 @@ public final class Inbox {
   /** Bounds the time that one call takes, and keeps a sort inside the processor's cache. */
   private static final int WINDOW_EVENTS = 32_768;
 
-  private static final int BLOCK_EVENTS = 256;
+  /**
+   * The engine takes a block rule by rule, so more rules need larger blocks for each to get a good
+   * run of events.
+   */
+  private static final int BLOCK_EVENTS_PER_RULE = 256;
 
   /** Reads ahead of the frontiers, so that input may arrive for times that it has passed. */
   public interface Latecomers {
@@ -67,10 +71,11 @@ public final class Inbox {
   private final Sources sources;
   private final HeldEvents held;
   private final Window window;
-  private final EventBlock block = new EventBlock(BLOCK_EVENTS);
+
   private final Map<Integer, Input> inputs = new HashMap<>();
   private final List<GapNotice> notices = new ArrayList<>();
   private Consumer<GapNotice> arrivals = _ -> {};
+  private EventBlock block = new EventBlock(BLOCK_EVENTS_PER_RULE);
   private Program program;
   private @Nullable Latecomers latecomers;
   private boolean noticesSorted = true;
@@ -217,8 +222,12 @@ public final class Inbox {
   /** Applies the window from a rank up to a time, and returns the rank after that. */
   private int applyEvents(TraceSink sink, BitSet rules, int from, long untilNs) {
     int end = window.firstAfter(untilNs, from);
-    for (int rank = from; rank < end; rank += BLOCK_EVENTS) {
-      window.fill(block, rank, Math.min(end, rank + BLOCK_EVENTS));
+    int most = Math.min(WINDOW_EVENTS, BLOCK_EVENTS_PER_RULE * program.rules().size());
+    if (block.capacity() < Math.min(most, end - from)) {
+      block = new EventBlock(Math.min(most, 2 * (end - from)));
+    }
+    for (int rank = from; rank < end; rank += block.capacity()) {
+      window.fill(block, rank, Math.min(end, rank + block.capacity()));
       sink.apply(block, rules);
       block.clear();
     }

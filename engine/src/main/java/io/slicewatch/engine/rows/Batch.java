@@ -2,119 +2,129 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.rows.TypePlan.EventKeys;
+import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.rows.TypePlan.Gate;
-import io.slicewatch.rules.program.Program;
-import java.util.Arrays;
+import io.slicewatch.rules.program.Route;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A few dozen events, matched to the routes that touch the engine's range, with their keys hashed
- * once for all rules and their rows {@linkplain Prefetch already in the cache}.
+ * A block's events, matched to the routes that touch the engine's range, with their keys hashed
+ * once for all rules.
+ *
+ * <p>Rules do not affect each other, so the matches are taken rule by rule. With thousands of rules
+ * their own tables and compiled lines do not fit the cache, and taking events in order costs
+ * several times as much. With a few rules it makes no difference.
  */
 final class Batch {
-  private static final int MAX_EVENTS = 64;
+  /** How many events are fetched together. */
+  private static final int EVENTS = 64;
 
   private final RowEngine engine;
   private final Prefetch prefetch;
-  private final EventKeys[] keysByEvent = new EventKeys[MAX_EVENTS];
+  private final EventKeys keys = new EventKeys();
+  private final Matches inOrder = new Matches();
+  private final Matches matches = new Matches();
   private @Nullable TypePlan[] typePlans = {};
-  private int firstEvent;
-  private int[] matchEvents = new int[MAX_EVENTS];
-  private Plan[] matchPlans = new Plan[MAX_EVENTS];
-  private int matches;
+  private int[] startByRule = {};
+  private long[] hashByField = {};
 
   Batch(RowEngine engine, Prefetch prefetch) {
     this.engine = engine;
     this.prefetch = prefetch;
-    Arrays.fill(keysByEvent, new EventKeys(0));
   }
 
   /** Call when the program has changed, or a rule's tables are gone. */
   void forgetPlans() {
     typePlans = new TypePlan[engine.program().types().size()];
+    startByRule = new int[engine.program().rules().size()];
   }
 
-  /** Takes events from an index on, and returns the index after the last one taken. */
-  int fill(EventBlock block, int from, BitSet rules) {
-    firstEvent = from;
-    matches = 0;
-    int end = Math.min(block.size(), from + MAX_EVENTS);
-    prefetch.fetchEvents(block, from, end);
-    int event = from;
-    for (; event < end && prefetch.hasRoom(); event++) {
+  void fill(EventBlock block, BitSet rules) {
+    inOrder.size = 0;
+    keys.clear();
+    for (int event = 0; event < block.size(); event++) {
+      if (event % EVENTS == 0) {
+        prefetch.fetchEvents(block, event, Math.min(block.size(), event + EVENTS));
+      }
       match(block, event, rules);
     }
-    prefetch.fetchLookups();
-    return event;
+    matches.sortFrom(inOrder, startByRule);
   }
 
   int matches() {
-    return matches;
+    return matches.size;
+  }
+
+  /** Fetches what some matches will need, from one on, and returns the match after the last. */
+  int prefetch(EventBlock block, int from) {
+    int limit = Math.min(matches.size, from + Prefetch.MATCHES);
+    prefetch.fetchMatches(block, matches, keys, from, limit);
+    int match = from;
+    for (; match < limit && prefetch.hasRoom(); match++) {
+      int base = matches.keyBases[match];
+      for (Plan.Lookup lookup : matches.plans[match].lookups) {
+        int[] fields = lookup.fields();
+        long hash = keys.hash(base + fields[0]);
+        for (int i = 1; i != fields.length; i++) {
+          hash = BoundKeys.combine(hash, keys.hash(base + fields[i]));
+        }
+        prefetch.add(lookup.index(), (int) hash, lookup.layout());
+      }
+    }
+    prefetch.fetchLookups();
+    return match;
   }
 
   int event(int match) {
-    return matchEvents[match];
+    return matches.events[match];
   }
 
   Plan plan(int match) {
-    return matchPlans[match];
+    return matches.plans[match];
   }
 
-  /** Points {@code keys} at what an event of this batch binds. */
-  void bind(EventBlock block, int event, Plan plan, BoundKeys keys) {
-    EventKeys found = keysByEvent[event - firstEvent];
-    keys.view(block.bytes(event));
+  /** Points {@code into} at what a match's event binds. */
+  void bind(EventBlock block, int match, BoundKeys into) {
+    Plan plan = matches.plans[match];
+    int base = matches.keyBases[match];
+    into.view(block.bytes(matches.events[match]));
     int i = 0;
     do {
-      int field = plan.fields[i];
-      keys.set(plan.parameters[i], found.offsets[field], found.lengths[field], found.hashes[field]);
+      keys.bind(base + plan.fields[i], plan.parameters[i], into);
     } while (++i != plan.fields.length);
   }
 
   private void match(EventBlock block, int event, BitSet rules) {
-    Program program = engine.program();
     PositionRange range = engine.range();
     TypePlan type = typePlan(block.type(event));
-    EventKeys keys = keysByEvent[event - firstEvent];
-    if (keys.hashes.length < type.fieldCount) {
-      keys = new EventKeys(type.fieldCount);
-      keysByEvent[event - firstEvent] = keys;
-    }
-    type.readKeys(block.bytes(event), block.offset(event), block.flags(event) != 0, program, keys);
+    int base = type.readKeys(block, event, engine.program(), keys);
     long timeNs = block.timeNs(event);
-    long[] hashes = keys.hashes;
     for (Gate gate : type.gates) {
-      if (gate.isNear(range, hashes)
+      long leadingHash = gate.leadingHash(keys, base);
+      if (gate.isNear(range, leadingHash)
           && gate.isOpen(rules, timeNs)
-          && (!gate.isOnEdge(range, hashes) || touches(gate, hashes, block, event))) {
-        add(event, plan(gate), hashes);
+          && (!gate.isOnEdge(range, leadingHash) || touches(gate.route, base, block, event))) {
+        inOrder.add(event, base, plan(gate), gate.rule);
       }
     }
   }
 
-  private boolean touches(Gate gate, long[] hashes, EventBlock block, int event) {
-    long incarnation =
-        gate.route.isReader() ? engine.sources().incarnation(block.source(event)) : 0;
-    return gate.touches(engine.range(), hashes, incarnation, block.sequence(event));
-  }
-
-  private void add(int event, Plan plan, long[] hashes) {
-    if (matches == matchEvents.length) {
-      matchEvents = Arrays.copyOf(matchEvents, 2 * matches);
-      matchPlans = Arrays.copyOf(matchPlans, 2 * matches);
+  /** Works out all of an event's positions. */
+  private boolean touches(Route route, int base, EventBlock block, int event) {
+    if (hashByField.length < route.type().fieldTypes().length) {
+      hashByField = new long[route.type().fieldTypes().length];
     }
-    matchEvents[matches] = event;
-    matchPlans[matches++] = plan;
-    for (Plan.Lookup lookup : plan.lookups) {
-      int[] fields = lookup.fields();
-      long hash = hashes[fields[0]];
-      for (int i = 1; i != fields.length; i++) {
-        hash = BoundKeys.combine(hash, hashes[fields[i]]);
-      }
-      prefetch.add(lookup.index(), (int) hash, lookup.layout());
+    for (int field : route.leadingFields()) {
+      hashByField[field] = keys.hash(base + field);
     }
+    long eventHash =
+        route.isReader()
+            ? Positions.eventHash(
+                engine.sources().incarnation(block.source(event)), block.sequence(event))
+            : 0;
+    long first = route.firstPosition(hashByField, eventHash);
+    return engine.range().overlaps(first, route.lastPosition(first));
   }
 
   private TypePlan typePlan(int type) {
@@ -129,7 +139,7 @@ final class Batch {
   private Plan plan(Gate gate) {
     Plan plan = gate.plan;
     if (plan == null) {
-      plan = new Plan(gate.route, engine.run(gate.route.rule().index()));
+      plan = new Plan(gate.route, engine.run(gate.rule));
       gate.plan = plan;
     }
     return plan;

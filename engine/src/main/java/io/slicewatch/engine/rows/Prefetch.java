@@ -19,7 +19,11 @@ import io.slicewatch.engine.memory.Slabs;
  * other's changes.
  */
 final class Prefetch {
-  private static final int CAPACITY = 384;
+  /** How many steps to fetch for at a time. */
+  static final int MATCHES = 192;
+
+  private static final int CAPACITY = 2 * MATCHES;
+
   private static final int LINE_BYTES = 64;
   private static final int LAST_IN_BLOCK = Slabs.BLOCK_BYTES - 1;
 
@@ -32,6 +36,7 @@ final class Prefetch {
   private final int[] owners = new int[CAPACITY];
   private final int[] neighbours = new int[CAPACITY + 1];
   private final int[] linkOffsets = new int[CAPACITY + 1];
+
   private int lookups;
   private int neighbourCount;
 
@@ -59,14 +64,27 @@ final class Prefetch {
   void fetchEvents(EventBlock block, int from, int to) {
     long sum = 0;
     for (int event = from; event < to; event++) {
-      byte[] bytes = block.bytes(event);
-      int last = bytes.length - 1;
-      if (last >= 0) {
-        int offset = block.offset(event);
-        sum += bytes[Math.min(offset, last)] + bytes[Math.min(offset + 40, last)];
-      }
+      sum += touch(block, event);
     }
     touched += sum;
+  }
+
+  /** Fetches the events of matches that have been sorted by rule. */
+  void fetchMatches(EventBlock block, Matches matches, EventKeys eventKeys, int from, int to) {
+    long sum = 0;
+    for (int match = from; match < to; match++) {
+      int event = matches.events[match];
+      sum += block.timeNs(event) + block.source(event) + block.flags(event) + touch(block, event);
+      sum += eventKeys.hash(matches.keyBases[match]);
+    }
+    touched += sum;
+  }
+
+  private static int touch(EventBlock block, int event) {
+    byte[] bytes = block.bytes(event);
+    int last = bytes.length - 1;
+    int offset = block.offset(event);
+    return last < 0 ? 0 : bytes[Math.min(offset, last)] + bytes[Math.min(offset + 40, last)];
   }
 
   /** Fetches the look-ups' buckets, the rows that they name, and those rows' neighbours. */

@@ -76,13 +76,13 @@ public final class RowEngine implements Engine {
     requireOpen();
     try {
       stepper.startBlock();
-      for (int next = 0; next < block.size(); ) {
-        long batchStartNs = block.timeNs(next);
-        next = batch.fill(block, next, rules);
-        for (int match = 0; match < batch.matches(); match++) {
-          apply(block, batch.event(match), batch.plan(match), batchStartNs);
+      batch.fill(block, rules);
+      for (int match = 0; match < batch.matches(); ) {
+        int first = match;
+        for (int end = batch.prefetch(block, first); match < end; match++) {
+          apply(block, match);
         }
-        tidier.afterSteps(batch.matches());
+        tidier.afterSteps(match - first);
         spiller.relieve();
       }
     } finally {
@@ -92,9 +92,11 @@ public final class RowEngine implements Engine {
 
   /**
    * A timer that cannot affect an event need not fire before it. So where an event touches one row,
-   * timers wait for the next batch, and then fire together in one tight loop.
+   * timers wait for the next block, and then fire together in one tight loop.
    */
-  private void apply(EventBlock block, int event, Plan plan, long batchStartNs) {
+  private void apply(EventBlock block, int match) {
+    int event = batch.event(match);
+    Plan plan = batch.plan(match);
     RuleRun run = plan.run;
     long timeNs = block.timeNs(event);
     if (timeNs <= cutsNs[run.index]) {
@@ -102,14 +104,14 @@ public final class RowEngine implements Engine {
     }
     run.matches++;
     boolean watched = block.flags(event) != 0 || watchers.interest(run.index) != GapHooks.IDLE;
-    long fireBeforeNs = plan.touchesOneRow && !watched ? batchStartNs : timeNs;
+    long fireBeforeNs = plan.touchesOneRow && !watched ? block.timeNs(0) : timeNs;
     if (run.timers.firstDueNs() < fireBeforeNs) {
       timers.fire(run, fireBeforeNs - 1);
     }
     if (watched && !tellHooks(block, event, plan.route)) {
       return;
     }
-    batch.bind(block, event, plan, keys);
+    batch.bind(block, match, keys);
     while (!stepper.applyEvent(plan, keys, block, event)) {
       timers.fire(run, timeNs - 1);
     }
@@ -168,7 +170,7 @@ public final class RowEngine implements Engine {
     if (run == null) {
       return;
     }
-    long removedNs = run.rule.untilNs();
+    long removedNs = run.untilNs;
     timers.fire(run, Math.min(timeNs, removedNs - 1));
     if (timeNs >= removedNs && removedNs != Timer.NEVER) {
       for (Table table : run.tables) {

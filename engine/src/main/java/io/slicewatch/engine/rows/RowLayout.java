@@ -50,23 +50,24 @@ final class RowLayout {
   private final int numbersOffset;
   private final int[] numbers;
   private final int[] texts;
-  private final Timer[] timers;
+  private final long[] durationsNs;
+  private final Variables variables;
   private final boolean hasVariables;
 
   RowLayout(RuleVersion rule, int mask, int kins) {
-    Variables variables = rule.variables();
+    this.variables = rule.variables();
     this.mask = mask;
     this.hasVariables = variables.count() > 0;
     this.numbers =
         IntStream.range(0, variables.count()).filter(i -> !variables.isText(i)).toArray();
     this.texts = IntStream.range(0, variables.count()).filter(variables::isText).toArray();
-    this.timers = new Timer[rule.stateCount()];
+    this.durationsNs = new long[rule.stateCount()];
     boolean computesDeadline = false;
     boolean setsWithoutArrow = false;
-    for (int i = 0; i < timers.length; i++) {
+    for (int i = 0; i < durationsNs.length; i++) {
       State state = rule.rule().states().get(i);
-      timers[i] = rule.timer(i);
-      computesDeadline |= timers[i].isComputed();
+      durationsNs[i] = rule.timer(i).durationNs();
+      computesDeadline |= rule.timer(i).isComputed();
       for (Transition line : state.on()) {
         setsWithoutArrow |= line.target() == Transition.STAY && !line.assignments().isEmpty();
       }
@@ -105,7 +106,7 @@ final class RowLayout {
     }
     return isOverflowed(row)
         ? Timer.NEVER
-        : timers[state(row)].fixedDeadlineNs(Memory.getLong(row + ENTERED_NS));
+        : Timer.fixedDeadlineNs(Memory.getLong(row + ENTERED_NS), durationsNs[state(row)]);
   }
 
   /** Returns the size of a row that is stored, ended or not. */
@@ -144,6 +145,12 @@ final class RowLayout {
     } else {
       into.changedCause = Memory.getLong(row + changedOffset) & Cause.MASK;
       into.changedNs = Memory.getLong(row + changedOffset + CAUSE_BYTES);
+    }
+  }
+
+  void initialVariables(Frame into) {
+    if (hasVariables) {
+      into.fresh(variables);
     }
   }
 

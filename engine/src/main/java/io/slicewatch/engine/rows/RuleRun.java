@@ -15,10 +15,16 @@ final class RuleRun {
   RuleVersion rule;
   long matches;
 
+  /** The times in {@link #rule}, kept here to save a cache miss. */
+  long drainFromNs;
+
+  long untilNs;
+
   RuleRun(Program program, int index, RowStore store, int familySize) {
     this.index = index;
     this.program = program;
     this.rule = program.rule(index);
+    setProgram(program);
     this.tables = new Table[rule.levels().length];
     for (int level = 0; level < tables.length; level++) {
       tables[level] = new Table(this, level, store, familySize);
@@ -28,6 +34,8 @@ final class RuleRun {
   void setProgram(Program newProgram) {
     program = newProgram;
     rule = newProgram.rule(index);
+    drainFromNs = rule.drainFromNs();
+    untilNs = rule.untilNs();
   }
 
   long[] countByState() {

@@ -189,8 +189,8 @@ final class Stepper {
       }
     }
     row.makeFresh();
-    frame.fresh(run.rule.variables());
-    return timeNs < run.rule.drainFromNs();
+    table.layout.initialVariables(frame);
+    return timeNs < run.drainFromNs;
   }
 
   /** Reports what the step calls for, and applies it to the row. A null line is an overflow. */

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.Positions;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -17,7 +17,7 @@ final class TypePlan {
   static final class Gate {
     final Route route;
     @Nullable Plan plan;
-    private final int rule;
+    final int rule;
     private final long fromNs;
     private final long untilNs;
 
@@ -36,24 +36,22 @@ final class TypePlan {
       return timeNs >= fromNs && timeNs < untilNs && rules.get(rule);
     }
 
+    long leadingHash(EventKeys keys, int base) {
+      return leadingField < 0 ? 0 : keys.hash(base + leadingField);
+    }
+
     /** Tells whether the event's positions may be in a range, by their top halves alone. */
-    boolean isNear(PositionRange range, long[] hashes) {
+    boolean isNear(PositionRange range, long leadingHash) {
       return leadingField < 0
-          || (top(hashes[leadingField]) >= top(range.first())
-              && top(hashes[leadingField]) <= top(range.last()));
+          || Long.compareUnsigned(
+                  top(leadingHash) - top(range.first()), top(range.last()) - top(range.first()))
+              <= 0;
     }
 
     /** For an event that is near: whether the range ends inside its first key's positions. */
-    boolean isOnEdge(PositionRange range, long[] hashes) {
+    boolean isOnEdge(PositionRange range, long leadingHash) {
       return leadingField >= 0
-          && (top(hashes[leadingField]) == top(range.first())
-              || top(hashes[leadingField]) == top(range.last()));
-    }
-
-    boolean touches(PositionRange range, long[] hashes, long incarnation, long sequence) {
-      long eventHash = route.isReader() ? Positions.eventHash(incarnation, sequence) : 0;
-      long first = route.firstPosition(hashes, eventHash);
-      return range.overlaps(first, route.lastPosition(first));
+          && (top(leadingHash) == top(range.first()) || top(leadingHash) == top(range.last()));
     }
 
     private static long top(long position) {
@@ -64,7 +62,7 @@ final class TypePlan {
   final Gate[] gates;
 
   /** How many fields there are up to the last that some route binds. */
-  final int fieldCount;
+  private final int fieldCount;
 
   private final FieldType[] types;
   private final boolean[] bound;
@@ -86,32 +84,21 @@ final class TypePlan {
     this.fieldCount = count;
   }
 
-  /** Finds and hashes the keys that routes bind. A lost event has no fields but its keys. */
-  void readKeys(byte[] bytes, int start, boolean keysOnly, Program program, EventKeys into) {
-    int offset = start;
-    for (int field = 0; field < fieldCount; field++) {
+  /** Finds and hashes the keys that routes bind, and returns the event's base among them. */
+  int readKeys(EventBlock block, int event, Program program, EventKeys into) {
+    byte[] bytes = block.bytes(event);
+    int offset = block.offset(event);
+    int base = into.addEvent(fieldCount);
+    for (int field = 0; field != fieldCount; field++) {
       if (bound[field]) {
         int length = Keys.length(bytes, offset);
-        into.offsets[field] = offset;
-        into.lengths[field] = length;
-        into.hashes[field] = program.hashKey(bytes, offset, length);
+        into.set(base + field, offset, length, program.hashKey(bytes, offset, length));
         offset += length;
-      } else if (!keysOnly || types[field] == FieldType.KEY) {
+      } else if (block.flags(event) == 0 || types[field] == FieldType.KEY) {
+        // A lost event has no fields but its keys.
         offset += Values.length(types[field], bytes, offset);
       }
     }
-  }
-
-  /** Where one event's keys are, and their hashes, by field. */
-  static final class EventKeys {
-    final int[] offsets;
-    final int[] lengths;
-    final long[] hashes;
-
-    EventKeys(int fields) {
-      offsets = new int[fields];
-      lengths = new int[fields];
-      hashes = new long[fields];
-    }
+    return base;
   }
 }

@@ -62,6 +62,11 @@ public final class Timer {
 
   /** The deadline of a state that is not computed and is entered at this time. */
   public long fixedDeadlineNs(long entryNs) {
+    return fixedDeadlineNs(entryNs, durationNs);
+  }
+
+  /** The same, given the timer's {@link #durationNs()}. */
+  public static long fixedDeadlineNs(long entryNs, long durationNs) {
     return durationNs == 0 ? NEVER : later(entryNs, durationNs);
   }
 
