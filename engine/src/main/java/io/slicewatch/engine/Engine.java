@@ -63,6 +63,9 @@ public interface Engine extends Instances, AutoCloseable {
    */
   long digest(int rule);
 
+  /** Whether a rule has no instance here, and no gap could yet give it one or change a verdict. */
+  boolean holdsNothing(int rule);
+
   /** Returns how many instances are live. */
   long rows();
 

@@ -62,6 +62,9 @@ public interface GapHooks {
   /** Returns a hash of what is held for a rule, or 0 if nothing is. */
   long digest(int rule);
 
+  /** Whether nothing about a rule is in doubt or held back. */
+  boolean holdsNothing(int rule);
+
   /** Returns about how much of the heap is held. */
   long bytes();
 

@@ -23,6 +23,7 @@ public final class ClockMemory {
   private final SlewedClock clock;
   private @Nullable Saved saved;
   private boolean saving;
+  private boolean remembers;
 
   public ClockMemory(Context context, SlewedClock clock) {
     this.context = context;
@@ -41,19 +42,34 @@ public final class ClockMemory {
             });
   }
 
-  /** Saves the clock if what is on disk has become old or wrong. */
-  public void refresh() {
+  /** Whether the time that this process runs on could be found again after a loss of power. */
+  public boolean remembers() {
+    return remembers;
+  }
+
+  /** Saves the clock if what is on disk has become old or wrong, and if so then runs a task. */
+  public void refresh(Runnable done) {
     if (!clock.isSet() || saving) {
       return;
     }
     long nowNs = clock.nowNs();
     Saved now = new Saved(nowNs, nowNs - context.wallNs());
     if (saved == null
+        || !remembers
         || nowNs - saved.clusterNs >= SAVE_PERIOD_NS
         || Math.abs(now.aheadOfWallNs - saved.aheadOfWallNs) > DRIFT_WORTH_SAVING_NS) {
       saved = now;
       saving = true;
-      context.disk().replace(PATH, StoredRecords.frame(now), () -> saving = false);
+      context
+          .disk()
+          .replace(
+              PATH,
+              StoredRecords.frame(now),
+              () -> {
+                saving = false;
+                remembers = true;
+                done.run();
+              });
     }
   }
 

@@ -7,18 +7,22 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command.LaneMarked;
 import io.slicewatch.cluster.map.Command.LanePast;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.RuleEdit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a {@link Change} through its steps. What lanes have reported is kept only by the leader,
  * since they repeat it until the map moves on.
  */
 final class Changes {
+  private static final long WHOLE_HISTORY_CHARS = 256 << 10;
+
   private final Map<Integer, LaneMarked> marks = new TreeMap<>();
   private final Map<Integer, LanePast> pasts = new TreeMap<>();
 
@@ -26,15 +30,54 @@ final class Changes {
     return !map.changes().getLast().inForce();
   }
 
-  /** Starts a change. No other may be pending. */
-  static ClusterMap begin(ClusterMap map, Map<String, String> files, boolean fresh, int newLanes) {
-    Change last = map.changes().getLast();
-    int number = last.number() + 1;
+  /** Starts a change of rules. No other change may be pending. */
+  static ClusterMap changeRules(ClusterMap map, Request.ChangeRules request) {
+    Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
+    boolean editHolds =
+        map.changes().stream()
+            .allMatch(change ->
+                change.number() <= request.after() || RuleEdit.NONE.equals(change.edit()));
+    return begin(slim(map), files, editHolds ? request.edit() : null, Set.of(), request.fresh());
+  }
+
+  /** Starts a change that adds lanes. */
+  static ClusterMap addLanes(ClusterMap map, int count) {
+    return retire(map, Set.of()).withNewLanes(count);
+  }
+
+  /** Starts a change that stops routing events to rule versions that have nothing left to do. */
+  static ClusterMap retire(ClusterMap map, Set<Integer> versions) {
+    return begin(map, map.inForce().ruleFiles(), RuleEdit.NONE, versions, false);
+  }
+
+  private static ClusterMap begin(
+      ClusterMap map,
+      Map<String, String> files,
+      @Nullable RuleEdit edit,
+      Set<Integer> retired,
+      boolean fresh) {
+    Change last = map.inForce();
+    Change next =
+        new Change(
+            last.number() + 1, files, edit, retired, fresh, Change.UNDECIDED, Set.of(), false);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
-    return map.logs().isEmpty()
-        ? map.with(new Change(number, files, fresh, last.effectiveNs() + 1, Set.of(), true))
-        : map.with(new Change(number, files, fresh, Change.UNDECIDED, Set.of(), false))
-            .withNewLanes(newLanes);
+    return map.with(
+        map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);
+  }
+
+  /** Keeps the whole files of the latest changes, and of the older ones only their edits. */
+  private static ClusterMap slim(ClusterMap before) {
+    ClusterMap map = before;
+    long newerChars = 0;
+    for (Change change : before.changes().reversed()) {
+      if (newerChars > WHOLE_HISTORY_CHARS
+          && change.edit() != null
+          && !change.ruleFiles().isEmpty()) {
+        map = map.with(change.withFiles(Map.of()));
+      }
+      newerChars += Change.chars(change.ruleFiles());
+    }
+    return map;
   }
 
   ClusterMap record(ClusterMap map, LaneMarked mark) {
@@ -48,9 +91,7 @@ final class Changes {
     }
     long greatestNs = marks.values().stream().mapToLong(LaneMarked::markNs).max().orElseThrow();
     long effectiveNs = Math.max(greatestNs, map.inForce().effectiveNs()) + 1;
-    return map.with(
-        new Change(
-            change.number(), change.ruleFiles(), change.fresh(), effectiveNs, Set.of(), false));
+    return map.with(change.decidedAt(effectiveNs));
   }
 
   ClusterMap record(ClusterMap map, LanePast past, Loads loads) {
@@ -70,14 +111,9 @@ final class Changes {
     for (int i = 0; i < map.control().newLanes(); i++) {
       plan.addLog(plan.map().lanes().size(), change.effectiveNs());
     }
-    Change done =
-        new Change(
-            change.number(),
-            change.ruleFiles(),
-            change.fresh(),
-            change.effectiveNs(),
-            Collections.unmodifiableSet(types),
-            true);
+    // Only new and changed rules have a past to ask about.
+    boolean sameRules = RuleEdit.NONE.equals(change.edit());
+    Change done = change.putInForce(sameRules ? Set.of() : Collections.unmodifiableSet(types));
     return plan.map().with(done).withNewLanes(0);
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +42,12 @@ public sealed interface Request extends Message {
   /**
    * The part of {@link ApplyRules} that the leader does, once the files are known to compile.
    * Answered with {@link Reply.InForce}.
+   *
+   * @param edit the difference from the rules of change {@code after}, or null if it is large
    */
-  record ChangeRules(Map<String, String> ruleFiles, boolean fresh) implements Request {}
+  record ChangeRules(
+      Map<String, String> ruleFiles, boolean fresh, @Nullable RuleEdit edit, int after)
+      implements Request {}
 
   /**
    * Starts to empty a node, which may be dead, or with {@code cancel} stops that. Answered with

@@ -20,7 +20,6 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,8 +139,7 @@ final class Requests {
       Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
       return new Reply.InForce(change.number(), change.effectiveNs(), past);
     }
-    Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(rules.ruleFiles()));
-    draft.set(Changes.begin(map, files, rules.fresh(), 0));
+    draft.set(Changes.changeRules(map, rules));
     return changeRules(draft.map(), rules);
   }
 
@@ -205,7 +203,7 @@ final class Requests {
       case MOVE_LOG -> shuffler.moveLog();
       case ADD_LANE -> {
         if (!Changes.isPending(map)) {
-          draft.set(Changes.begin(map, map.inForce().ruleFiles(), false, 1));
+          draft.set(Changes.addLanes(map, 1));
           return new Reply.Done("add a lane, as asked");
         }
       }

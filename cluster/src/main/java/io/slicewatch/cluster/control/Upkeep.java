@@ -2,7 +2,6 @@ package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.control.balance.Balancer;
 import io.slicewatch.cluster.control.balance.LoadHistory;
-import io.slicewatch.cluster.control.balance.Loads;
 import io.slicewatch.cluster.control.balance.Plan;
 import io.slicewatch.cluster.control.balance.Repair;
 import io.slicewatch.cluster.control.balance.Sizing;
@@ -24,6 +23,7 @@ final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final int ROUNDS_BETWEEN_TRIMS = 3;
   private static final int ROUNDS_BEFORE_ADDING_LANES = 10;
+  private static final int ROUNDS_BETWEEN_RETIREMENTS = 10;
   private static final int NOTES_KEPT = 20;
 
   private final int self;
@@ -53,8 +53,10 @@ final class Upkeep {
     ClusterMap map = before.logs().isEmpty() ? Sizing.layOut(before) : before;
     if (!map.logs().isEmpty()) {
       history.advance(map);
-      map = addLanes(placeShards(tendLogs(map)));
+      map = placeShards(tendLogs(map));
+      map = knowsLoads() ? addLanes(map) : map;
       map = round % ROUNDS_BETWEEN_TRIMS == 0 ? checkpoints.trim(map) : map;
+      map = round % ROUNDS_BETWEEN_RETIREMENTS == 0 ? retireRules(map) : map;
     }
     return seatVoters(removeDrained(map));
   }
@@ -116,25 +118,40 @@ final class Upkeep {
     Plan plan = new Plan(map, history.loads());
     Repair.finishMoves(plan, checkpoints::isProven);
     boolean repairsLeft = Repair.replaceCopies(plan, node -> liveness.isLost(map, node));
-    if (!repairsLeft && round > Balancer.SECONDS_TO_JUDGE && liveness.hasListened()) {
+    if (!repairsLeft && knowsLoads()) {
       Balancer.balance(plan);
     }
     return accept(plan);
   }
 
+  private boolean knowsLoads() {
+    return round > Balancer.SECONDS_TO_JUDGE && liveness.hasListened();
+  }
+
   /** Lanes are never removed, so a passing burst must not add any. New nodes get theirs at once. */
   private ClusterMap addLanes(ClusterMap map) {
-    int missing = Sizing.missingLanes(map, history.loads());
+    int missing = Sizing.missingLanes(map, history.loads(), true);
     roundsShortOfLanes = missing > 0 ? roundsShortOfLanes + 1 : 0;
     if (roundsShortOfLanes < ROUNDS_BEFORE_ADDING_LANES) {
-      missing = Sizing.missingLanes(map, Loads.NONE);
+      missing = Sizing.missingLanes(map, history.loads(), false);
     }
     if (missing == 0 || Changes.isPending(map)) {
       return map;
     }
     roundsShortOfLanes = 0;
     note("add " + missing + " lanes");
-    return Changes.begin(map, map.inForce().ruleFiles(), false, missing);
+    return Changes.addLanes(map, missing);
+  }
+
+  /** A replaced rule version makes no instances, so once no shard has any, it never will again. */
+  private ClusterMap retireRules(ClusterMap map) {
+    Set<Integer> drained = history.drainedEverywhere(map);
+    map.changes().forEach(change -> drained.removeAll(change.retired()));
+    if (drained.isEmpty() || Changes.isPending(map)) {
+      return map;
+    }
+    note("retire " + drained.size() + " replaced rule versions, whose instances have all ended");
+    return Changes.retire(map, drained);
   }
 
   private ClusterMap removeDrained(ClusterMap before) {

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.map;
 
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change of rules or lanes. Every lane logs a marker and reports its time; the controller then
@@ -9,7 +10,10 @@ import java.util.Set;
  * then the change is in force.
  *
  * @param number counts from 0, which is the cluster's founding
- * @param ruleFiles the text of the cluster's rules from this change on, by file name
+ * @param ruleFiles the text of the cluster's rules from this change on, by file name. Of an old
+ *     change the map may keep only the {@code edit}, and this is then empty
+ * @param edit how the rules differ from those before, or null if most of them do
+ * @param retired the indexes of replaced rule versions that have no instance left, and stop here
  * @param fresh whether the operator declared that new and changed rules have no past
  * @param effectiveNs 1 ns after the greatest marker, or {@link #UNDECIDED}
  * @param typesBefore the event types that any lane accepted with an earlier time
@@ -17,6 +21,8 @@ import java.util.Set;
 public record Change(
     int number,
     Map<String, String> ruleFiles,
+    @Nullable RuleEdit edit,
+    Set<Integer> retired,
     boolean fresh,
     long effectiveNs,
     Set<String> typesBefore,
@@ -24,7 +30,31 @@ public record Change(
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
-  Change withFiles(Map<String, String> files) {
-    return new Change(number, files, fresh, effectiveNs, typesBefore, inForce);
+  /** A change that is known only by its whole files. */
+  public Change(
+      int number,
+      Map<String, String> ruleFiles,
+      boolean fresh,
+      long effectiveNs,
+      Set<String> typesBefore,
+      boolean inForce) {
+    this(number, ruleFiles, null, Set.of(), fresh, effectiveNs, typesBefore, inForce);
+  }
+
+  /** The size of some rule files. */
+  public static long chars(Map<String, String> files) {
+    return files.values().stream().mapToLong(String::length).sum();
+  }
+
+  public Change withFiles(Map<String, String> files) {
+    return new Change(number, files, edit, retired, fresh, effectiveNs, typesBefore, inForce);
+  }
+
+  public Change decidedAt(long timeNs) {
+    return new Change(number, ruleFiles, edit, retired, fresh, timeNs, typesBefore, inForce);
+  }
+
+  public Change putInForce(Set<String> types) {
+    return new Change(number, ruleFiles, edit, retired, fresh, effectiveNs, types, true);
   }
 }

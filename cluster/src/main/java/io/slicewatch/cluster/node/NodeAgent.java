@@ -141,7 +141,7 @@ public final class NodeAgent implements Actor {
   }
 
   private Heartbeat heartbeat() {
-    memory.refresh();
+    memory.refresh(this::runNewestMap);
     Heartbeat heartbeat =
         new Heartbeat(
             self,
@@ -233,7 +233,10 @@ public final class NodeAgent implements Actor {
 
   private void runNewestMap() {
     ClusterMap running = supervisor.map();
-    if (map == null || !admitted || !clock.isSet() || preparing) {
+    if (!memory.remembers()) {
+      memory.refresh(this::runNewestMap);
+    }
+    if (map == null || !admitted || !memory.remembers() || preparing) {
       return;
     }
     if (!map.changes().getLast().equals(prepared)) {

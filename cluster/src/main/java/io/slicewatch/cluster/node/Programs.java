@@ -2,6 +2,7 @@ package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
@@ -28,6 +29,7 @@ public final class Programs {
 
   private final Map<Key, Program> programs = new ConcurrentHashMap<>();
   private final Map<Map<String, String>, RuleSet> ruleSets = new HashMap<>();
+  private int compiled;
 
   /**
    * The program for the history up to and including a change. It is the same object for every
@@ -54,10 +56,10 @@ public final class Programs {
    * @throws io.slicewatch.rules.RuleException with every error found
    */
   public synchronized RuleSet compile(ClusterMap map, Map<String, String> files) {
-    if (ruleSets.size() > map.changes().size() + CHANGES_KEPT) {
+    if (!ruleSets.containsKey(files) && ++compiled % CHANGES_KEPT == 0) {
       ruleSets
           .keySet()
-          .retainAll(map.changes().stream().map(Change::ruleFiles).collect(Collectors.toSet()));
+          .retainAll(map.changes().stream().map(Programs::textOf).collect(Collectors.toSet()));
     }
     return ruleSets.computeIfAbsent(files, Programs::parse);
   }
@@ -67,14 +69,29 @@ public final class Programs {
     if (program == null) {
       List<AppliedRules> history = new ArrayList<>();
       for (Change change : map.changes().subList(0, key.change + 1)) {
-        Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
-        history.add(new AppliedRules(compile(map, change.ruleFiles()), fromNs(change), past));
+        history.add(applied(map, change));
       }
       program = Program.of(history, map.settings().clusterId());
       programs.keySet().removeIf(other -> Math.abs(other.change - key.change) > CHANGES_KEPT);
       programs.put(key, program);
     }
     return program;
+  }
+
+  private AppliedRules applied(ClusterMap map, Change change) {
+    Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
+    RuleEdit edit = change.ruleFiles().isEmpty() ? change.edit() : null;
+    return new AppliedRules(
+        compile(map, textOf(change)),
+        fromNs(change),
+        past,
+        change.retired(),
+        edit == null ? null : edit.removed());
+  }
+
+  private static Map<String, String> textOf(Change change) {
+    RuleEdit edit = change.edit();
+    return change.ruleFiles().isEmpty() && edit != null ? edit.files() : change.ruleFiles();
   }
 
   private static long fromNs(Change change) {

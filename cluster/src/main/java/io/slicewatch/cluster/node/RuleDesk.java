@@ -5,7 +5,9 @@ import io.slicewatch.cluster.control.Reply.RuleOutcome;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
@@ -97,7 +99,7 @@ public final class RuleDesk implements Actor {
     while (job == null && !queue.isEmpty()) {
       Apply apply = queue.remove();
       Map<String, String> files = apply.request.ruleFiles();
-      if (files.values().stream().mapToLong(String::length).sum() > MOST_RULE_CHARS) {
+      if (Change.chars(files) > MOST_RULE_CHARS) {
         String why = "a cluster's rule files may hold " + MOST_RULE_CHARS + " characters in all";
         context.send(apply.caller, new Reply.Refused(why, false));
         continue;
@@ -105,6 +107,7 @@ public final class RuleDesk implements Actor {
       try {
         start(apply, programs.compile(apply.map, files));
       } catch (RuleException bad) {
+        job = null;
         context.send(apply.caller, new Reply.Refused(String.valueOf(bad.getMessage()), false));
       }
     }
@@ -112,16 +115,29 @@ public final class RuleDesk implements Actor {
 
   private void start(Apply apply, RuleSet rules) {
     Set<Integer> awaited = new HashSet<>();
-    job = new Job(apply, rules, new HashSet<>(apply.map.inForce().typesBefore()), awaited);
+    Set<String> seen = new HashSet<>();
+    apply.map.changes().forEach(change -> seen.addAll(change.typesBefore()));
+    job = new Job(apply, rules, seen, awaited);
     if (!apply.request.dryRun()) {
-      context.send(
-          Address.agent(context.self().node()),
-          new Request.ChangeRules(apply.request.ruleFiles(), apply.request.fresh()));
+      context.send(Address.agent(context.self().node()), changeFor(apply, rules));
       return;
     }
     apply.map.lanes().forEach(lane -> awaited.add(lane.id()));
     apply.map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.Query(false)));
     laneTimeout = context.schedule(awaited.isEmpty() ? 0 : LANE_PATIENCE_NS, this::finishDryRun);
+  }
+
+  private Request changeFor(Apply apply, RuleSet rules) {
+    Change last = apply.map.changes().getLast();
+    Map<String, String> files = apply.request.ruleFiles();
+    RuleEdit edit = RuleEdit.between(programs.compile(apply.map, last.ruleFiles()), rules);
+    boolean small = 2L * edit.text().length() < Change.chars(files);
+    if (small) {
+      // Every node must be able to compile it for ever, so it is tried before it is kept.
+      programs.compile(apply.map, edit.files());
+    }
+    return new Request.ChangeRules(
+        files, apply.request.fresh(), small ? edit : null, last.number());
   }
 
   private void finishDryRun() {

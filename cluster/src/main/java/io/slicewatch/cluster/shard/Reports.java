@@ -59,7 +59,17 @@ final class Reports {
         LoadSample.split(rows, home.range),
         steps.hotPosition(),
         steps.hotPositionShare(),
-        hotKeys);
+        hotKeys,
+        parts.isWhole() ? drained(parts.whole()) : List.of());
+  }
+
+  private static List<Integer> drained(Engine engine) {
+    return engine.program().rules().stream()
+        .filter(rule -> rule.untilNs() == Long.MAX_VALUE)
+        .filter(rule -> engine.cutNs(rule.index()) >= rule.drainFromNs())
+        .map(RuleVersion::index)
+        .filter(engine::holdsNothing)
+        .toList();
   }
 
   /** The status of a copy that has no state yet. */

@@ -15,6 +15,7 @@ import java.util.List;
  * @param rowSplit the split that about halves the rows, or the last position if none would help
  * @param hotPosition the one position with the most steps, which no split can spread
  * @param hotPositionShare its share of the steps, from 0 to 1
+ * @param drainedRules the indexes of replaced rule versions that have nothing left in this copy
  */
 public record ShardLoad(
     long copy,
@@ -27,7 +28,8 @@ public record ShardLoad(
     long rowSplit,
     long hotPosition,
     double hotPositionShare,
-    List<HotKey> hotKeys)
+    List<HotKey> hotKeys,
+    List<Integer> drainedRules)
     implements Message {
 
   /** A value of a rule's leading parameter that has a large share of this copy's events. */

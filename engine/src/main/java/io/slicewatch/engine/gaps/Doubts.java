@@ -280,6 +280,12 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
+  public boolean holdsNothing(int rule) {
+    Tracker tracker = find(rule);
+    return tracker == null || tracker.holdsNothing();
+  }
+
+  @Override
   public long digest(int rule) {
     Tracker tracker = trackers.get(rule);
     return tracker == null ? 0 : tracker.digest();

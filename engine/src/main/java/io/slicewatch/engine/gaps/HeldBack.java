@@ -72,6 +72,10 @@ final class HeldBack {
         .toList();
   }
 
+  boolean isEmpty() {
+    return oldestFirst.isEmpty();
+  }
+
   private boolean hasExpired(Held held, long nowNs) {
     return nowNs - held.timeNs > WAIT_FOR_DISMISSAL_NS && timeline.closedAllows(held.cause);
   }

@@ -289,6 +289,14 @@ final class Tracker {
     }
   }
 
+  boolean holdsNothing() {
+    return presumption.isExact()
+        && digest() == 0
+        && cases.table.size() == 0
+        && !judge.isWaiting()
+        && judge.heldBack.isEmpty();
+  }
+
   long digest() {
     return timeline.digest();
   }

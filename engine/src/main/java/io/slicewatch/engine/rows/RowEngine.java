@@ -244,6 +244,11 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public boolean holdsNothing(int rule) {
+    return digest(rule) == 0 && watchers.hooks.holdsNothing(rule);
+  }
+
+  @Override
   public long digest(int rule) {
     RuleRun run = runs[rule];
     return (run == null ? 0 : run.digest()) + watchers.hooks.digest(rule);

@@ -1,7 +1,9 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.RuleSet;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry in the history of a cluster's rules.
@@ -9,10 +11,24 @@ import java.util.Set;
  * @param fromNs the effective time of the change, or {@link #PENDING}
  * @param acceptedTypes the names of the event types that the cluster accepted before that time. For
  *     a new or changed rule that uses one, the past is a gap. Empty for {@code --fresh}.
+ * @param retired the indexes of replaced versions that have no instance left, and stop here
+ * @param removed null if {@code rules} is the whole set. Otherwise it holds only the rules and
+ *     declarations that differ from those before, and these are the names of the rules that are
+ *     gone
  */
-public record AppliedRules(RuleSet rules, long fromNs, Set<String> acceptedTypes) {
+public record AppliedRules(
+    RuleSet rules,
+    long fromNs,
+    Set<String> acceptedTypes,
+    Set<Integer> retired,
+    @Nullable List<String> removed) {
   /** The time of a change that lanes already route for, but whose time is not yet fixed. */
   public static final long PENDING = Long.MAX_VALUE;
+
+  /** A whole set of rules. */
+  public AppliedRules(RuleSet rules, long fromNs, Set<String> acceptedTypes) {
+    this(rules, fromNs, acceptedTypes, Set.of(), null);
+  }
 
   /** Rules that have been in force for ever, as in a check of a file. */
   public static AppliedRules always(RuleSet rules) {

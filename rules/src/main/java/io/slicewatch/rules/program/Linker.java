@@ -24,10 +24,11 @@ final class Linker {
   final List<EventType> types = new ArrayList<>();
   final Map<String, List<EventType>> typesByName = new HashMap<>();
   final Map<String, List<RuleVersion>> versionsByName = new HashMap<>();
+  private final Map<String, EventType> declared = new HashMap<>();
   private Map<String, RuleVersion> current = new HashMap<>();
 
   void apply(AppliedRules change) {
-    Map<String, EventType> declared = declare(change.rules());
+    declare(change.rules());
     Map<String, RuleVersion> next = new HashMap<>();
     for (Rule rule : change.rules().rules()) {
       long key = RuleKey.of(rule);
@@ -43,6 +44,14 @@ final class Linker {
       version.connect(declared, change.fromNs());
       next.put(rule.name(), version);
     }
+    if (change.removed() != null) {
+      Map<String, RuleVersion> untouched = new HashMap<>(current);
+      change.removed().forEach(untouched::remove);
+      untouched.values().forEach(version -> version.connect(declared, change.fromNs()));
+      next.putAll(untouched);
+      current.keySet().removeAll(untouched.keySet());
+    }
+    change.retired().forEach(index -> versions.get(index).stopAt(change.fromNs()));
     for (String removed : current.keySet()) {
       versionsByName.getOrDefault(removed, List.of()).forEach(old -> old.stopAt(change.fromNs()));
     }
@@ -58,12 +67,10 @@ final class Linker {
     types.forEach(type -> type.connect(routesByType.get(type.index())));
   }
 
-  private Map<String, EventType> declare(RuleSet rules) {
-    Map<String, EventType> declared = new HashMap<>();
+  private void declare(RuleSet rules) {
     for (EventSchema schema : rules.events().values()) {
       declared.put(schema.name(), typeFor(schema));
     }
-    return declared;
   }
 
   private EventType typeFor(EventSchema schema) {

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.engine.PositionRange;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadHistory {
   private static final double NEWEST_WEIGHT = 0.3;
+  private static final long LAGGING_NS = Duration.ofSeconds(1).toNanos();
   private static final double COLD_CORES = 0.04;
 
   private final Map<Long, ShardLoad> reports = new HashMap<>();
@@ -60,11 +64,14 @@ public final class LoadHistory {
   public void advance(ClusterMap map) {
     reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
     List<Range> current = Range.of(map);
+    boolean fewLag =
+        2 * reports.values().stream().filter(LoadHistory::lags).count() < reports.size();
     Map<PositionRange, RangeLoad> next = new LinkedHashMap<>();
     for (Range range : current) {
       RangeLoad old = ranges.get(range.positions());
       RangeLoad known = old != null ? old : inherit(range.positions(), current);
-      next.put(range.positions(), cheapest(range).map(now -> update(known, now)).orElse(known));
+      next.put(
+          range.positions(), cheapest(range).map(now -> update(known, now, fewLag)).orElse(known));
     }
     ranges = next;
 
@@ -85,6 +92,17 @@ public final class LoadHistory {
   /** The latest report of a copy that runs. */
   public @Nullable ShardLoad latest(long copy) {
     return reports.get(copy);
+  }
+
+  /** The replaced rule versions of which every range has reported that it has nothing left. */
+  public Set<Integer> drainedEverywhere(ClusterMap map) {
+    List<List<Integer>> reported =
+        Range.of(map).stream()
+            .map(range -> cheapest(range).map(ShardLoad::drainedRules).orElse(List.of()))
+            .toList();
+    Set<Integer> drained = new TreeSet<>(reported.getFirst());
+    reported.forEach(drained::retainAll);
+    return drained;
   }
 
   private static boolean isRunning(ClusterMap map, @Nullable ShardCopy copy) {
@@ -113,7 +131,14 @@ public final class LoadHistory {
     return RangeLoad.guess(cores, rows, bytes);
   }
 
-  private static RangeLoad update(RangeLoad old, ShardLoad now) {
+  private static boolean lags(ShardLoad report) {
+    return report.lagNs() > LAGGING_NS;
+  }
+
+  /**
+   * On a busy node a shard cannot get a whole core, so falling behind its neighbours counts too.
+   */
+  private static RangeLoad update(RangeLoad old, ShardLoad now, boolean fewLag) {
     // A guess is far worse than one report.
     double cores = old.measuredSeconds() == 0 ? now.cores() : smooth(old.cores(), now.cores());
     return new RangeLoad(
@@ -128,7 +153,7 @@ public final class LoadHistory {
         now.hotPosition(),
         now.hotPositionShare(),
         old.measuredSeconds() + 1,
-        cores > Balancer.MOST_CORES ? old.hotSeconds() + 1 : 0,
+        cores > Balancer.MOST_CORES / (fewLag && lags(now) ? 2 : 1) ? old.hotSeconds() + 1 : 0,
         cores < COLD_CORES ? old.coldSeconds() + 1 : 0);
   }
 

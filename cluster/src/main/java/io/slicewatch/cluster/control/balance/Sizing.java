@@ -63,13 +63,18 @@ public final class Sizing {
     return spread;
   }
 
-  /** How many lanes the cluster should add. */
-  public static int missingLanes(ClusterMap map, Loads loads) {
+  /** How many lanes the cluster should add for its size, or also for its load. */
+  public static int missingLanes(ClusterMap map, Loads loads, boolean forLoad) {
     double cores = loads.lanes().values().stream().mapToDouble(LaneLoad::cpuCores).sum();
     int connections = loads.lanes().values().stream().mapToInt(LaneLoad::connections).sum();
     double byLoad = Math.max(cores / CORES_A_LANE, (double) connections / CONNECTIONS_A_LANE);
     int affordable = 4 * working(map).stream().mapToInt(Member::cores).sum();
-    int wanted = Math.max(leastLanes(map), Math.min(affordable, (int) Math.round(byLoad)));
+    // Sources that are already connected stay where they are, so further lanes would stand empty.
+    int least =
+        loads.isInUse(LogChain.VERDICTS)
+            ? Math.min(leastLanes(map), working(map).size())
+            : leastLanes(map);
+    int wanted = Math.max(least, forLoad ? Math.min(affordable, (int) Math.round(byLoad)) : 0);
     return Math.max(0, Math.min(MOST_LANES, wanted) - map.lanes().size());
   }
 

@@ -40,6 +40,7 @@ public final class Consensus {
   private static final long PROBE_PERIOD_NS = Duration.ofMillis(200).toNanos();
   private static final long ELECTION_PATIENCE_NS = Duration.ofMillis(400).toNanos();
   private static final long REBASE_PAUSE_NS = Duration.ofSeconds(5).toNanos();
+  private static final int LEAP_FROM_ONE_VOTER = 100;
   private static final int ENTRIES_PER_GENERATION = 1_000;
 
   /** What the owner hears. */
@@ -133,7 +134,9 @@ public final class Consensus {
 
   /** The version of a map that ends this generation. */
   public long firstVersionOfNextGeneration() {
-    long next = Math.max(ledger.generation(), promisedByOthers) + 1;
+    // A lone voter needs nobody to start generations, so one on an old disk must stay far behind.
+    int step = standing().seats().size() == 1 ? LEAP_FROM_ONE_VOTER : 1;
+    long next = Math.max(ledger.generation(), promisedByOthers) + step;
     return next * ClusterMap.VERSIONS_PER_GENERATION;
   }
 

@@ -165,8 +165,8 @@ class BalancerTest {
   @Test
   void lanesAreAddedForConnectionsButNotForASmallLoad() {
     Model model = new Model(1, 3, 3, 1);
-    assertThat(Sizing.missingLanes(model.map, lanesWith(1_000))).isZero();
-    assertThat(Sizing.missingLanes(model.map, lanesWith(10_000))).isEqualTo(3);
+    assertThat(Sizing.missingLanes(model.map, lanesWith(1_000), true)).isZero();
+    assertThat(Sizing.missingLanes(model.map, lanesWith(10_000), true)).isEqualTo(3);
   }
 
   private static Loads lanesWith(int connections) {

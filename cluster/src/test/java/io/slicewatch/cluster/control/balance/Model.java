@@ -162,6 +162,7 @@ final class Model {
         truth.rowSplit,
         truth.hotPosition,
         truth.hotCores / Math.max(1e-9, truth.cores),
+        List.of(),
         List.of());
   }
 

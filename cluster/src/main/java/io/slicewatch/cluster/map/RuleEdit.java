@@ -1,0 +1,57 @@
+package io.slicewatch.cluster.map;
+
+import io.slicewatch.rules.RuleChange;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.wire.EventSchema;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * How one set of rules differs from the one before. It links to the same program as the whole
+ * files, so the history of thousands of rules grows by the rule that was edited and not by all of
+ * them.
+ *
+ * @param text a rule file with the new and changed rules, their events, and new declarations
+ * @param removed the names of the rules that are gone
+ */
+public record RuleEdit(String text, List<String> removed) {
+  /** The edit of a change that leaves the rules alone. */
+  public static final RuleEdit NONE = new RuleEdit("", List.of());
+
+  public static RuleEdit between(RuleSet before, RuleSet after) {
+    Map<String, String> textsBefore = new HashMap<>();
+    before.rules().forEach(rule -> textsBefore.put(rule.name(), rule.text()));
+    List<RuleChange> changes = RuleChange.between(before, after);
+    StringBuilder rules = new StringBuilder();
+    Set<String> needed = new HashSet<>();
+    for (int i = 0; i < after.rules().size(); i++) {
+      Rule rule = after.rules().get(i);
+      if (changes.get(i).kind() != RuleChange.Kind.UNCHANGED
+          || !rule.text().equals(textsBefore.get(rule.name()))) {
+        rules.append(rule.text()).append('\n');
+        rule.triggers().forEach(trigger -> needed.add(trigger.event()));
+      }
+    }
+    StringBuilder text = new StringBuilder();
+    for (EventSchema event : after.events().values()) {
+      if (needed.contains(event.name()) || !event.equals(before.events().get(event.name()))) {
+        text.append("event ").append(event).append('\n');
+      }
+    }
+    List<String> removed =
+        changes.stream()
+            .filter(c -> c.kind() == RuleChange.Kind.REMOVED)
+            .map(RuleChange::rule)
+            .toList();
+    return new RuleEdit(text.append(rules).toString(), removed);
+  }
+
+  /** The text as rule files. */
+  public Map<String, String> files() {
+    return text.isEmpty() ? Map.of() : Map.of("edit", text);
+  }
+}

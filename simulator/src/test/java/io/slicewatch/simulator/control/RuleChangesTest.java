@@ -1,0 +1,128 @@
+package io.slicewatch.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Reply.RuleOutcome;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class RuleChangesTest {
+  private static final String EVENTS = "event a(k: key) event b(k: key)\n";
+
+  private static String rule(String name, String event, int seconds) {
+    return "rule %s per k { state s { on %s -> t } state t { after %ds fail \"late\" -> done } }\n"
+        .formatted(name, event, seconds);
+  }
+
+  private static Reply apply(ControlRig rig, String text, boolean dryRun) {
+    return rig.ask(1, new Request.ApplyRules(Map.of("all.rules", text), false, dryRun));
+  }
+
+  @Test
+  void aBadFileAndADryRunChangeNothing() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      apply(
+          rig,
+          EVENTS + rule("kept", "a", 1) + rule("edited", "a", 1) + rule("gone", "b", 1),
+          false);
+      List<Change> before = rig.map(1).changes();
+
+      Reply.Refused refused = (Reply.Refused) apply(rig, EVENTS + rule("kept", "c", 1), false);
+      assertThat(refused.retry()).isFalse();
+      assertThat(refused.message()).contains("all.rules:2");
+
+      String next = EVENTS + rule("kept", "a", 1) + rule("edited", "a", 2) + rule("new", "b", 1);
+      assertThat(((Reply.Applied) apply(rig, next, true)).rules())
+          .extracting(RuleOutcome::kind)
+          .containsExactly(
+              RuleOutcome.Kind.UNCHANGED,
+              RuleOutcome.Kind.CHANGED,
+              RuleOutcome.Kind.ADDED,
+              RuleOutcome.Kind.REMOVED);
+      rig.run(2);
+      assertThat(rig.map(1).changes()).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aChangeOutlivesItsLeaderAndIsMadeOnce() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      List<Reply> replies = new ArrayList<>();
+      Map<String, String> files = Map.of("all.rules", EVENTS + rule("r", "a", 1));
+      rig.send(1, new Request.ApplyRules(files, false, false), replies::add);
+      rig.await("the change has begun", 1, () -> rig.map(0).changes().size() == 2);
+      rig.host(0).losePower();
+      rig.await("a reply", 10, () -> !replies.isEmpty());
+      assertThat(((Reply.Applied) replies.getFirst()).change()).isEqualTo(1);
+      assertThat(rig.map(1).inForce().ruleFiles()).isEqualTo(files);
+    }
+  }
+
+  @Test
+  void aReplacedVersionWithNoInstancesIsRetired() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      apply(rig, EVENTS + rule("r", "a", 1), false);
+      apply(rig, EVENTS + rule("r", "a", 2), false);
+      rig.run(40);
+      List<RuleVersion> versions = new Programs().latest(rig.map(0)).rulesNamed("r");
+      assertThat(versions.get(0).untilNs()).isEqualTo(rig.map(0).inForce().effectiveNs());
+      assertThat(versions.get(1).untilNs()).isEqualTo(Long.MAX_VALUE);
+      assertThat(rig.map(0).changes()).hasSize(4);
+    }
+  }
+
+  @Test
+  void theHistoryOfALargeFileGrowsOnlyByItsEditsAndLinksToTheSameProgram() {
+    SplittableRandom random = new SplittableRandom(1);
+    String padding = "# a comment that stands for many more rules\n".repeat(4_000);
+    Map<String, String> parts =
+        new TreeMap<>(Map.of("a", "event a(k: key)", "b", "event b(k: key)"));
+    Map<Integer, Map<String, String>> filesByChange = new TreeMap<>();
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      for (int edit = 0; edit < 40; edit++) {
+        String name = "r" + random.nextInt(6);
+        String event = random.nextBoolean() ? "a" : "b";
+        switch (random.nextInt(6)) {
+          case 0 -> parts.remove(name);
+          case 1 -> parts.put(event, "event %s(k: key, f%d: int)".formatted(event, edit % 3));
+          case 2 ->
+              parts.computeIfPresent(
+                  name, (_, text) -> text.replace("k { state", "k { about \"x\" state"));
+          default -> parts.put(name, rule(name, event, 1 + random.nextInt(2)));
+        }
+        apply(rig, padding + String.join("\n", parts.values()), false);
+        rig.map(1).changes().forEach(c -> filesByChange.putIfAbsent(c.number(), c.ruleFiles()));
+      }
+      ClusterMap slim = rig.map(1);
+      ClusterMap whole = slim;
+      for (Change change : slim.changes()) {
+        whole = whole.with(change.withFiles(filesByChange.getOrDefault(change.number(), Map.of())));
+      }
+      assertThat(slim.changes()).filteredOn(c -> !c.ruleFiles().isEmpty()).hasSizeLessThan(6);
+      assertThat(describe(slim)).isEqualTo(describe(whole)).hasSizeGreaterThan(20);
+    }
+  }
+
+  private static List<Object> describe(ClusterMap map) {
+    Program program = new Programs().latest(map);
+    List<Object> facts = new ArrayList<>();
+    program.types().forEach(type -> facts.add(type.schema()));
+    for (RuleVersion rule : program.rules()) {
+      facts.add(List.of(rule.key(), rule.fromNs(), rule.drainFromNs(), rule.untilNs()));
+      rule.routes().forEach(r -> facts.add(List.of(r.type().index(), r.fromNs(), r.untilNs())));
+      map.changes().forEach(change -> facts.add(program.info(rule.name(), change.effectiveNs())));
+    }
+    return facts;
+  }
+}
