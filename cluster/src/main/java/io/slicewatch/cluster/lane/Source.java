@@ -22,6 +22,7 @@ final class Source {
   long heardAtNs;
   long heldBackUntilNs;
   boolean holdsFrontier;
+  boolean awaitsReconnect;
   int connections;
 
   Source(int ref, SourceInfo info, Declarations declarations) {

@@ -31,6 +31,9 @@ final class Watch {
   private static final long WAIT_AFTER_FAILOVER_NS = 500_000_000;
   private static final long WAIT_AFTER_OUTAGE_NS = 3_000_000_000L;
 
+  /** While sources are still finding a new primary, the others may be queueing behind them. */
+  private static final long RECONNECTING_NS = 1_000_000_000;
+
   /** A source counts as held back, not as overdue, for this long after backpressure. */
   private static final long HELD_BACK_NS = 1_000_000_000;
 
@@ -40,6 +43,7 @@ final class Watch {
   private long listenedNs;
   private long lastCommitNs;
   private long frozenUntilNs;
+  private long reconnectingUntilNs;
 
   Watch(LaneState state, SourceGaps gaps, ClusterClock clock, boolean newLane) {
     this.state = state;
@@ -48,6 +52,7 @@ final class Watch {
     this.lastCommitNs = newLane ? clock.nowNs() : state.frontier().commonNs() + NEWCOMER_SLACK_NS;
     for (Source source : state.sources()) {
       source.holdsFrontier = source.phase == Note.Phase.WATCHED;
+      source.awaitsReconnect = source.holdsFrontier;
       source.promiseNs =
           source.holdsFrontier
               ? state.frontier().ofAny(source.declarations.names)
@@ -60,7 +65,7 @@ final class Watch {
     long nowNs = clock.nowNs();
     long sinceNs = nowNs - lastCommitNs;
     if (sinceNs <= OUTAGE_NS) {
-      listenedNs += Math.max(0, sinceNs);
+      listenedNs += nowNs < reconnectingUntilNs ? 0 : Math.max(0, sinceNs);
     } else {
       long waitNs = sinceNs <= FAILOVER_NS ? WAIT_AFTER_FAILOVER_NS : WAIT_AFTER_OUTAGE_NS;
       frozenUntilNs = Math.max(frozenUntilNs, nowNs + waitNs);
@@ -70,6 +75,10 @@ final class Watch {
 
   /** The source is alive and has moved on, so the lane waits for it again. */
   void heard(Source source) {
+    if (source.awaitsReconnect) {
+      source.awaitsReconnect = false;
+      reconnectingUntilNs = clock.nowNs() + RECONNECTING_NS;
+    }
     source.heardAtNs = listenedNs;
     source.holdsFrontier = !source.ended();
   }
@@ -85,12 +94,12 @@ final class Watch {
 
   /** The lane has refused a source's events for now, which is no fault of the source. */
   void heldBack(Source source) {
-    source.heldBackUntilNs = listenedNs + HELD_BACK_NS;
+    source.heldBackUntilNs = clock.nowNs() + HELD_BACK_NS;
     heard(source);
   }
 
   boolean isHeldBack(Source source) {
-    return source.heldBackUntilNs > listenedNs;
+    return source.heldBackUntilNs > lastCommitNs;
   }
 
   long silentForNs(Source source) {

@@ -9,6 +9,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -88,6 +89,23 @@ class LaneTest {
     rig.run(2000);
 
     assertThat(rig.transcript).containsExactly("born", "kept");
+  }
+
+  @Test
+  void slowWaveOfReconnectionsMakesNoGap() {
+    List<LaneRig.Sender> crowd = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      crowd.add(rig.sender("shop-" + i, "hold"));
+    }
+    rig.run(200);
+    rig.failOver(1000);
+    crowd.add(payments);
+    for (LaneRig.Sender each : crowd) {
+      each.reconnect(rig.nowNs());
+      rig.run(750);
+    }
+
+    assertThat(rig.notices).isEmpty();
   }
 
   @Test
