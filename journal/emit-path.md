@@ -1,0 +1,71 @@
+# The path of `emit`
+
+`emit` must never block, throw or allocate, stay within 5 µs, and lose nothing when its process is killed. Several
+threads share a source, whose sequence order and time order must agree.
+
+All figures are from a 32-core AMD EPYC virtual machine that other work kept at a load of 25 to 40. They are single runs,
+in ns, and include one reading of the clock (27 ns). The command is `microbench/run emit-latency`.
+
+## No lock
+
+The plain design stamps and appends under one lock, which keeps times in order for free. `emit-path/spin-lock.patch` is
+that design. The one kept claims space with a single atomic add, and lets the sender put times in order afterwards by
+raising each to the one before it, which is what the definition of effective time says anyway.
+
+| 8 threads, 200,000 events/s each | Median | p99 | p99.9 |
+|---|---|---|---|
+| Spin lock, 32 cores | 643 | 8,511 | 42,495 |
+| Atomic add, 32 cores | 291 | 811 | 3,935 |
+| Spin lock, 4 cores | 451 | 19,839 | 309,247 |
+| Atomic add, 4 cores | 341 | 923 | 3,151 |
+
+The lock loses whenever its holder is descheduled. The price of the add is that a tag is an upper bound on an event's time
+and not the time itself, since a promise can overtake an `emit` that is under way. A loop of two compare-and-sets would give
+exact times, but its tail is a lottery under contention; it was not built.
+
+## Chunks, not a circle
+
+100,000 drops with the longest keys need 50 MB for each key field. A sparse file makes that free only if it is not
+touched, and a circular buffer touches all of itself in time: a source with 25 events a second would come to own its whole
+32 MiB in six hours. So the ring is a chain of 16 KiB chunks, the lowest free one first. 10,000 sources at 25 events a
+second take 36 KiB of shared memory and under 6 KiB of heap each.
+
+Each chunk names the one *before* it. Forward links were the first idea, but a link cannot be written atomically with the
+move of the tail, so a kill between the two left the order of chunks unknown. Generation numbers mended that and left the
+losers of a race to be told apart. With backward links, the one compare-and-set publishes everything.
+
+Drops are records in the same ring, so that they keep their place in the order with no second structure.
+
+## Where it stands
+
+| | Median | p99 | p99.9 | Maximum |
+|---|---|---|---|---|
+| One thread, a loop | 170 | 711 | 1,263 | 403,455 |
+| 8 threads, 200,000/s each | 321 | 943 | 6,047 | 2,441,215 |
+| 8 threads, a loop | 451 | 3,599 | 7,935 | 2,260,991 |
+| Cluster down, 20,000/s | 230 | 883 | 5,247 | 434,175 |
+| Buffer full, 20,000/s | 171 | 983 | 5,407 | 199,679 |
+| 50/s, asleep in between | 10,751 | 17,279 | 62,719 | 226,303 |
+| 50/s, caches evicted | 7,999 | 12,415 | 72,703 | 966,655 |
+| 50/s, a new JVM | 11,967 | 30,975 | 131,071 | 156,671 |
+
+The 8-thread p99.9 at 200,000/s ranged from 2,095 to 6,047 over three runs, with the machine's load. JMH gives a mean of
+158 ± 29 in a loop.
+
+**At 50 events a second the 5 µs is missed, even at the median.** The code is compiled then, and the time is spread evenly:
+2.2 µs to find the thread's event, 1.9 and 1.3 for the two keys, 0.4 for the amount and 4.8 to stamp and append. That
+looks like cache and TLB misses everywhere rather than one thing to fix; no hardware counters were read. Huge pages gave
+7.8 µs and no loop unrolling 8.9, but a library cannot ask for either. `emit-path/ColdFloor.java`, which only reads the
+clock and copies two strings, takes 1.0 µs at the median and 7.5 at p99.9 here. So a leaner `emit` could meet the target at
+the median, and none could at p99.9 on this machine. Packing keys in the sender would save under 3 µs, and was not tried.
+
+A new JVM was far worse, at 47 µs, because 50 calls a second leave the code interpreted for minutes. The library now emits
+30,000 events into a scratch spool, a second after it starts, which brought that to 12 µs.
+
+## The sender
+
+One thread that does nothing but emit, about 6M events a second, outruns the sender, and over half of its events are
+dropped. Two guesses at the cause were wrong, though both were real faults: the socket's queue was allocated anew for each
+batch (600 MB/s of garbage), and sending resumed only on an acknowledgement. The profile then showed the sender busy, half
+of it in the socket's `write`. At that rate it still makes about 17 bytes of garbage an event; the emitting thread makes
+none.
