@@ -14,10 +14,11 @@ final class Backup implements Replica {
   private final Tail tail;
   private final long epoch;
   private final int primary;
-  private final PeerWatch watch = new PeerWatch();
+  private final PeerWatch watch;
 
   Backup(LogSite site, OpenCopy copy) {
     this.site = site;
+    this.watch = new PeerWatch(site);
     this.copy = copy;
     this.tail = copy.tail();
     this.epoch = copy.segment().epoch();
@@ -84,6 +85,7 @@ final class Backup implements Replica {
 
   private void report() {
     long freeBytes = site.context().disk().freeBytes();
-    site.send(primary, new Synced(epoch, copy.synced(), freeBytes, watch.hearsPeer()));
+    site.send(
+        primary, new Synced(epoch, copy.synced(), copy.syncTicks(), freeBytes, watch.hearsPeer()));
   }
 }

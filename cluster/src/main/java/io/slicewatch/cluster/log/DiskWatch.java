@@ -3,25 +3,34 @@ package io.slicewatch.cluster.log;
 /**
  * Notices that one copy's disk keeps the other waiting. Disks that are slow together are left
  * alone, since moving would not help.
+ *
+ * <p>Each copy times its syncs in its own ticks, so a busy thread is not taken for a slow disk. A
+ * backup that is far behind for any other reason, such as a slow link, is left after a longer time.
  */
 final class DiskWatch {
-  private static final int SLOW_TICKS = 2;
+  private static final int SLOW_SYNC_TICKS = 3;
+  private static final int FAR_BEHIND_TICKS = 30;
   private static final int SCORE_LIMIT = 12;
-  private static final int HISTORY_TICKS = 64;
 
   /** The end of the log at each of the latest ticks. */
-  private final long[] ends = new long[HISTORY_TICKS];
+  private final long[] ends = new long[FAR_BEHIND_TICKS];
 
-  private long ticks;
+  private int oldest;
+  private int backupSyncTicks;
   private int primaryScore;
   private int backupScore;
 
-  void tick(long end, long primarySynced, long backupSynced) {
-    ends[(int) (ticks++ % HISTORY_TICKS)] = end;
-    int primaryLag = ticksBehind(primarySynced);
-    int backupLag = ticksBehind(backupSynced);
-    primaryScore = score(primaryScore, primaryLag, backupLag);
-    backupScore = score(backupScore, backupLag, primaryLag);
+  void backupTakes(int syncTicks) {
+    backupSyncTicks = syncTicks;
+  }
+
+  void tick(OpenCopy primary, long backupSynced) {
+    long endThen = ends[oldest];
+    ends[oldest] = primary.tail().end();
+    oldest = (oldest + 1) % ends.length;
+    boolean farBehind = backupSynced < endThen && primary.synced() >= endThen;
+    primaryScore = score(primaryScore, isSlow(primary.syncTicks(), backupSyncTicks));
+    backupScore = score(backupScore, farBehind || isSlow(backupSyncTicks, primary.syncTicks()));
   }
 
   boolean primaryIsSlow() {
@@ -32,18 +41,11 @@ final class DiskWatch {
     return backupScore >= SCORE_LIMIT;
   }
 
-  /** For how many whole ticks the oldest entry that a copy has not synced has been waiting. */
-  private int ticksBehind(long synced) {
-    int seen = 0;
-    while (seen < Math.min(ticks, HISTORY_TICKS)
-        && ends[(int) ((ticks - 1 - seen) % HISTORY_TICKS)] > synced) {
-      seen++;
-    }
-    return Math.max(0, seen - 1);
+  private static boolean isSlow(int syncTicks, int otherSyncTicks) {
+    return syncTicks >= SLOW_SYNC_TICKS && syncTicks > 3L * otherSyncTicks;
   }
 
-  private static int score(int score, int lag, int otherLag) {
-    boolean slow = lag >= SLOW_TICKS && lag > 4 * otherLag;
+  private static int score(int score, boolean slow) {
     return Math.clamp(score + (slow ? 1 : -1), 0, SCORE_LIMIT + 1);
   }
 }

@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.log.LogMessage.Able;
 import io.slicewatch.cluster.log.LogMessage.AskHead;
+import io.slicewatch.cluster.log.LogMessage.AtHome;
 import io.slicewatch.cluster.log.LogMessage.Fenced;
 import io.slicewatch.cluster.log.LogMessage.Fetch;
 import io.slicewatch.cluster.log.LogMessage.Fetched;
 import io.slicewatch.cluster.log.LogMessage.InSegment;
+import io.slicewatch.cluster.log.LogMessage.Knock;
 import io.slicewatch.cluster.log.LogMessage.OtherHead;
 import io.slicewatch.cluster.log.LogMessage.Prepare;
 import io.slicewatch.cluster.log.LogMessage.Prepared;
@@ -118,7 +120,7 @@ public final class LogActor implements Actor {
 
   /** What this node knows of the log now. */
   public LogStatus status() {
-    boolean waiting = restart != null && failover == null && !restart.hasHeardPeer();
+    boolean waiting = restart != null && failover == null && restart.missesPeer();
     boolean missesPeer = handover != null && handover.missesPeer();
     return new LogStatus(
         site.chain().id(),
@@ -153,6 +155,12 @@ public final class LogActor implements Actor {
     switch (message) {
       case InSegment inSegment -> receiveInSegment(inSegment);
       case Fenced fenced -> peerFenced(fenced);
+      case Knock _ -> {}
+      case AtHome _ -> {
+        if (replica != null) {
+          replica.watch().heardAgent(node);
+        }
+      }
       case AskHead ask -> giveHead(node, ask);
       case OtherHead other -> {
         if (failover != null && other.epoch() == epoch) {
@@ -245,7 +253,7 @@ public final class LogActor implements Actor {
       foundIfDue();
     }
     if (restart != null) {
-      restart.announce();
+      restart.tick();
       sealIfTrusted();
     }
   }

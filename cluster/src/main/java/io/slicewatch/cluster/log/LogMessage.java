@@ -21,7 +21,8 @@ public sealed interface LogMessage extends Message {
   record SaveHead(long epoch, Head head) implements InSegment {}
 
   /** Backup to primary, after every sync and on every tick. */
-  record Synced(long epoch, long end, long freeBytes, boolean hearsYou) implements InSegment {}
+  record Synced(long epoch, long end, int syncTicks, long freeBytes, boolean hearsYou)
+      implements InSegment {}
 
   /** Backup to primary: the entries from this offset on were lost on the way. */
   record Resend(long epoch, long offset) implements InSegment {}
@@ -32,6 +33,12 @@ public sealed interface LogMessage extends Message {
    * @param restarted if so, the sender's disk may be old, and the segment longer
    */
   record Fenced(long epoch, long end, boolean restarted) implements LogMessage {}
+
+  /** Asks a node's agent whether the node runs. */
+  record Knock() implements LogMessage {}
+
+  /** The answer to {@link Knock}. */
+  record AtHome() implements LogMessage {}
 
   /** Asks the other copy for its newest head. */
   record AskHead(long epoch) implements LogMessage {}

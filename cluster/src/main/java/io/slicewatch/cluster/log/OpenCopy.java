@@ -18,6 +18,9 @@ final class OpenCopy {
   private Head head;
   private long synced;
   private long ticks;
+  private long syncStartTick;
+  private long syncEndTick;
+  private long lastSyncTicks;
   private boolean syncing;
   private boolean savingHead;
   private Runnable onSynced = () -> {};
@@ -48,6 +51,12 @@ final class OpenCopy {
   /** The offset after the last entry that is durable here. */
   long synced() {
     return synced;
+  }
+
+  /** How many ticks a sync takes now: the one under way, or else one that has just ended. */
+  int syncTicks() {
+    long last = syncing || ticks - syncEndTick <= 1 ? lastSyncTicks : 0;
+    return Math.clamp(syncing ? Math.max(last, ticks - syncStartTick) : last, 0, Integer.MAX_VALUE);
   }
 
   void onSynced(Runnable listener) {
@@ -84,8 +93,11 @@ final class OpenCopy {
     long end = tail.end();
     if (!syncing && synced < end) {
       syncing = true;
+      syncStartTick = ticks;
       files.sync(() -> {
         syncing = false;
+        syncEndTick = ticks;
+        lastSyncTicks = ticks - syncStartTick;
         synced = end;
         syncMore();
         onSynced.run();

@@ -2,21 +2,36 @@ package io.slicewatch.cluster.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.slicewatch.cluster.log.LogMessage.Knock;
+import io.slicewatch.cluster.runtime.Address;
+
 /**
  * Decides whether the other copy is gone, or can no longer hear this one.
  *
  * <p>It counts ticks and not time. A process that was paused, or starved of CPU, has run no ticks
  * meanwhile, and so reads its waiting messages before it blames anyone.
+ *
+ * <p>The other copy shares its thread with lanes, which thousands of sources can keep busy by
+ * connecting at once. A failover would only make them connect again. So a quiet copy's agent, which
+ * has a thread apart, is asked too, and while that answers the copy gets longer.
  */
 final class PeerWatch {
   static final long TICK_NS = MILLISECONDS.toNanos(100);
 
+  private static final int KNOCK_TICKS = 2;
   private static final int DEAF_TICKS = 4;
   private static final int SUSPECT_TICKS = 7;
+  private static final int BUSY_TICKS = 30;
 
-  private int silentTicks;
-  private int troubledTicks;
+  private final LogSite site;
+  private long silentTicks;
+  private long troubledTicks;
+  private long ticksSinceAgent = BUSY_TICKS;
   private boolean peerHears = true;
+
+  PeerWatch(LogSite site) {
+    this.site = site;
+  }
 
   void heard() {
     silentTicks = 0;
@@ -30,9 +45,18 @@ final class PeerWatch {
     heard();
   }
 
+  void heardAgent(int node) {
+    if (node == site.peer()) {
+      ticksSinceAgent = 0;
+    }
+  }
+
   void tick() {
     silentTicks++;
-    troubledTicks++;
+    ticksSinceAgent++;
+    if (++troubledTicks > KNOCK_TICKS) {
+      site.context().send(Address.agent(site.peer()), new Knock());
+    }
   }
 
   boolean hearsPeer() {
@@ -41,6 +65,7 @@ final class PeerWatch {
 
   /** A cold process stalls while it loads classes, so its peers get twice as long at first. */
   boolean suspects(boolean cold) {
-    return troubledTicks > (cold ? 2 * SUSPECT_TICKS : SUSPECT_TICKS);
+    int limit = cold ? 2 * SUSPECT_TICKS : SUSPECT_TICKS;
+    return troubledTicks > BUSY_TICKS || Math.min(troubledTicks, ticksSinceAgent) > limit;
   }
 }

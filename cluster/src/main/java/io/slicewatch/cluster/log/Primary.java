@@ -24,7 +24,7 @@ final class Primary implements Replica, Log {
   private final long epoch;
   private final int backup;
   private final LogOwner owner;
-  private final PeerWatch watch = new PeerWatch();
+  private final PeerWatch watch;
   private final DiskWatch disks = new DiskWatch();
   private long backupSynced;
   private long backupFreeBytes = Long.MAX_VALUE;
@@ -34,6 +34,7 @@ final class Primary implements Replica, Log {
 
   Primary(LogSite site, LogReader reader, OpenCopy copy) {
     this.site = site;
+    this.watch = new PeerWatch(site);
     this.reader = reader;
     this.copy = copy;
     this.tail = copy.tail();
@@ -107,6 +108,7 @@ final class Primary implements Replica, Log {
       watch.heard(synced.hearsYou());
       backupSynced = Math.max(backupSynced, synced.end());
       backupFreeBytes = synced.freeBytes();
+      disks.backupTakes(synced.syncTicks());
       commit();
     } else if (message instanceof Resend resend && ticksSinceResend >= RESEND_EVERY_TICKS) {
       ticksSinceResend = 0;
@@ -125,7 +127,7 @@ final class Primary implements Replica, Log {
     ticksSinceResend = Math.min(ticksSinceResend + 1, RESEND_EVERY_TICKS);
     watch.tick();
     copy.tick();
-    disks.tick(tail.end(), copy.synced(), backupSynced);
+    disks.tick(copy, backupSynced);
     site.send(backup, new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
   }
 

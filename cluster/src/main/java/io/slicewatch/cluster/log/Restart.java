@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
  * vouches for it.
  */
 final class Restart {
+  private static final int ABSENT_TICKS = 10;
+
   private final LogSite site;
   private final long epoch;
   private @Nullable Remains remains;
   private long peerEnd = Long.MAX_VALUE;
+  private int silentTicks;
 
   Restart(LogSite site, Runnable recovered) {
     this.site = site;
@@ -34,16 +37,19 @@ final class Restart {
     return remains;
   }
 
-  boolean hasHeardPeer() {
-    return peerEnd != Long.MAX_VALUE;
+  /** A longer copy that has fallen silent again is as absent as one that never answered. */
+  boolean missesPeer() {
+    return silentTicks >= ABSENT_TICKS;
   }
 
   void peerEndsAt(long end) {
     peerEnd = end;
+    silentTicks = 0;
   }
 
   /** Tells the other copy, which fails over at once if it has not restarted. */
-  void announce() {
+  void tick() {
+    silentTicks = Math.min(silentTicks + 1, ABSENT_TICKS);
     if (remains != null) {
       site.send(site.peer(), new Fenced(epoch, remains.tail().end(), true));
     }

@@ -18,6 +18,7 @@ import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.lane.Directory;
+import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command;
@@ -133,6 +134,7 @@ public final class NodeAgent implements Actor {
       case ShardLoad load -> shardLoads.put(load.copy(), load);
       case LaneLoad load -> laneLoads.put(load.lane(), load);
       case Command command -> link.send(command);
+      case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
       case Request request -> takeRequest(from, request, context.monotonicNs());
       case ControllerStatus leaderless -> answerAll(statusCallers, withClockError(leaderless));
       case Reply overridden -> answerAll(overrideCallers, overridden);

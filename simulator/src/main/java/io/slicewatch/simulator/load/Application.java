@@ -9,6 +9,7 @@ import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,10 @@ public final class Application {
   private final List<TraceEvent> emitted = new ArrayList<>();
   private EmitterHost process;
   private Emitter emitter;
+
+  /** The name and then the incarnation, in a form that sorts as ties in time are broken. */
+  private String incarnation = "";
+
   private boolean closing;
   private int dropped;
 
@@ -95,7 +100,7 @@ public final class Application {
       dropped++;
     }
     // No time passes within a turn, so the tag is that event's effective time.
-    emitted.add(TraceEvent.of(type, name, emitter.tag(), fields));
+    emitted.add(TraceEvent.of(type, incarnation, emitter.tag(), fields));
   }
 
   /** Calls back once the cluster has answered for everything emitted so far. */
@@ -143,11 +148,15 @@ public final class Application {
   }
 
   private Emitter open() {
-    return process.start(
-        EmitterHost.small(name)
-            .declare(types.values())
-            .bufferBytes(bufferBytes)
-            .knownDrops(knownDrops)
-            .maxEventBytes(1_000));
+    Emitter opened =
+        process.start(
+            EmitterHost.small(name)
+                .declare(types.values())
+                .bufferBytes(bufferBytes)
+                .knownDrops(knownDrops)
+                .maxEventBytes(1_000));
+    incarnation =
+        name + "#" + HexFormat.of().toHexDigits(process.newestIncarnation() ^ Long.MIN_VALUE);
+    return opened;
   }
 }

@@ -71,6 +71,11 @@ public final class EmitterHost implements Platform {
     return spools.size();
   }
 
+  /** The incarnation of the source that was started last, which must still be open. */
+  public long newestIncarnation() {
+    return Spool.open(spools.getLast()).source().incarnation();
+  }
+
   public List<String> warnings() {
     return warnings;
   }

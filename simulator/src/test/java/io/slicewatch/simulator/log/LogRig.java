@@ -1,6 +1,7 @@
 package io.slicewatch.simulator.log;
 
 import io.slicewatch.cluster.log.LogActor;
+import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.log.LogStatus;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -169,6 +170,8 @@ final class LogRig {
     public void receive(Address from, Message message) {
       if (message instanceof LogCommand) {
         context.send(Address.agent(CONTROLLER), message);
+      } else if (message instanceof LogMessage.Knock) {
+        context.send(from, new LogMessage.AtHome());
       } else if (message instanceof MapUpdate update && update.map().version() > version) {
         version = update.map().version();
         obey(update);

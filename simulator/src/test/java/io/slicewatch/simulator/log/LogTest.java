@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.log.LogStatus.Role;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
@@ -61,6 +62,25 @@ class LogTest {
     rig.world.hosts().forEach(host -> host.disk().setSyncTime(Duration.ofMillis(300)));
     rig.run(10_000);
     assertThat(rig.generation()).isEqualTo(1);
+  }
+
+  @Test
+  void aCopyWhoseNodeStillAnswersGetsLongerButNotForEver() {
+    Address busy = Address.log(rig.backup().id(), 0);
+    rig.world.network().setFilter((from, _, _) -> from.equals(busy));
+    rig.run(2_500);
+    assertThat(rig.generation()).isEqualTo(1);
+    rig.run(1_000);
+    assertThat(rig.chain().open().holders()).doesNotContain(busy.node());
+    assertCommits();
+  }
+
+  @Test
+  void leavesADiskThatIsSlowButNotStuck() {
+    Host slow = rig.backup();
+    slow.disk().setSyncTime(Duration.ofMillis(450));
+    rig.run(3_000);
+    assertThat(rig.chain().open().holders()).doesNotContain(slow.id());
   }
 
   @Test
