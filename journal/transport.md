@@ -1,0 +1,85 @@
+# Transport and threads
+
+## The problem
+
+Tallyfin's 40,000 sources send about 160,000 frames a second, most of them a bare promise. A frame's bytes cost
+almost nothing. Its wake-up, its system calls and its cache misses cost 10 µs or more. The same node must also
+compute for long stretches in its shards, write checkpoints, and still answer a heartbeat or sync a log entry
+within milliseconds.
+
+All figures here come from one 32-core virtual machine that other work kept at a load of 25 to 50. They are single
+runs, good for ranking options and no more. CPU is the scheduler's time for each thread, over three nodes.
+
+## Threads
+
+| Work | Thread | Why |
+|---|---|---|
+| Agent, controller, control links | One loop | Votes and heartbeats wait for nothing else |
+| A log, its lane, and the lane's emitters | One loop each | A frame goes from socket to lane with no queue |
+| Log and bulk links | A loop for each four cores | A feed's long turn delays no replication |
+| A shard | Its own thread, at nice 5 | The kernel shares cores evenly, and preempts for a loop at once |
+| Accepting, TLS handshakes, HTTP | Up to eight loops, and a virtual thread for each request | A storm of reconnections reaches a lane already sorted |
+| A file | A pooled thread while it has work | A stuck checkpoint holds up no log |
+
+I did not build a pool of one thread a core for shards. It would save context switches, but a shard would then
+have to yield often enough for its neighbours, and a read of cold rows would block them. Java's thread priorities do
+nothing on Linux, so a shard's thread calls `nice` itself.
+
+Two nodes have up to three connections each way: control, log and bulk. The kind follows from the two actors, so
+order between actors holds. A link gives up after 3 s without a TCP acknowledgement. Otherwise the kernel's
+back-off would decide how soon a healed partition is noticed.
+
+## Reading small frames
+
+`bench --rate 100000 --sources 12000`, three lanes. The figure is the cores used by the log loops, which includes
+the lanes' and feeds' own work.
+
+| Path | A loop visits its sockets | Cores |
+|---|---|---|
+| Netty's channel and pipeline | On every frame | 0.83 |
+| Netty's channel and pipeline | Every 3 ms | 0.67 |
+| Straight from epoll | On every frame | 0.69 |
+| Straight from epoll | Every 3 ms | 0.59 |
+| Straight from epoll | Every 10 ms | 0.54 |
+
+Both ideas stayed. A loop that gets over 1,000 frames a second visits its sockets every 5 ms. A longer pause gains
+little, and it widens the round trips by which emitters set their clocks. Alert p99 was 510 to 550 ms in every row.
+The pipeline is still in the product, as `PipelineEmitter`, because TLS needs it.
+
+**My wrong guess** was that the system calls were the whole cost. In the profile, Netty's own code between epoll and
+the lane took more than `recv` did. It does little, but it touches over a dozen objects for each connection, and
+with thousands of connections each one is cold.
+
+**A failure:** I first gave the channels an allocator that returned one shared buffer. The profile showed that the
+epoll transport wraps the allocator and never called that method. It had saved nothing, and added one more object.
+
+What is left is mostly the kernel: `recv`, epoll, and sending one acknowledgement a second to each source. Only
+fewer frames would cut that. I did not try io_uring.
+
+## TLS
+
+A lane that fails over brings thousands of handshakes at once. On real machines the JDK's TLS stalled a lane for
+2.6 s warm and 6 s cold. [`Handshakes.java`](transport/Handshakes.java) opens 3,000 connections three times against
+a fresh node, without resumption. The figure is the node's whole CPU for each, with its compiler.
+
+| | First 3,000 | Second | Third |
+|---|---|---|---|
+| JDK | 5.8 ms | 2.6 ms | 2.4 ms |
+| BoringSSL | 2.0 ms | 1.3 ms | 0.8 ms |
+
+Nodes use BoringSSL, and derive the keys of session tickets from the cluster's key, so a ticket from one node works
+on any other. Records matter less than handshakes: even with the JDK's TLS, 300,000 events a second from 10,000
+sources took 3.6 cores against 3.1 in plain text.
+
+## Disk
+
+An actor never enters the file system, since even creating a file can wait for another file's flush. Names and
+sizes come from an index in memory. Syncs that queue behind a running one share the next. A long write is flushed
+every 8 MiB, so that a checkpoint never fills the device's queue ahead of a log's sync. That size is reasoned, not
+measured.
+
+## Followers of verdicts
+
+A long poll for each verdict was simple, and at 100 alerts a second it took 6% of a lightly loaded node's profile. A
+follower that has caught up now gets at most one answer in 40 ms. I kept pages over a stream, because a page with a
+cursor makes completeness and reconnection the same three lines in every client.
