@@ -41,7 +41,7 @@ public final class Feed {
   private static final int READ_BYTES = 2 << 20;
   private static final long MAX_RECENT_BYTES = 12 << 20;
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
-  private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
   private static final long TAKEN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
@@ -51,7 +51,7 @@ public final class Feed {
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The tick grows by its own length for this many nodes, which caps the frames of a feed. */
-  private static final int NODES_PER_TICK = 512;
+  private static final int NODES_PER_TICK = 300;
 
   private final Context context;
   private final NodeServices services;
@@ -103,9 +103,12 @@ public final class Feed {
     }
     recent.add(offset, entry);
     if (tick == null) {
-      long tickNs = TICK_NS * (1 + map.members().size() / NODES_PER_TICK);
-      tick = context.schedule(tickNs - services.clock().nowNs() % tickNs, this::tick);
+      tick = context.schedule(tickNs() - services.clock().nowNs() % tickNs(), this::tick);
     }
+  }
+
+  private long tickNs() {
+    return TICK_NS * (1 + map.members().size() / NODES_PER_TICK);
   }
 
   public void receive(Address from, Message message) {
@@ -297,7 +300,7 @@ public final class Feed {
         .entrySet()
         .removeIf(each -> subscribers.ranges(each.getKey()).size() < each.getValue().rangeCount());
     for (Subscriber each : subscribers.all()) {
-      if (nowNs - each.sentNs >= IDLE_NS) {
+      if (nowNs - each.sentNs >= IDLE_NS + tickNs()) {
         each.sentNs = nowNs;
         List<Share> share = List.of(new Share(each.copy, each.session, null));
         long offset = each.nextOffset;

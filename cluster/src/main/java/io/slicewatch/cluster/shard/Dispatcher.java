@@ -33,7 +33,6 @@ public final class Dispatcher implements Actor {
   private static final long SERVICE_ID = 50;
   private static final long URGENT_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long ROUTINE_NS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long ROUTINE_NS_PER_NODE = TimeUnit.MICROSECONDS.toNanos(300);
   private static final long RENEWAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** A new primary may take a moment to listen, so it is asked often until it answers. */
@@ -41,6 +40,8 @@ public final class Dispatcher implements Actor {
 
   /** How long the deliveries of one tick wait for a lane that is idle, slow or down. */
   private static final long GATHER_NS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  private static final int NODES_PER_PERIOD = 200;
 
   private final Context context;
   private final Map<Long, Following> byCopy = new TreeMap<>();
@@ -73,8 +74,7 @@ public final class Dispatcher implements Actor {
       case Delivery delivery -> gather(from, delivery);
       case Following following -> {
         byCopy.put(following.copy(), following);
-        long routineNs = ROUTINE_NS + ROUTINE_NS_PER_NODE * map.members().size();
-        subscribeWithin(following.urgent() ? URGENT_NS : routineNs);
+        subscribeWithin(following.urgent() ? URGENT_NS : stretched(ROUTINE_NS));
       }
       case MapUpdate update -> follow(update.map());
       default -> {}
@@ -118,6 +118,11 @@ public final class Dispatcher implements Actor {
     map = next;
   }
 
+  /** Every node talks to every feed, so in a large cluster each does so less often. */
+  private long stretched(long periodNs) {
+    return periodNs + periodNs * map.members().size() / NODES_PER_PERIOD;
+  }
+
   private void subscribeWithin(long delayNs) {
     long nowNs = context.monotonicNs();
     if (timer == null || dueNs - nowNs > delayNs) {
@@ -140,7 +145,9 @@ public final class Dispatcher implements Actor {
               .toList();
       if (!subscriptions.isEmpty()) {
         context.send(lane.primary(), new FeedMessage.Subscribe(subscriptions));
-        subscribeWithin(lane.primary().equals(feeds.get(lane.id())) ? RENEWAL_NS : SEEKING_NS);
+        boolean answers = lane.primary().equals(feeds.get(lane.id()));
+        subscribeWithin(
+            answers ? Math.max(RENEWAL_NS, stretched(ROUTINE_NS)) : stretched(SEEKING_NS));
       }
     }
   }

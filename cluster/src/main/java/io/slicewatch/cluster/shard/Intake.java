@@ -34,9 +34,6 @@ final class Intake {
   private long events;
   private long entryBytes;
   private long followedNs;
-  private long secondStartNs;
-  private long bytesThisSecond;
-  private long bytesLastSecond;
 
   /** Starts to read each lane from an offset. {@code loaded} runs when spilled input is back. */
   Intake(Home home, Map<Integer, Long> offsets, Runnable loaded, Consumer<GapNotice> notices) {
@@ -46,7 +43,6 @@ final class Intake {
     this.change = home.change();
     this.program = home.program();
     this.inbox = newInbox();
-    this.secondStartNs = home.context.monotonicNs();
     openLanes(offsets);
   }
 
@@ -64,7 +60,9 @@ final class Intake {
     }
     long copies = map.shards().stream().filter(each -> each.node() == home.copy.node()).count();
     shareBytes = home.services.memoryBytes() / MEMORY_PARTS / Math.max(1, copies);
-    follow();
+    if (lanes.values().stream().anyMatch(LaneInput::isUrgent)) {
+      follow();
+    }
   }
 
   /** Takes in the newest map's lanes and program. */
@@ -80,12 +78,15 @@ final class Intake {
 
   void take(Delivery delivery) {
     LaneInput lane = lanes.get(delivery.lane());
+    if (lane == null) {
+      return;
+    }
     long before = inbox.memoryBytes();
-    int taken = lane == null ? -1 : lane.take(delivery, change, inbox);
+    int taken = lane.take(delivery, change, inbox);
+    lane.recent.add(inbox.memoryBytes() - before, home.context.monotonicNs());
     if (taken >= 0) {
       events += taken;
       entryBytes += delivery.entryBytes();
-      bytesThisSecond += inbox.memoryBytes() - before;
     }
   }
 
@@ -104,11 +105,6 @@ final class Intake {
    */
   void worked(IntToLongFunction cutNs, long commonNs, long progressNs) {
     long nowNs = home.context.monotonicNs();
-    if (nowNs - secondStartNs >= SECOND_NS) {
-      secondStartNs = nowNs;
-      bytesLastSecond = bytesThisSecond;
-      bytesThisSecond = 0;
-    }
     if (inbox.isDamaged()) {
       Shard.LOG.warn("{} found its spilled input damaged, and reads it again", home);
       lanes.values().forEach(lane -> lane.rewind(offset(lane)));
@@ -121,7 +117,7 @@ final class Intake {
     long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;
     boolean urgent = false;
     for (LaneInput lane : lanes.values()) {
-      lane.worked(progressNs, waitNs, spill.unwrittenBytes() <= maxBytes, windowBytes());
+      lane.worked(progressNs, waitNs, spill.unwrittenBytes() <= maxBytes, windowBytes(lane));
       urgent |= lane.isUrgent();
     }
     if (urgent || nowNs - followedNs >= FOLLOW_NS) {
@@ -131,13 +127,23 @@ final class Intake {
 
   /** A busy copy gets more than its share: a second of its input, which is what it must hold. */
   private long busyBytes() {
-    return Math.min(
-        Math.max(bytesLastSecond, bytesThisSecond), home.services.memoryBytes() / MEMORY_PARTS * 2);
+    long bytes = 0;
+    for (LaneInput lane : lanes.values()) {
+      bytes += lane.recent.get();
+    }
+    return Math.min(bytes, mostBusyBytes());
   }
 
-  private long windowBytes() {
-    long bytes = (shareBytes + busyBytes() / 2) / Math.max(1, lanes.size());
-    return Math.clamp(bytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  private long mostBusyBytes() {
+    return home.services.memoryBytes() / MEMORY_PARTS * 2;
+  }
+
+  /**
+   * A window that closes makes the feed route the same entries again, so it covers a long pause.
+   */
+  private long windowBytes(LaneInput lane) {
+    long busyBytes = Math.min(2 * lane.recent.get(), mostBusyBytes() / 2);
+    return Math.clamp(shareBytes / lanes.size() + busyBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 
   private void follow() {
@@ -146,7 +152,7 @@ final class Intake {
     Map<Integer, Subscription> byLane = new TreeMap<>();
     for (LaneInput lane : lanes.values()) {
       urgent |= lane.isUrgent();
-      byLane.put(lane.lane, lane.subscription(home.copy, change, windowBytes()));
+      byLane.put(lane.lane, lane.subscription(home.copy, change, windowBytes(lane)));
     }
     tell(new ShardMessage.Following(home.copy.id(), byLane, urgent));
   }

@@ -24,6 +24,7 @@ final class LaneInput {
   private static final long AHEAD_NS = TimeUnit.SECONDS.toNanos(1);
 
   final int lane;
+  final RecentBytes recent = new RecentBytes();
   private final RandomGenerator random;
   private final long beforeFirstNs;
   private long session;
@@ -115,7 +116,7 @@ final class LaneInput {
     }
     waitsForOthers = leastNs > waitNs;
     if (canStore && !waitsForOthers && commonNs - takenNs <= AHEAD_NS) {
-      urgent |= ackedOffset < nextOffset && (!atEnd || unackedBytes > windowBytes / 4);
+      urgent |= ackedOffset < nextOffset && (!atEnd || unackedBytes > windowBytes / 3);
       ackedOffset = nextOffset;
     }
   }

@@ -1,28 +1,31 @@
 package io.slicewatch.engine.order;
 
-import static io.slicewatch.engine.order.Batch.CHAR;
-import static io.slicewatch.engine.order.Batch.INT;
-import static io.slicewatch.engine.order.Batch.LONG;
-
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
-/** Encodes each event once, and then builds a {@link Batch} from any selection of them. */
+/** Holds each event once, and then builds a {@link Batch} from any selection of them. */
 final class BatchWriter {
-  private static final int MAX_ROW_HEAD_BYTES =
-      Integer.BYTES + Long.BYTES + Long.BYTES + EventBlock.TRACE_ID_BYTES;
+  private static final int TYPICAL_COLUMN_BYTES = 12;
 
-  private long[] timesNs = new long[64];
-  private char[] types = new char[64];
-  private int[] sources = new int[64];
-  private int[] starts = new int[65];
-  private byte[] rows = new byte[4096];
-  private int count;
+  /** An event's time, kind and source, sequence number, and row's start and length. */
+  private static final int WORDS = 4;
+
+  private final ByteWriter rows = new ByteWriter(4096);
+  private final ByteWriter header = new ByteWriter(16);
   private final TimeSort sorted = new TimeSort(Long::compare);
+  private final Column.Writer[] columns =
+      Stream.generate(Column.Writer::new).limit(5).toArray(Column.Writer[]::new);
 
-  /** Adds an event and returns its index. The parameters are those of {@link Router#route}. */
-  int add(
+  /** Events are picked in another order than they came in, so each is kept in one place. */
+  private long[] events = new long[64 * WORDS];
+
+  private int[] rowStarts = new int[64];
+  private int count;
+
+  /** Adds an event. The parameters are those of {@link Router#route}. */
+  void add(
       int type,
       int flags,
       long timeNs,
@@ -33,53 +36,37 @@ final class BatchWriter {
       int offset,
       int length,
       int traceOffset) {
-    int at = open(type, timeNs, source, MAX_ROW_HEAD_BYTES + length);
-    int allFlags = traceOffset < 0 ? flags : flags | Batch.TRACED;
-    int bytesLeftOut = Long.numberOfLeadingZeros(sequence | 1) / Byte.SIZE;
-    INT.set(
-        rows, at, source | allFlags << Batch.SOURCE_BITS | bytesLeftOut << Batch.SEQUENCE_SHIFT);
-    LONG.set(rows, at + Integer.BYTES, sequence);
-    at += Integer.BYTES + Long.BYTES - bytesLeftOut;
+    int start = rows.size();
+    int kind = type << Batch.FLAG_BITS | flags;
     if ((flags & EventBlock.LATE) != 0) {
-      LONG.set(rows, at, originalNs);
-      at += Long.BYTES;
+      rows.writeLong(originalNs);
     }
     if (traceOffset >= 0) {
-      System.arraycopy(bytes, traceOffset, rows, at, EventBlock.TRACE_ID_BYTES);
-      at += EventBlock.TRACE_ID_BYTES;
+      rows.writeRaw(bytes, traceOffset, EventBlock.TRACE_ID_BYTES);
+      kind |= Batch.TRACED;
     }
-    System.arraycopy(bytes, offset, rows, at, length);
-    starts[count + 1] = at + length;
-    return count++;
+    rows.writeRaw(bytes, offset, length);
+    endRow(start, timeNs, kind, source, sequence);
   }
 
   /** Adds an event of another batch, under this process's number for its source. */
-  int copy(Batch batch, int event) {
-    int start = batch.rowStart(event);
-    int length = batch.rowStart(event + 1) - start;
-    int source = batch.source(event);
-    int at = open(batch.type(event), batch.timeNs(event), source, length);
-    System.arraycopy(batch.bytes, start, rows, at, length);
-    INT.set(rows, at, ((int) INT.get(rows, at) & ~Batch.SOURCE_MASK) | source);
-    starts[count + 1] = at + length;
-    return count++;
+  void copy(Batch batch, int event) {
+    int start = rows.size();
+    int from = batch.rowStart(event);
+    rows.writeRaw(batch.bytes, from, batch.rowStart(event + 1) - from);
+    endRow(
+        start, batch.timeNs(event), batch.kind(event), batch.source(event), batch.sequence(event));
   }
 
-  private int open(int type, long timeNs, int source, int maxRowBytes) {
-    if (count == types.length) {
-      timesNs = Arrays.copyOf(timesNs, count * 2);
-      types = Arrays.copyOf(types, count * 2);
-      sources = Arrays.copyOf(sources, count * 2);
-      starts = Arrays.copyOf(starts, count * 2 + 1);
+  private void endRow(int start, long timeNs, int kind, int source, long sequence) {
+    int at = count++ * WORDS;
+    if (at == events.length) {
+      events = Arrays.copyOf(events, at * 2);
     }
-    int at = starts[count];
-    if (at + maxRowBytes > rows.length) {
-      rows = Arrays.copyOf(rows, Math.max(at + maxRowBytes, rows.length * 2));
-    }
-    timesNs[count] = timeNs;
-    types[count] = (char) type;
-    sources[count] = source;
-    return at;
+    events[at] = timeNs;
+    events[at + 1] = (long) kind << 32 | source;
+    events[at + 2] = sequence;
+    events[at + 3] = (long) start << 32 | (rows.size() - start);
   }
 
   int count() {
@@ -87,45 +74,74 @@ final class BatchWriter {
   }
 
   int source(int event) {
-    return sources[event];
+    return (int) events[event * WORDS + 1];
   }
 
   /** About the size of a batch of all the events. */
   int sizeBytes() {
-    return starts[count] + count * Batch.COLUMN_BYTES;
+    return rows.size() + count * TYPICAL_COLUMN_BYTES;
   }
 
-  /** Builds a batch of the first {@code selected} of {@code events}, and encoded extras. */
-  byte[] build(int[] events, int selected, ByteWriter notices, ByteWriter names) {
-    int rowBytes = 0;
+  /** Builds a batch of the first {@code selected} of some indexes, and encoded extras. */
+  byte[] build(int[] indexes, int selected, ByteWriter notices, ByteWriter names) {
     sorted.clear();
     for (int i = 0; i < selected; i++) {
-      rowBytes += starts[events[i] + 1] - starts[events[i]];
-      sorted.add(timesNs[events[i]], events[i]);
+      sorted.add(events[indexes[i] * WORDS], indexes[i]);
     }
     sorted.sort();
-    int startsAt = Batch.startsAt(selected);
-    int typesAt = Batch.typesAt(selected);
-    int at = typesAt + selected * Character.BYTES;
-    byte[] batch = new byte[at + rowBytes + notices.size() + names.size() + Long.BYTES];
-    for (int i = 0; i < selected; i++) {
-      int event = (int) sorted.ref(i);
-      LONG.set(batch, Batch.HEADER_BYTES + i * Long.BYTES, sorted.timeNs(i));
-      INT.set(batch, startsAt + i * Integer.BYTES, at);
-      CHAR.set(batch, typesAt + i * Character.BYTES, types[event]);
-      int length = starts[event + 1] - starts[event];
-      System.arraycopy(rows, starts[event], batch, at, length);
-      at += length;
+    long[] starts = fillColumns(selected);
+    header.clear();
+    header.writeByte(Batch.VERSION);
+    header.writeVarint(selected);
+    header.writeVarint(notices.size());
+    header.writeVarint(names.size());
+    int rowsAt = header.size();
+    for (Column.Writer column : columns) {
+      rowsAt += column.measure();
     }
-    INT.set(batch, startsAt + selected * Integer.BYTES, at);
-    System.arraycopy(notices.array(), 0, batch, at, notices.size());
-    System.arraycopy(names.array(), 0, batch, at + notices.size(), names.size());
-    INT.set(batch, 0, Batch.VERSION);
-    INT.set(batch, Batch.COUNT_AT, selected);
-    LONG.set(batch, Batch.MIN_NS_AT, selected == 0 ? Long.MAX_VALUE : sorted.timeNs(0));
-    LONG.set(batch, Batch.MAX_NS_AT, selected == 0 ? Long.MIN_VALUE : sorted.timeNs(selected - 1));
-    INT.set(batch, Batch.NAMES_AT, at + notices.size());
+    int rowsEnd = Math.addExact(rowsAt, (int) starts[selected]);
+    byte[] batch = new byte[rowsEnd + notices.size() + names.size() + Long.BYTES];
+    int at = append(header, batch, 0);
+    for (Column.Writer column : columns) {
+      at = column.write(batch, at);
+    }
+    byte[] from = rows.array();
+    for (int i = 0; i < selected; i++) {
+      int length = (int) (starts[i + 1] - starts[i]);
+      System.arraycopy(from, rowStarts[i], batch, rowsAt + (int) starts[i], length);
+    }
+    append(names, batch, append(notices, batch, rowsEnd));
     return batch;
+  }
+
+  /** Returns where each row will start, counted from the first. */
+  private long[] fillColumns(int selected) {
+    long[] timesNs = columns[0].start(selected);
+    long[] kinds = columns[1].start(selected);
+    long[] sources = columns[2].start(selected);
+    long[] sequences = columns[3].start(selected);
+    long[] starts = columns[4].start(selected + 1);
+    if (rowStarts.length < selected) {
+      rowStarts = new int[Math.max(selected, rowStarts.length * 2)];
+    }
+    long end = 0;
+    for (int i = 0; i < selected; i++) {
+      int at = (int) sorted.ref(i) * WORDS;
+      timesNs[i] = events[at];
+      kinds[i] = events[at + 1] >>> 32;
+      sources[i] = (int) events[at + 1];
+      sequences[i] = events[at + 2];
+      rowStarts[i] = (int) (events[at + 3] >>> 32);
+      starts[i] = end;
+      end += (int) events[at + 3];
+    }
+    starts[selected] = end;
+    return starts;
+  }
+
+  private static int append(ByteWriter part, byte[] target, int offset) {
+    System.arraycopy(part.array(), 0, target, offset, part.size());
+    return offset + part.size();
   }
 
   /** Builds a batch of all the events and nothing else. */
@@ -137,5 +153,6 @@ final class BatchWriter {
 
   void clear() {
     count = 0;
+    rows.clear();
   }
 }

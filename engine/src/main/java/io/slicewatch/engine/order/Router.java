@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * some events, {@link #take} each range's batch, and {@link #clear}.
  */
 public final class Router {
-  private static final int MAX_TYPES = Character.MAX_VALUE + 1;
-
   /** The events of one range, as rising indexes in the writer. */
   private static final class Selection {
     final BitSet toldByDefault = new BitSet();
@@ -51,9 +49,6 @@ public final class Router {
   private final ByteWriter newNames = new ByteWriter(0);
 
   public Router(Program program, List<PositionRange> ranges, SourceNames names) {
-    if (program.types().size() > MAX_TYPES) {
-      throw new IllegalArgumentException("a batch has room for " + MAX_TYPES + " event types");
-    }
     this.program = program;
     this.names = names;
     this.index = new RangeIndex(ranges);

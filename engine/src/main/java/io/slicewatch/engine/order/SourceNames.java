@@ -15,9 +15,6 @@ public final class SourceNames {
 
   /** Names a source. A number keeps its first meaning, so repeating this is cheap and harmless. */
   public void put(int ref, String name, long incarnation) {
-    if (ref >>> Batch.SOURCE_BITS != 0) {
-      throw new IllegalArgumentException("source number " + ref + " does not fit in a batch");
-    }
     if (ref >= definitions.length) {
       definitions = Arrays.copyOf(definitions, Math.max(ref + 1, definitions.length * 2));
       incarnations = Arrays.copyOf(incarnations, definitions.length);

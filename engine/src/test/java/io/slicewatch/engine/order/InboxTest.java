@@ -208,7 +208,11 @@ class InboxTest {
     }
     assertThat(recorder.seen.get(1)).isEmpty();
     assertThat(inbox.lowestOffset(0)).isZero();
-    assertThat(inbox.spilledBytes()).isGreaterThan(10 * maxBytes);
+    int waiting = all.size() / 2 - overdue.size();
+    assertThat(spill.pages.values().stream().mapToInt(page -> new Batch(page, null).count).sum())
+        .isBetween(waiting * 10 / 11, waiting);
+    assertThat(inbox.spilledBytes())
+        .isEqualTo(spill.pages.values().stream().mapToLong(page -> page.length).sum());
 
     add(overdue);
     advance(maxBytes, 300_000, 300_000);

@@ -1,0 +1,60 @@
+# Putting a shard's input in order
+
+Events reach a shard from several lanes, up to 300 ms out of order, from 40,000 sources. Each is ordered about four times:
+in two shards, and in both twins of each. So 100 ns spent here is a tenth of the whole budget of 4 µs.
+
+[`ordering/Ordering.java`](ordering/Ordering.java) plays the standard workload's shape through each option on one thread.
+The machine was a shared 32-core EPYC VM with other work on it, so compare within a table.
+
+## Options
+
+| Way, ns for each event that a shard gets | 4 shards | 100 shards |
+|---|---|---|
+| A heap of event objects | 999 | 710 |
+| A queue for each source, and a heap of their heads | 709 | 829 |
+| Collect what is due and `List.sort` it | 737 | 608 |
+| Radix sort of times and references; events stay in their batches | 179 | 175 |
+| The same, with batches sorted at the feed and one table of sources for the node | 76 | 72 |
+
+The first three include making an object for the event. Merging by source looked natural, since each source is in order.
+But a shard sees about one event of each small source at a time, so it is a heap with extra steps.
+
+We guessed 30 ns for the radix sort and got 175. The sort itself was 7. The rest was cache misses: on rows that had
+arrived 300 ms before, on a table of sources for each shard, and on scanning each batch's times at every one of a dozen
+passes. Sorting a batch once at the feed, for both twins, lets a shard read it front to back.
+
+Warming a whole window before applying it did nothing on a real node, because the engine evicts it between blocks.
+Touching 256 rows just before they are used took 90 ns to 60.
+
+## How often
+
+At first every lane's entry went to every shard at once. At 300,000 events/s the nodes used 12.5 CPU-s a million, and
+waking threads and small sends were the top lines of the profile. Now all feeds send at the same multiples of 100 ms, and
+one dispatcher on each node wakes each shard once. That added about 75 ms to the median alert, and waking shards is now
+45 ns an event.
+
+## Bytes
+
+On real machines the network cost about 9 ns a byte, and the feed sent most of the bytes. Packing times, sources,
+sequence numbers and offsets as bit columns took an event from 53 bytes to 43, of which 32 are its fields. Ordering rose
+from about 62 ns to 84. That is a small loss on loopback and a gain on a network, so it stays.
+
+Not built: one copy of an event for each node, split among its shards on arrival. By arithmetic it saves a further sixth of
+the feed's bytes with 6 nodes and nothing with many, and sorts each event twice as often. Sending a shard only the fields
+that its rules read would save more, but an alert's evidence would then depend on how positions are cut.
+
+## Stalled rules
+
+A rule that waits 30 s at 2M events/s has 60M events waiting, four times over. They could wait in the log and be read
+again. But after an outage the log holds each source's whole backlog in one piece, so every stretch of time that fits in
+memory would cost a pass over all of it. The inbox spills sorted runs instead, and needs one page of each run to read them
+back. `check` uses the same code as its external sort.
+
+Backpressure first followed how far a shard was behind. That would refuse events after every stall, though the shard is
+gaining. It now follows how fast the shard's cuts move, from the last moment when it had nothing to do.
+
+## Catching up
+
+Subscribers that are behind are served lowest offset first, so that they merge into one pass over the log. That was wrong
+for one case, which only real processes showed. A node restarted, a lane failed over, and the healthy twins, a few entries
+short, queued behind the restarted node's copies: alerts took 9.0 s. Serving each range's furthest copy first made it 1.7 s.
