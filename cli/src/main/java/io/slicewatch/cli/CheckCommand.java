@@ -67,10 +67,9 @@ final class CheckCommand implements Callable<Integer> {
     Timer progress = new Timer("progress", true);
     TraceCheck.Result result;
     try (InputStream stream = TraceFileOptions.open(events)) {
-      TraceInput input = new TraceInput(stream);
-      long fileBytes = events.equals("-") ? 0 : Files.size(Path.of(events));
-      progress.schedule(
-          new Progress(check, input, fileBytes), PROGRESS_EVERY_MS, PROGRESS_EVERY_MS);
+      boolean sized = !events.equals("-") && Files.isRegularFile(Path.of(events));
+      TraceInput input = new TraceInput(stream, sized ? Files.size(Path.of(events)) : 0);
+      progress.schedule(new Progress(check, input), PROGRESS_EVERY_MS, PROGRESS_EVERY_MS);
       result = check.run(input, output::add);
     } catch (TraceException e) {
       throw TraceFileOptions.unreadable(events, e);
@@ -170,12 +169,10 @@ final class CheckCommand implements Callable<Integer> {
   private static final class Progress extends TimerTask {
     private final TraceCheck check;
     private final TraceInput input;
-    private final long fileBytes;
 
-    Progress(TraceCheck check, TraceInput input, long fileBytes) {
+    Progress(TraceCheck check, TraceInput input) {
       this.check = check;
       this.input = input;
-      this.fileBytes = fileBytes;
     }
 
     @Override
@@ -183,9 +180,9 @@ final class CheckCommand implements Callable<Integer> {
       String read = count(check.eventsRead(), "event");
       int checked = check.percentChecked();
       if (checked >= 0) {
-        System.err.println("checking " + read + ": " + checked + "% of the trace's time");
-      } else if (fileBytes > 0) {
-        System.err.println("read " + read + ": " + 100 * input.storedBytesRead() / fileBytes + "%");
+        System.err.println("checking " + read + ": " + checked + "%");
+      } else if (input.percentRead() >= 0) {
+        System.err.println("read " + read + ": " + input.percentRead() + "%");
       } else {
         System.err.println("read " + read);
       }

@@ -9,7 +9,7 @@ import java.nio.file.Path;
  */
 public record Resources(int threads, long sortBytes, Path tempDirectory) {
   private static final int MAX_THREADS = 16;
-  private static final long MAX_SORT_BYTES = 512 << 20;
+  private static final long MAX_SORT_BYTES = 256 << 20;
 
   /** This machine's cores and a share of the heap. */
   public static Resources available(Path tempDirectory) {

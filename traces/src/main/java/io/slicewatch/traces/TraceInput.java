@@ -21,24 +21,43 @@ public final class TraceInput {
   private static final byte[] UTF8_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] UTF16_LITTLE_MARK = {(byte) 0xFF, (byte) 0xFE};
   private static final byte[] UTF16_BIG_MARK = {(byte) 0xFE, (byte) 0xFF};
+  private static final int USUAL_GZIP_RATIO = 5;
   private static final int BUFFER_BYTES = 1 << 16;
 
   private final InputStream stored;
+  private final long storedBytes;
+  private boolean zipped;
   private volatile long storedBytesRead;
 
-  /** Wraps a file or standard input, which the caller closes. */
-  public TraceInput(InputStream stored) {
+  /**
+   * Wraps a file or standard input, which the caller closes.
+   *
+   * @param storedBytes the file's size, or 0 if that is not known
+   */
+  public TraceInput(InputStream stored, long storedBytes) {
     this.stored = stored;
+    this.storedBytes = storedBytes;
   }
 
-  /** How far reading has got, in the bytes of the file as it is stored. For any thread. */
-  public long storedBytesRead() {
-    return storedBytesRead;
+  /** Wraps an input of unknown size. */
+  public TraceInput(InputStream stored) {
+    this(stored, 0);
+  }
+
+  /** How far reading has got, from 0 to 100, or -1 if the size is not known. For any thread. */
+  public int percentRead() {
+    return storedBytes == 0 ? -1 : (int) (100 * storedBytesRead / storedBytes);
+  }
+
+  /** About how much text an input that has been opened holds, or 0 if that is not known. */
+  public long expectedBytes() {
+    return zipped ? storedBytes * USUAL_GZIP_RATIO : storedBytes;
   }
 
   InputStream open() throws IOException {
     PushbackInputStream input = new PushbackInputStream(new Counted(), ZIP.length);
-    if (startsWith(input, GZIP)) {
+    zipped = startsWith(input, GZIP);
+    if (zipped) {
       input = new PushbackInputStream(new GZIPInputStream(input, BUFFER_BYTES), ZIP.length);
     }
     if (startsWith(input, ZIP)) {

@@ -24,8 +24,8 @@ public final class TraceReader {
 
   /** Where the events go. */
   public interface Sink {
-    /** Says, before any event, whether the trace is more than one piece. */
-    default void start(boolean isLarge) {}
+    /** Shows the first piece before any consumer is made, and says whether more follow. */
+    default void start(Events sample, boolean isLarge) {}
 
     /** Makes what one thread hands its events to. Together they get every line once. */
     Consumer<Events> newConsumer();
@@ -100,15 +100,16 @@ public final class TraceReader {
   public TraceSummary read(int threads, Sink sink) {
     Worker own = new Worker();
     own.take();
+    own.decodePiece();
     boolean isLarge = pieces.hasMore() && !unreadable;
-    sink.start(isLarge);
+    sink.start(own.decoder.events, isLarge);
     Workers others = new Workers();
     for (int i = 1; isLarge && i < threads; i++) {
       Consumer<Events> consumer = sink.newConsumer();
-      others.start("trace-reader-" + i, () -> new Worker().run(false, consumer));
+      others.start("trace-reader-" + i, () -> new Worker().run(consumer));
     }
     try {
-      own.run(true, sink.newConsumer());
+      own.run(sink.newConsumer());
     } finally {
       others.join();
     }
@@ -155,14 +156,18 @@ public final class TraceReader {
     private final EventDecoder decoder =
         new EventDecoder(declared, sources, new Ignored(guesses), true);
     private long number;
+    private boolean decoded;
+    private int lines;
     private @Nullable Format format;
     private @Nullable RuntimeException error;
 
-    void run(boolean hasPiece, Consumer<Events> consumer) {
+    void run(Consumer<Events> consumer) {
       boolean finished = false;
       try {
-        for (boolean more = hasPiece || take(); more; more = take()) {
-          if (finishInTurn(decodePiece())) {
+        while (decoded || take()) {
+          decodePiece();
+          decoded = false;
+          if (finishInTurn()) {
             consumer.accept(decoder.events);
           }
         }
@@ -197,18 +202,21 @@ public final class TraceReader {
       }
     }
 
-    private int decodePiece() {
+    void decodePiece() {
+      if (decoded) {
+        return;
+      }
+      decoded = true;
       decoder.events.size = 0;
       try {
-        return error == null ? decode(format, piece, decoder) : 0;
+        lines = error == null ? decode(format, piece, decoder) : 0;
       } catch (TraceException e) {
         error = e;
-        return 0;
       }
     }
 
     /** Returns false if an earlier piece has failed. */
-    private boolean finishInTurn(int lines) {
+    private boolean finishInTurn() {
       synchronized (turns) {
         while (piecesDone != number && !failed) {
           try {

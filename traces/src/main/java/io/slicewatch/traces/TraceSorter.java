@@ -26,6 +26,8 @@ import java.util.function.LongConsumer;
  * runs to disk and merges them as it plays.
  */
 public final class TraceSorter implements AutoCloseable {
+  private static final long LEAST_COLLECT_AT_BYTES = 512 << 20;
+
   private record Part(Inbox inbox, FileSpill spill) {}
 
   private final Program program;
@@ -34,6 +36,7 @@ public final class TraceSorter implements AutoCloseable {
   private final List<Part> parts = new ArrayList<>();
   private final long partBytes;
   private final AtomicInteger inputs = new AtomicInteger();
+  private long collectAtBytes = LEAST_COLLECT_AT_BYTES;
 
   /** Cuts the positions into {@code count} equal ranges. */
   public TraceSorter(Program program, Sources sources, int count, Resources resources) {
@@ -83,11 +86,25 @@ public final class TraceSorter implements AutoCloseable {
             part.inbox.add(number, 0, batch);
             if (part.inbox.memoryBytes() > partBytes) {
               part.inbox.release(_ -> Engine.BEGINNING, partBytes);
+              collectSpilled();
             }
           }
         }
       }
       router.clear();
+    }
+  }
+
+  /**
+   * What was spilled or played has lived long enough to be in the old generation, which the
+   * collector would sooner grow than sweep. Left to it, the process grows with the file.
+   */
+  private synchronized void collectSpilled() {
+    Runtime runtime = Runtime.getRuntime();
+    if (runtime.totalMemory() - runtime.freeMemory() > collectAtBytes) {
+      System.gc();
+      long liveBytes = runtime.totalMemory() - runtime.freeMemory();
+      collectAtBytes = Math.max(LEAST_COLLECT_AT_BYTES, 2 * liveBytes);
     }
   }
 
@@ -100,11 +117,13 @@ public final class TraceSorter implements AutoCloseable {
     Inbox inbox = parts.get(range).inbox;
     while (inbox.advance(sink, _ -> untilNs)) {
       inbox.release(sink::cutNs, Long.MAX_VALUE);
+      collectSpilled();
       progress.accept(sink.cutNs(0));
     }
     if (inbox.isDamaged()) {
       throw new UncheckedIOException(new IOException("the temporary disk gave back damaged data"));
     }
+    inbox.clear();
   }
 
   @Override

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -33,8 +34,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One check of one trace. It reads and sorts the whole trace first, so a trace with an error gives
  * no verdicts, and then runs an engine for each range of positions, as a cluster's shards do.
+ *
+ * <p>A large trace is cut into more ranges than there are threads. That is no faster, but only the
+ * ranges being run have instances, so a check needs a fraction of the memory that a cluster would.
  */
 public final class TraceCheck {
+  private static final long BYTES_FOR_A_RANGE = 128 << 20;
+  private static final int RANGES_FOR_A_PIPE = 16;
+  private static final int MAX_RANGES = 64;
+
   /**
    * The outcome.
    *
@@ -59,8 +67,9 @@ public final class TraceCheck {
   private final LongAdder eventsAfterEnd = new LongAdder();
   private final LongAdder eventsRead = new LongAdder();
   private final Set<VerdictId> gapReports = ConcurrentHashMap.newKeySet();
-  private final AtomicLongArray permilleByRange;
-  private volatile int rangesStarted;
+  private final AtomicLongArray permilleByRange = new AtomicLongArray(MAX_RANGES);
+  private final AtomicInteger nextRange = new AtomicInteger();
+  private volatile int rangeCount;
   private @Nullable TraceSorter sorter;
 
   /** Prepares a check that stops at {@code untilNs}, or else at the last effective time. */
@@ -71,7 +80,6 @@ public final class TraceCheck {
     this.untilNs = untilNs;
     this.resources = resources;
     this.typeWasSeen = new boolean[program.types().size()];
-    this.permilleByRange = new AtomicLongArray(resources.threads());
   }
 
   /**
@@ -85,7 +93,8 @@ public final class TraceCheck {
         new Declarations(program.types().stream().map(EventType::schema).toList(), options);
     try {
       TraceSummary trace =
-          new TraceReader(input, declared, sources, false).read(resources.threads(), new Sorting());
+          new TraceReader(input, declared, sources, false)
+              .read(resources.threads(), new Sorting(input));
       if (trace.events() > 0) {
         runEngines(requireNonNull(sorter), trace, sink);
       }
@@ -103,25 +112,55 @@ public final class TraceCheck {
     return eventsRead.sum();
   }
 
-  /** How far through the trace's time the engines are, from 0 to 100, or -1 while it is read. */
+  /** How far the engines are, from 0 to 100, or -1 while the trace is being read. */
   public int percentChecked() {
-    long least = rangesStarted == 0 ? -10 : 1000;
-    for (int range = 0; range < rangesStarted; range++) {
-      least = Math.min(least, permilleByRange.get(range));
+    int ranges = rangeCount;
+    long sum = 0;
+    for (int range = 0; range < ranges; range++) {
+      sum += permilleByRange.get(range);
     }
-    return (int) (least / 10);
+    return ranges == 0 ? -1 : (int) (sum / ranges / 10);
   }
 
   private final class Sorting implements TraceReader.Sink {
+    private final TraceInput input;
+
+    Sorting(TraceInput input) {
+      this.input = input;
+    }
+
     @Override
-    public void start(boolean isLarge) {
-      sorter = new TraceSorter(program, sources, isLarge ? resources.threads() : 1, resources);
+    public void start(Events sample, boolean isLarge) {
+      long bytes = input.expectedBytes();
+      long wanted =
+          bytes == 0 ? RANGES_FOR_A_PIPE : Math.min(bytes / BYTES_FOR_A_RANGE, MAX_RANGES);
+      // Each range is one more copy of every broadcast. Let those add a quarter to the work at
+      // most.
+      long affordable = sample.size() / (4 * broadcasts(sample) + 1);
+      int rounds = (int) Math.max(1, Math.min(wanted, affordable) / resources.threads());
+      int ranges = isLarge ? Math.min(rounds * resources.threads(), MAX_RANGES) : 1;
+      sorter = new TraceSorter(program, sources, ranges, resources);
+    }
+
+    private int broadcasts(Events sample) {
+      int count = 0;
+      for (int event = 0; event < sample.size(); event++) {
+        if (sample.type(event) != Events.UNDECLARED) {
+          for (Route route : program.type(sample.type(event)).routes()) {
+            if (route.kind() == Route.Kind.EVERYWHERE) {
+              count++;
+              break;
+            }
+          }
+        }
+      }
+      return count;
     }
 
     @Override
     public Consumer<Events> newConsumer() {
-      TraceSorter.Input input = requireNonNull(sorter).new Input();
-      return events -> route(events, input);
+      TraceSorter.Input own = requireNonNull(sorter).new Input();
+      return events -> route(events, own);
     }
   }
 
@@ -145,14 +184,26 @@ public final class TraceCheck {
   }
 
   private void runEngines(TraceSorter sorted, TraceSummary trace, VerdictSink sink) {
-    rangesStarted = sorted.ranges().size();
+    rangeCount = sorted.ranges().size();
+    Runnable work =
+        () -> {
+          try {
+            for (int range = nextRange.getAndIncrement();
+                range < rangeCount;
+                range = nextRange.getAndIncrement()) {
+              runEngine(sorted, range, trace, sink);
+            }
+          } finally {
+            // After a failure, the other threads start no more.
+            nextRange.set(rangeCount);
+          }
+        };
     Workers others = new Workers();
-    for (int range = 1; range < sorted.ranges().size(); range++) {
-      int own = range;
-      others.start("engine-" + range, () -> runEngine(sorted, own, trace, sink));
+    for (int thread = 1; thread < Math.min(rangeCount, resources.threads()); thread++) {
+      others.start("engine-" + thread, work);
     }
     try {
-      runEngine(sorted, 0, trace, sink);
+      work.run();
     } finally {
       others.join();
     }
