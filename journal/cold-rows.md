@@ -1,0 +1,40 @@
+# Cold rows go to disk by the page
+
+## The problem
+
+Instances that never end must fit a node with memory for a quarter of them, at nearly the usual rate. Events, parents'
+events, timers, checkpoints and moves must all still reach them. At a million new instances a second, whatever one row
+costs to write is paid a million times a second for each copy.
+
+## Options
+
+`cold-rows/Stores.java` writes 17 million rows of 48 bytes, and reads at random from a warm file cache. CPU includes the
+store's background threads. Single runs on a busy machine.
+
+| | Write a row | Read one | A new key |
+|---|---|---|---|
+| RocksDB, a key for each row, Bloom filter | 2,766 ns | 28 µs | 15 µs |
+| RocksDB, a key for each 4 KiB page, in blob files | 84 ns | 9 µs | no read |
+| A plain file of pages | 61 ns | 3 µs | no read |
+
+The first was run with RocksDB's default compaction, straight after loading, and could be tuned. It would still cost
+more than the step itself, and it would need further keys for each row's timer and for each of its parents.
+
+## Decision
+
+Pages. Indexes, lists and timers name a row by a page number, and asking for a cold page's address brings it back. So
+everything that reaches a row reaches a cold one with no code of its own. Far-off timers cost nothing, because only
+pages are in the timer heap. A snapshot reads cold pages without making them resident.
+
+The plain file is a little cheaper. We kept RocksDB for what the file would still need: checksums, giving space back, and
+one folder for many engines. Both are far below the cost of a step.
+
+## What it costs
+
+- The index stays in memory, as the filter that spares new keys a read. With the page table that is about 14 bytes of an
+  instance's 62, so memory can be cut to about a quarter and no further. Past that the node refuses events. A store of
+  rows behind a Bloom filter would go down to about 2 bytes, at 30 times the CPU.
+- A new key whose 32-bit hash is taken reads a page: one in 400 at 10 million rows in a table.
+- One event for an idle row brings back 84 neighbours, which must be written again. Traffic that is spread evenly over
+  more rows than fit runs at the store's speed.
+- A read blocks its shard.
