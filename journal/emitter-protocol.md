@@ -21,6 +21,11 @@ TLS then broke the target on real machines, with 4,000 handshakes on the sender'
 helper threads: 2,000 warm connections went from 3.2 s to 1.0 s, and the sender's share from 2.6 to 0.4 CPU-seconds. The
 process's CPU did not fall. A source keeps its ticket across nodes, which pays only if nodes share ticket keys.
 
+Replacing any connection that had been silent for 4 to 8 s was a mistake. At 40,000 sources on small machines, a starved
+node was handed the same handshakes again and again, which helped to keep it starved. An accepted connection now gets 12
+to 24 s, doubling, and a process has 64 handshakes under way with a node at most. The price: after a short partition a
+source waits for TCP's own retransmission, which can take as long again as the partition did.
+
 A refusal is final and could be lost with its connection, after which the next acknowledgement would pass for acceptance.
 So acknowledgements carry the number refused so far.
 

@@ -92,6 +92,11 @@ final class StallingPlatform implements Platform {
     }
 
     @Override
+    public boolean isEstablished() {
+      return connection.isEstablished();
+    }
+
+    @Override
     public void drained() {
       listener.drained();
     }

@@ -64,6 +64,21 @@ class DeliveryTest {
   }
 
   @Test
+  void aBusyPrimaryIsRarelyReconnectedToButALostConnectionIsReplaced() {
+    host.hostsAccept = true;
+    Emitter emitter = host.connect(Holds.source());
+    host.silent.add(host.lane.primary);
+    hold(emitter, "a").emit();
+    host.run(12_000);
+    assertThat(host.laneConnections).isEqualTo(1);
+    host.run(68_000);
+    assertThat(host.laneConnections).isEqualTo(3);
+    host.silent.clear();
+    host.run(100_000);
+    assertThat(emitter.stats().accepted()).isEqualTo(1);
+  }
+
+  @Test
   void aSilentPrimaryIsLeftWithinTwoSeconds() {
     for (int seed = 0; seed < 200; seed++) {
       VirtualHost rig = new VirtualHost(seed);

@@ -31,6 +31,11 @@ final class VirtualHost implements Platform {
   final Set<String> silent = new HashSet<>();
 
   long hopNs = 200_000;
+  int laneConnections;
+
+  /** Whether even a silent node's host accepts connections, as a busy one's does. */
+  boolean hostsAccept;
+
   long spareBytes = Long.MAX_VALUE;
 
   /** How much faster than the cluster's the host's clock runs. */
@@ -129,6 +134,7 @@ final class VirtualHost implements Platform {
   public Connection connect(String address, int laneId, Listener listener) {
     Link link = new Link(address, lane.new Peer(address, laneId), listener);
     links.add(link);
+    laneConnections += laneId == 0 ? 1 : 0;
     return link;
   }
 
@@ -200,6 +206,11 @@ final class VirtualHost implements Platform {
               arrival.run();
             }
           });
+    }
+
+    @Override
+    public boolean isEstablished() {
+      return hostsAccept;
     }
 
     @Override

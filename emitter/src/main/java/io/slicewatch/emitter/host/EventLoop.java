@@ -26,6 +26,7 @@ final class EventLoop {
   /** Every connection reads into this, and keeps only what is left of an unfinished frame. */
   final ByteBuffer readBuffer = ByteBuffer.allocate(64 << 10);
 
+  final HandshakeGate handshakes = new HandshakeGate();
   final Selector selector;
   private final long startNs = System.nanoTime();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();

@@ -29,6 +29,8 @@ final class TcpConnection implements Platform.Connection {
   private final ByteQueue unsent = new ByteQueue();
   private final ByteQueue encrypted;
   private final ByteQueue received = new ByteQueue();
+  private final boolean takesTurns;
+  private @Nullable Runnable leaveGate;
   private @Nullable Tls tls;
   private @Nullable SelectionKey key;
   private boolean flushDue;
@@ -44,6 +46,7 @@ final class TcpConnection implements Platform.Connection {
     this.loop = loop;
     this.listener = listener;
     this.credentials = credentials;
+    this.takesTurns = credentials != null && lane != Protocol.DIRECTORY;
     this.ticketName =
         lane == Protocol.DIRECTORY ? "directory" : "source-" + System.identityHashCode(listener);
     this.encrypted = credentials == null ? unsent : new ByteQueue();
@@ -54,7 +57,25 @@ final class TcpConnection implements Platform.Connection {
   }
 
   void connect(String address) {
-    loop.afterTask(() -> guarded(() -> lookUp(Destination.parse(address))));
+    Runnable start = () -> loop.afterTask(() -> guarded(() -> lookUp(Destination.parse(address))));
+    if (takesTurns) {
+      leaveGate = () -> loop.handshakes.leave(address, start);
+      loop.handshakes.enter(address, start);
+    } else {
+      start.run();
+    }
+  }
+
+  private void endTurn() {
+    if (leaveGate != null) {
+      leaveGate.run();
+      leaveGate = null;
+    }
+  }
+
+  @Override
+  public boolean isEstablished() {
+    return key != null && key.channel() instanceof SocketChannel channel && channel.isConnected();
   }
 
   private void lookUp(InetSocketAddress name) throws IOException {
@@ -112,6 +133,7 @@ final class TcpConnection implements Platform.Connection {
   @Override
   public void close() {
     closed = true;
+    endTurn();
     if (tls != null) {
       tls.abandon();
     }
@@ -173,6 +195,9 @@ final class TcpConnection implements Platform.Connection {
       do {
         tls.encrypt(unsent, encrypted);
       } while (tls.decrypt(arrived, received));
+      if (tls.hasFinishedHandshake()) {
+        endTurn();
+      }
     }
     deliverFrames();
     if (tls == null ? inputEnded : tls.isClosed() || (inputEnded && !tls.isBusy())) {

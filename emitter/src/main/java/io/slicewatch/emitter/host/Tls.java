@@ -29,6 +29,7 @@ final class Tls {
   private final Runnable resume;
   private final ByteQueue received = new ByteQueue();
   private boolean busy;
+  private boolean finished;
   private volatile boolean abandoned;
   private volatile @Nullable Exception failure;
 
@@ -88,6 +89,10 @@ final class Tls {
     return progress;
   }
 
+  boolean hasFinishedHandshake() {
+    return finished;
+  }
+
   /** Returns whether the node has said that it will send no more. */
   boolean isClosed() {
     return !busy && engine.isInboundDone();
@@ -113,6 +118,7 @@ final class Tls {
 
   private boolean take(SSLEngineResult result, ByteQueue target) {
     target.add(RECORD.flip());
+    finished |= result.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.FINISHED;
     if (result.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NEED_TASK) {
       inBackground(this::runTasks);
     }

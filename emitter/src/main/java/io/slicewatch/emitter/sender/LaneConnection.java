@@ -27,6 +27,15 @@ final class LaneConnection implements Platform.Listener {
   private static final long RECONNECT_AFTER_NS = 4_000_000_000L;
   private static final int EAGER_ATTEMPTS = 20;
 
+  /**
+   * An established connection gets this many times the patience, and twice as much after each time
+   * that it runs out. Its node may only be busy, and a new handshake would make it busier. It
+   * cannot be kept for ever, since a firewall may have forgotten it.
+   */
+  private static final int LEAST_SLOWNESS = 3;
+
+  private static final int MOST_SLOWNESS = 24;
+
   private final Sender sender;
   private final Platform platform;
   private final int lane;
@@ -40,6 +49,7 @@ final class LaneConnection implements Platform.Listener {
   private Platform.@Nullable Connection socket;
   private String address = "";
   private int failedAttempts;
+  private int slownessFactor = LEAST_SLOWNESS;
   private boolean awaitsReply;
   private long awaitingSinceNs;
 
@@ -122,7 +132,9 @@ final class LaneConnection implements Platform.Listener {
       expectReply();
     }
     long silentNs = awaitsReply ? platform.monotonicNs() - awaitingSinceNs : 0;
-    if (silentNs > patienceNs) {
+    boolean established = socket != null && socket.isEstablished();
+    if (silentNs > (established ? patienceNs * slownessFactor : patienceNs)) {
+      slownessFactor = established ? Math.min(2 * slownessFactor, MOST_SLOWNESS) : slownessFactor;
       fail("no answer");
     } else if (silentNs > SUSPECT_AFTER_NS) {
       sender.directory().refresh(address);
@@ -159,6 +171,7 @@ final class LaneConnection implements Platform.Listener {
 
   private void dispatch(Reply reply) {
     if (reply instanceof Reply.Ack ack) {
+      slownessFactor = LEAST_SLOWNESS;
       sender.clusterTime().observe(ack.clock());
       deliver(ack.handle(), session -> session.onAck(ack));
     } else if (reply instanceof Reply.Welcome welcome) {

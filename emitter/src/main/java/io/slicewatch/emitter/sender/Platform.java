@@ -21,6 +21,11 @@ public interface Platform extends Spool.Allocator {
       return false;
     }
 
+    /** Returns whether the node's host is known to have accepted the connection. */
+    default boolean isEstablished() {
+      return false;
+    }
+
     /** Closes the connection. Its listener hears nothing more. */
     void close();
   }
