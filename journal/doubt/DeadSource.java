@@ -23,6 +23,10 @@ public class DeadSource {
         state start { on write if token < last set last = token fail "went down"
                       on write set last = token }
       }
+      rule total per account {
+        var sum: int = 0
+        state start { on hold if sum + amount < 0 fail "negative"  on hold set sum = sum + amount }
+      }
       """;
 
   record Ev(long ns, int type, byte[] fields) {}
@@ -53,7 +57,7 @@ public class DeadSource {
     for (long ns = 0; ns < seconds * S; ns += S / rate) {
       String hold = new UUID(random.nextLong(), random.nextLong()).toString();
       int story = random.nextInt(rate) < 50 ? random.nextInt(5) : -1;
-      String account = story >= 3 ? "c" + ns : "a" + random.nextInt(100_000);
+      String account = story >= 3 ? "c" + ns : "a" + (random.nextInt(10) < 3 ? 0 : random.nextInt(100_000));
       long settleNs = ns + random.nextLong(S / 20, 20 * S);
       out.add(ns, "hold", Map.of("account", account, "hold", hold, "amount", 100L));
       if (story == 3) {
@@ -79,7 +83,7 @@ public class DeadSource {
     return events;
   }
 
-  /** A mishap is none, lost, past, or retired:TYPES or returns:TYPES with + between the types. */
+  /** A mishap is none, lost (one in 1,000), burst (all of one second lost), past, or retired:TYPES or returns:TYPES with + between the types. */
   static List<Verdict> run(RuleSet rules, List<Ev> trace, String mishap, int seconds, List<Verdict> truth) {
     Program program =
         mishap.equals("past")
@@ -109,7 +113,7 @@ public class DeadSource {
       for (; next < trace.size() && trace.get(next).ns <= untilNs; next++) {
         Ev event = trace.get(next);
         int index = block.add(event.type, event.ns, source, next, event.fields, 0);
-        if (mishap.equals("lost") && second >= 60 && next % 1000 == 0) {
+        if ((mishap.equals("lost") && second >= 60 && next % 1000 == 0) || (mishap.equals("burst") && second == 60)) {
           block.markLost(index);
         }
         if (block.isFull()) {
@@ -131,7 +135,7 @@ public class DeadSource {
       System.out.printf("%-24s %6d ns/event %5d MB", mishap, spentNs / count, peakBytes >> 20);
       Set<String> reported = new HashSet<>();
       verdicts.stream().filter(Verdict::isViolation).forEach(v -> reported.add(v.rule().name() + v.binding() + v.timeNs()));
-      for (RuleVersion rule : program.rules()) {
+      for (RuleVersion rule : program.rules().subList(0, 5)) {
         List<Verdict> real = truth.stream().filter(v -> v.rule().name().equals(rule.name()) && v.timeNs() >= T0 + 60 * S).toList();
         List<Verdict> missed = real.stream().filter(v -> !reported.contains(rule.name() + v.binding() + v.timeNs())).toList();
         System.out.printf(" | %s %3.0f%% %s", rule.name().substring(0, 6), 100.0 - 100.0 * missed.size() / real.size(),

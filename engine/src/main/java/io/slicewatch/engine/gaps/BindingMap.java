@@ -2,6 +2,7 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,11 +18,13 @@ final class BindingMap<V> {
   private static final int EXTENSION_BYTES = 160;
 
   private final int[] eventMasks;
+  private final int widestMask;
   private final Map<Binding, V> values = new HashMap<>();
   private final Map<Binding, Set<Binding>> extensions = new HashMap<>();
 
   BindingMap(int[] eventMasks) {
     this.eventMasks = eventMasks;
+    this.widestMask = Arrays.stream(eventMasks).max().orElse(0);
   }
 
   @Nullable V get(Binding binding) {
@@ -61,6 +64,11 @@ final class BindingMap<V> {
 
   private static boolean isPart(int mask, Binding binding) {
     return mask != binding.mask() && RuleShape.inside(mask, binding.mask());
+  }
+
+  boolean hasContaining(Binding event) {
+    return values.containsKey(event)
+        || (event.mask() != widestMask && extensions.containsKey(event));
   }
 
   /** Returns the bindings that contain an event's binding, each after those inside it. */

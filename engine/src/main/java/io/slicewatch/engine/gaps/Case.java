@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * case and no row, and comes out the same in whichever shard it is.
  */
 final class Case {
-  private static final int MAX_DROPS = 3;
 
   /** The moves of the binding's own instance: in the engine's row, and in every world. */
   record Outcome(Move inRow, List<Move> moves) {
@@ -115,11 +114,19 @@ final class Case {
     return true;
   }
 
+  boolean mayBeFrozen() {
+    return possible[possible.length - 1].worlds().stream()
+        .anyMatch(world -> world.isPlain() && world.state() == World.FROZEN);
+  }
+
+  /** Forgets all that dropped events did. */
+  void giveWayToRows() {
+    drops = List.of();
+    Arrays.setAll(possible, level -> base[level].join(possible[level].hidden()));
+  }
+
   void blame(Stretch drop) {
-    if (drops.stream().noneMatch(known -> known.gapId() == drop.gapId())) {
-      drops = new ArrayList<>(drops.subList(0, Math.min(drops.size(), MAX_DROPS - 1)));
-      drops.add(drop);
-    }
+    drops = Drops.with(drops, drop);
   }
 
   /** Once no dropped event is left to blame, what is still uncertain gives way to the rows. */
@@ -127,7 +134,7 @@ final class Case {
     if (drops.isEmpty()) {
       return;
     }
-    drops = drops.stream().filter(drop -> gapId != Gap.ALL && drop.gapId() != gapId).toList();
+    drops = Drops.without(drops, gapId);
     for (int level = 0; level < possible.length && drops.isEmpty(); level++) {
       if (!possible[level].keeping(_ -> false).isExact()) {
         possible[level] = base[level].join(possible[level].hidden());

@@ -105,6 +105,10 @@ final class CaseTable {
     }
   }
 
+  boolean hasContaining(Binding event) {
+    return slots.hasContaining(event);
+  }
+
   List<Binding> containing(Binding event) {
     return slots.containing(event);
   }

@@ -28,6 +28,8 @@ final class Cases {
   final Timeline timeline = new Timeline();
   final Presumption presumption = new Presumption(timeline);
   final CaseTable table;
+  final Abandoned abandoned;
+
   private final Instances rows;
   private final Room.Account account;
   private RuleShape shape;
@@ -36,6 +38,7 @@ final class Cases {
     this.shape = shape;
     this.rows = rows;
     this.account = account;
+    this.abandoned = new Abandoned(account);
     this.table = new CaseTable(shape.masks, account);
   }
 
@@ -142,11 +145,31 @@ final class Cases {
     return inferred;
   }
 
+  /** Whether an event matches any stored case, or may create a binding under one. */
+  boolean concernEvent(Binding event) {
+    return table.size() > 0 && (table.hasContaining(event) || isUnderCase(event));
+  }
+
   /** Stores a case after an event at a time, unless it could be worked out again. */
   void keep(Case doubt, long timeNs) {
+    abandonIfHopeless(doubt);
     doubt.touchedNs = timeNs;
     doubt.reviewNs = Value.later(timeNs, GRACE_NS);
     review(doubt, timeNs);
+  }
+
+  /**
+   * An instance that a dropped event may have frozen can never be certain again, so stepping it
+   * would be wasted. That is the fate of a running total, the busiest kind of slice, after one
+   * drop.
+   */
+  private void abandonIfHopeless(Case doubt) {
+    if (shape.masks.length == 1
+        && !doubt.drops.isEmpty()
+        && ((doubt.reported && doubt.mayBeFrozen()) || abandoned.has(doubt.binding))) {
+      abandoned.add(doubt.binding, doubt.drops);
+      doubt.giveWayToRows();
+    }
   }
 
   /** Stores or forgets a case that has been brought to this time. */

@@ -3,6 +3,7 @@ package io.slicewatch.engine.gaps;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -12,7 +13,26 @@ import java.util.List;
 final class Drops {
   private static final long SECOND_NS = 1_000_000_000;
 
+  private static final int MAX_BLAMED = 3;
+
   private Drops() {}
+
+  /** Adds a drop to those that a doubt rests on, of which the first few and the latest are kept. */
+  static List<Stretch> with(List<Stretch> drops, Stretch drop) {
+    for (Stretch known : drops) {
+      if (known.gapId() == drop.gapId()) {
+        return drops;
+      }
+    }
+    List<Stretch> more = new ArrayList<>(drops.subList(0, Math.min(drops.size(), MAX_BLAMED - 1)));
+    more.add(drop);
+    return more;
+  }
+
+  /** Takes out the drops of one gap, or of {@link Gap#ALL}. */
+  static List<Stretch> without(List<Stretch> drops, long gapId) {
+    return drops.stream().filter(drop -> gapId != Gap.ALL && drop.gapId() != gapId).toList();
+  }
 
   /** The instant of one lost or late event. */
   static Stretch of(Occasion.Event event) {

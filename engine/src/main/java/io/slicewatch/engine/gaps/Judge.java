@@ -84,9 +84,10 @@ final class Judge implements Case.TimerListener {
     moves.removeIf(move -> !move.to().isPlain());
     moves.add(outcome.inRow());
     moves.removeIf(move -> !matters(move, event.route().trigger()));
-    if (moves.isEmpty()) {
+    if (moves.isEmpty() && !cases.abandoned.has(doubt.binding)) {
       return;
     }
+    moves.add(Move.staying(cases.shape().fresh));
     doubt.reported = true;
     if (event.route().isReader() || owns(doubt.binding)) {
       Instance row = cases.rowOf(doubt.binding);
@@ -148,7 +149,13 @@ final class Judge implements Case.TimerListener {
     heldBack.release().forEach(violation -> sink.accept(decidedAt(violation, nowNs)));
   }
 
-  private void carryOut(Decision decision, Binding binding, Verdict draft) {
+  private void carryOut(Decision decided, Binding binding, Verdict draft) {
+    Decision decision = decided;
+    if (cases.abandoned.has(binding)) {
+      Ruling doubtful =
+          new Ruling(Ruling.Kind.DOUBTFUL, decided.ruling.move(), decided.ruling.message(), null);
+      decision = new Decision(doubtful, cases.abandoned.drops(binding), true);
+    }
     Ruling ruling = decision.ruling;
     Verdict violation = reworded(draft, ruling.message());
     if (ruling.kind() == Ruling.Kind.VIOLATION) {

@@ -207,6 +207,11 @@ final class Reckoner {
     }
     FieldType type = left.type() == FieldType.INT ? right.type() : FieldType.DECIMAL;
     boolean multiplies = operator == Operator.MULTIPLY;
+    if (!multiplies && type == FieldType.INT && isModest(a) && isModest(b)) {
+      return operator == Operator.ADD
+          ? Value.between(a.low() + b.low(), a.high() + b.high())
+          : Value.between(a.low() - b.high(), a.high() - b.low());
+    }
     BigInteger[] x = ends(a, !multiplies && isScaled(left, right));
     BigInteger[] y = ends(b, !multiplies && isScaled(right, left));
     if (!multiplies) {
@@ -230,6 +235,11 @@ final class Reckoner {
     return hasExtraPlaces && low.equals(high)
         ? null
         : fit(low.divide(MILLION), high.divide(MILLION), type);
+  }
+
+  /** Whether a range is too near zero for a sum of two such to overflow. */
+  private static boolean isModest(Value value) {
+    return value.low() > Long.MIN_VALUE / 2 && value.high() < Long.MAX_VALUE / 2;
   }
 
   private static BigInteger[] ends(Value value, boolean toMillionths) {

@@ -64,6 +64,9 @@ public final class Rehearsal {
     }
     Cases cases = doubted.get();
     cases = cases == null ? rowsAlone : cases;
+    if (cases.abandoned.has(binding)) {
+      return null;
+    }
     Instance row = rowsAlone.rowOf(binding);
     List<Evidence> evidence = new ArrayList<>(row == null ? List.of() : row.evidence());
     Timeline timeline = withGaps(cases.timeline, overdue);

@@ -14,7 +14,6 @@ import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +53,9 @@ final class Tracker {
 
   int interest() {
     if (presumption.isExact()) {
-      return cases.table.size() == 0 && !judge.isWaiting() ? GapHooks.IDLE : GapHooks.EVENTS;
+      return cases.table.size() == 0 && cases.abandoned.isEmpty() && !judge.isWaiting()
+          ? GapHooks.IDLE
+          : GapHooks.EVENTS;
     }
     return presumption.isBlurred() && timeline.hasOpenGap() ? GapHooks.EVENTS : GapHooks.TIMERS;
   }
@@ -102,11 +103,17 @@ final class Tracker {
         unjudged = event;
       }
     } else if (followsAll || cases.table.size() > 0) {
-      Collection<Case> matched = cases.matching(event.binding(), timeNs, followsAll, judge);
-      Step step = matched.isEmpty() ? null : event.step(cases.shape());
-      for (Case doubt : matched) {
-        judge.stepped(doubt, doubt.take(Objects.requireNonNull(step), true), event);
-        cases.keep(doubt, timeNs);
+      write(event, followsAll);
+    }
+  }
+
+  private void write(Occasion.Event event, boolean followsAll) {
+    Binding binding = event.binding();
+    if (followsAll || cases.concernEvent(binding)) {
+      Step step = event.step(cases.shape());
+      for (Case doubt : cases.matching(binding, event.timeNs(), followsAll, judge)) {
+        judge.stepped(doubt, doubt.take(step, true), event);
+        cases.keep(doubt, event.timeNs());
       }
     }
   }
@@ -217,7 +224,9 @@ final class Tracker {
     if (event.route().isReader()) {
       return;
     }
-    if (!forCases.is(Room.Pressure.FULL) || cases.concern(doubt.binding)) {
+    if (!forCases.is(Room.Pressure.FULL)
+        || cases.concern(doubt.binding)
+        || cases.abandoned.has(doubt.binding)) {
       cases.keep(doubt, timeNs);
       return;
     }
@@ -278,6 +287,7 @@ final class Tracker {
     List<Cause> before = timeline.coverage();
     judge.heldBack.expire(atNs);
     timeline.dismiss(gapId, atNs);
+    cases.abandoned.dismiss(gapId);
     cases.sweep(atNs, judge, doubt -> doubt.dismiss(gapId));
     gapsShrank(before, atNs);
   }
@@ -311,6 +321,7 @@ final class Tracker {
     timeline.write(out);
     presumption.write(out);
     cases.table.write(out, isWanted);
+    cases.abandoned.write(out, isWanted);
     judge.heldBack.write(out, isWanted);
   }
 
@@ -318,6 +329,7 @@ final class Tracker {
     timeline.read(in, cases.shape());
     presumption.read(in);
     cases.table.read(in, isWanted);
+    cases.abandoned.read(in, isWanted);
     judge.heldBack.read(in, isWanted);
   }
 }
