@@ -76,6 +76,9 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
 
   private void data(DataFrame frame, byte[] bytes) {
     Source source = source(frame.handle());
+    if (source.phase == Note.Phase.RETIRED) {
+      throw new WireException("a retired source must say hello again");
+    }
     long nowNs = lane.nowNs();
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();

@@ -15,6 +15,7 @@ final class DiskWatch {
   /** The end of the log at each of the latest ticks. */
   private final long[] ends = new long[FAR_BEHIND_TICKS];
 
+  private int limit = SCORE_LIMIT;
   private int oldest;
   private int backupSyncTicks;
   private int primaryScore;
@@ -24,7 +25,8 @@ final class DiskWatch {
     backupSyncTicks = syncTicks;
   }
 
-  void tick(OpenCopy primary, long backupSynced) {
+  void tick(OpenCopy primary, long backupSynced, int patience) {
+    limit = SCORE_LIMIT * patience;
     long endThen = ends[oldest];
     ends[oldest] = primary.tail().end();
     oldest = (oldest + 1) % ends.length;
@@ -34,18 +36,18 @@ final class DiskWatch {
   }
 
   boolean primaryIsSlow() {
-    return primaryScore >= SCORE_LIMIT;
+    return primaryScore >= limit;
   }
 
   boolean backupIsSlow() {
-    return backupScore >= SCORE_LIMIT;
+    return backupScore >= limit;
   }
 
   private static boolean isSlow(int syncTicks, int otherSyncTicks) {
     return syncTicks >= SLOW_SYNC_TICKS && syncTicks > 3L * otherSyncTicks;
   }
 
-  private static int score(int score, boolean slow) {
-    return Math.clamp(score + (slow ? 1 : -1), 0, SCORE_LIMIT + 1);
+  private int score(int score, boolean slow) {
+    return Math.clamp(score + (slow ? 1 : -1), 0, limit + 1);
   }
 }

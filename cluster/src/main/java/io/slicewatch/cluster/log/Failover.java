@@ -78,6 +78,11 @@ final class Failover {
     return head;
   }
 
+  /** Whether a segment is one of this node's attempts, and not the other copy's. */
+  boolean prepared(long nextEpoch) {
+    return attempts.containsKey(nextEpoch);
+  }
+
   /** Whether entries that the next head needs cannot be read from either copy. */
   boolean isStuck() {
     return stuck;

@@ -50,11 +50,11 @@ final class Handover {
     return reason == Reason.SILENCE;
   }
 
-  void tick(boolean cold) {
+  void tick() {
     List<Integer> candidates = site.chain().candidates();
     List<Integer> wanted = candidates.subList(0, Math.min(2, candidates.size()));
     misplacedTicks = wanted.equals(site.chain().open().holders()) ? 0 : misplacedTicks + 1;
-    if (replica.watch().suspects(cold)) {
+    if (replica.watch().suspects()) {
       look(Reason.SILENCE, Wish.anyOf(PairSearch.preference(site, site.peer())));
     } else if (replica instanceof Primary primary && leavesBadDisk(primary)) {
       return;
@@ -75,7 +75,7 @@ final class Handover {
   /** The pair to hand over to now, if any. */
   Optional<List<Integer>> decided() {
     Optional<List<Integer>> pair = search == null ? Optional.empty() : search.found();
-    if (reason == Reason.SILENCE && !replica.watch().suspects(false)) {
+    if (reason == Reason.SILENCE && !replica.watch().suspects()) {
       return Optional.empty();
     }
     pair.ifPresent(nodes ->
@@ -116,6 +116,7 @@ final class Handover {
   private void look(Reason why, Wish wish) {
     if (search == null || reason != why || !search.wish().equals(wish)) {
       search = new PairSearch(site, wish);
+      search.trustOwnDisk();
     }
     reason = why;
     search.tick();

@@ -45,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogActor implements Actor {
   private static final long SWEEP_NS = SECONDS.toNanos(1);
-  private static final long COLD_NS = SECONDS.toNanos(5);
 
   /** One that is forgotten and still wins is treated as after a restart. */
   private static final int MAX_PREPARED = 8;
@@ -59,13 +58,16 @@ public final class LogActor implements Actor {
   private final LogSite site;
   private final LogReader reader;
   private final Auditor auditor;
-  private final long startNs;
   private final LinkedHashMap<Long, OpenCopy> prepared = new LinkedHashMap<>();
   private final List<Runnable> waitingProbes = new ArrayList<>();
   private long epoch = -1;
   private int foundingTicks;
   private Context.@Nullable Timer ticker;
   private @Nullable Replica replica;
+
+  /** Also while it is fenced, and so no longer the replica. */
+  private @Nullable Primary primary;
+
   private @Nullable Handover handover;
   private @Nullable Restart restart;
   private @Nullable Failover failover;
@@ -83,7 +85,6 @@ public final class LogActor implements Actor {
     this.site = new LogSite(context, map, logId, owners);
     this.reader = new LogReader(site);
     this.auditor = new Auditor(site, reader, this::committedEnd);
-    this.startNs = context.monotonicNs();
   }
 
   @Override
@@ -114,6 +115,7 @@ public final class LogActor implements Actor {
 
   @Override
   public void stop() {
+    resign();
     leaveSegment();
     site.folder().close();
   }
@@ -146,7 +148,7 @@ public final class LogActor implements Actor {
   }
 
   private void tellOwner(Address from, Message message) {
-    if (replica instanceof Primary primary) {
+    if (primary != null) {
       primary.owner().receive(from, message);
     }
   }
@@ -201,9 +203,16 @@ public final class LogActor implements Actor {
   private void followChain() {
     Segment open = site.chain().open();
     if (open.epoch() != epoch) {
+      OpenCopy copy = prepared.get(open.epoch());
+      boolean leads = copy != null && open.holders().getFirst() == site.node();
+      if (!leads || failover == null || !failover.prepared(open.epoch())) {
+        resign();
+      }
+      if (epoch > Segment.FOUNDING) {
+        site.unrest().changed();
+      }
       leaveSegment();
       epoch = open.epoch();
-      OpenCopy copy = prepared.get(epoch);
       prepared.keySet().removeIf(other -> Segment.generation(other) <= site.generation());
       if (epoch == Segment.FOUNDING || open.holders().contains(site.node())) {
         enterSegment(copy);
@@ -221,13 +230,25 @@ public final class LogActor implements Actor {
       restart = new Restart(site, this::tick);
     } else {
       auditor.wrote(epoch);
-      boolean leads = copy.segment().holders().getFirst() == site.node();
-      replica = leads ? new Primary(site, reader, copy) : new Backup(site, copy);
+      replica =
+          copy.segment().holders().getFirst() == site.node() ? lead(copy) : new Backup(site, copy);
       handover = new Handover(site, replica);
-      if (replica instanceof Primary primary) {
-        primary.lead();
-      }
     }
+  }
+
+  private Primary lead(OpenCopy copy) {
+    if (primary == null) {
+      primary = new Primary(site, reader, copy);
+      primary.lead();
+    } else {
+      primary.resume(copy);
+    }
+    return primary;
+  }
+
+  private void resign() {
+    Optional.ofNullable(primary).ifPresent(Primary::stop);
+    primary = null;
   }
 
   private void leaveSegment() {
@@ -244,7 +265,7 @@ public final class LogActor implements Actor {
   private void tick() {
     if (replica != null && handover != null) {
       replica.tick();
-      handover.tick(context.monotonicNs() - startNs < COLD_NS);
+      handover.tick();
       handOverIfDecided();
     } else if (failover != null) {
       failover.tick();

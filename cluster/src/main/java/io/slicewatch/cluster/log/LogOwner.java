@@ -6,8 +6,9 @@ import io.slicewatch.cluster.runtime.Message;
 
 /**
  * The state machine on top of a log. It lives inside the log's actor on the primary, and a new one
- * is made for each term as primary: {@link #restore}, {@link #apply} up to the end of the log,
- * {@link #lead}, then more entries and messages, and last {@link #resign}.
+ * is made for each term as primary, which outlasts a change of backup: {@link #restore}, {@link
+ * #apply} up to the end of the log, {@link #lead}, then more entries and messages, and last {@link
+ * #resign}.
  */
 public interface LogOwner {
   /** Starts from a saved {@link #head}. Not called if the log is replayed from its first entry. */

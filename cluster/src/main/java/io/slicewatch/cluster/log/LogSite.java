@@ -15,6 +15,7 @@ final class LogSite {
   private final Context context;
   private final LogFolder folder;
   private final Function<ClusterMap, LogOwner> owners;
+  private final Unrest unrest;
   private ClusterMap map;
   private LogChain chain;
 
@@ -22,6 +23,7 @@ final class LogSite {
     this.context = context;
     this.folder = new LogFolder(context.disk(), log);
     this.owners = owners;
+    this.unrest = new Unrest(context);
     this.map = map;
     this.chain = map.log(log);
   }
@@ -32,6 +34,10 @@ final class LogSite {
 
   LogFolder folder() {
     return folder;
+  }
+
+  Unrest unrest() {
+    return unrest;
   }
 
   ClusterMap map() {

@@ -69,6 +69,11 @@ final class PairSearch {
     return member != null && member.available();
   }
 
+  /** A copy that has been syncing needs no probe, and a slow one must not cost it its place. */
+  void trustOwnDisk() {
+    able.add(site.node());
+  }
+
   Wish wish() {
     return wish;
   }

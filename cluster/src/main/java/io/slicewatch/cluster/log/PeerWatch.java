@@ -20,13 +20,13 @@ final class PeerWatch {
 
   private static final int KNOCK_TICKS = 2;
   private static final int DEAF_TICKS = 4;
-  private static final int SUSPECT_TICKS = 7;
-  private static final int BUSY_TICKS = 30;
+  private static final long SUSPECT_TICKS = 7;
+  private static final long BUSY_TICKS = 30;
 
   private final LogSite site;
   private long silentTicks;
   private long troubledTicks;
-  private long ticksSinceAgent = BUSY_TICKS;
+  private long ticksSinceAgent = Integer.MAX_VALUE;
   private boolean peerHears = true;
 
   PeerWatch(LogSite site) {
@@ -63,9 +63,10 @@ final class PeerWatch {
     return silentTicks < DEAF_TICKS;
   }
 
-  /** A cold process stalls while it loads classes, so its peers get twice as long at first. */
-  boolean suspects(boolean cold) {
-    int limit = cold ? 2 * SUSPECT_TICKS : SUSPECT_TICKS;
-    return troubledTicks > BUSY_TICKS || Math.min(troubledTicks, ticksSinceAgent) > limit;
+  boolean suspects() {
+    return troubledTicks > SUSPECT_TICKS
+        && (troubledTicks > BUSY_TICKS * site.unrest().patienceWithLoad()
+            || Math.min(troubledTicks, ticksSinceAgent)
+                > SUSPECT_TICKS * site.unrest().patienceWithSilence());
   }
 }

@@ -9,7 +9,12 @@ import io.slicewatch.cluster.log.LogMessage.Synced;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Runs the log's owner, writes its entries to both copies, and commits what both have synced. */
+/**
+ * Runs the log's owner, writes its entries to both copies, and commits what both have synced.
+ *
+ * <p>A fence only suspends it. If this node then opens the next segment as its primary, the same
+ * owner goes on, so a lane that loses its backup keeps its connections.
+ */
 final class Primary implements Replica, Log {
   /** A failover replays at most about this much. */
   private static final long HEAD_EVERY_BYTES = 16 << 20;
@@ -19,13 +24,14 @@ final class Primary implements Replica, Log {
 
   private final LogSite site;
   private final LogReader reader;
-  private final OpenCopy copy;
-  private final Tail tail;
-  private final long epoch;
-  private final int backup;
   private final LogOwner owner;
-  private final PeerWatch watch;
-  private final DiskWatch disks = new DiskWatch();
+  private OpenCopy copy;
+  private Tail tail;
+  private long epoch;
+  private int backup;
+  private PeerWatch watch;
+  private DiskWatch disks;
+  private boolean fenced;
   private long backupSynced;
   private long backupFreeBytes = Long.MAX_VALUE;
   private long bytesSinceHead;
@@ -34,21 +40,40 @@ final class Primary implements Replica, Log {
 
   Primary(LogSite site, LogReader reader, OpenCopy copy) {
     this.site = site;
-    this.watch = new PeerWatch(site);
     this.reader = reader;
-    this.copy = copy;
-    this.tail = copy.tail();
-    this.epoch = copy.segment().epoch();
-    this.backup = site.peer();
     this.owner = site.newOwner(copy.head());
-    this.backupSynced = tail.end();
+    writeTo(copy);
   }
 
   /** The segment was opened only after both copies had synced its start. */
   void lead() {
     applyUpTo(tail.end());
-    copy.onSynced(this::commit);
     owner.lead(this);
+  }
+
+  /** Goes on in a segment that starts where this primary was fenced. */
+  void resume(OpenCopy next) {
+    if (next.tail().end() != tail.committed()) {
+      throw new IllegalStateException(next.segment() + " does not start at " + tail.committed());
+    }
+    List<byte[]> uncommitted = tail.entries();
+    copy.onSynced(() -> {});
+    writeTo(next);
+    uncommitted.forEach(this::append);
+  }
+
+  private void writeTo(OpenCopy next) {
+    copy = next;
+    tail = next.tail();
+    epoch = next.segment().epoch();
+    backup = site.peer();
+    watch = new PeerWatch(site);
+    disks = new DiskWatch();
+    fenced = false;
+    backupSynced = tail.end();
+    backupFreeBytes = Long.MAX_VALUE;
+    bytesSinceHead = 0;
+    next.onSynced(this::commit);
   }
 
   LogOwner owner() {
@@ -69,8 +94,12 @@ final class Primary implements Replica, Log {
       throw new IllegalStateException("an owner appended after it had resigned");
     }
     long offset = tail.end();
-    site.send(backup, new Append(epoch, offset, tail.committed(), entry));
-    copy.append(entry);
+    if (fenced) {
+      tail.add(entry);
+    } else {
+      site.send(backup, new Append(epoch, offset, tail.committed(), entry));
+      copy.append(entry);
+    }
     return offset;
   }
 
@@ -127,7 +156,7 @@ final class Primary implements Replica, Log {
     ticksSinceResend = Math.min(ticksSinceResend + 1, RESEND_EVERY_TICKS);
     watch.tick();
     copy.tick();
-    disks.tick(copy, backupSynced);
+    disks.tick(copy, backupSynced, site.unrest().patienceWithDisks());
     site.send(backup, new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
   }
 
@@ -141,11 +170,11 @@ final class Primary implements Replica, Log {
     return watch;
   }
 
-  /** Only the primary knows that nobody was told of the uncommitted entries, so it drops them. */
+  /** Only the primary knows that nobody was told of the uncommitted entries, so they can wait. */
   @Override
   public Remains fence() {
     Head head = new Head(tail.committed(), owner.head());
-    stop();
+    fenced = true;
     return new Remains(head, new Tail(head.offset()));
   }
 
@@ -158,6 +187,9 @@ final class Primary implements Replica, Log {
   }
 
   private void commit() {
+    if (fenced) {
+      return;
+    }
     applyUpTo(Math.min(copy.synced(), backupSynced));
     if (leading && headIsDue()) {
       Head head = new Head(tail.committed(), owner.head());

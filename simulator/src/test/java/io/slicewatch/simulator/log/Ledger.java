@@ -24,6 +24,12 @@ final class Ledger {
   private final List<byte[]> entries = new ArrayList<>();
   private final List<Long> hashes = new ArrayList<>(List.of(0L));
   private @Nullable Log leading;
+  private int terms;
+
+  /** How many owners have led. */
+  int terms() {
+    return terms;
+  }
 
   int size() {
     return entries.size();
@@ -92,6 +98,7 @@ final class Ledger {
     @Override
     public void lead(Log log) {
       own = log;
+      terms++;
       ticker =
           context.every(
               MILLISECONDS.toNanos(20),

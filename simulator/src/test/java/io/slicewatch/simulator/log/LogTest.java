@@ -66,12 +66,23 @@ class LogTest {
 
   @Test
   void aCopyWhoseNodeStillAnswersGetsLongerButNotForEver() {
+    rig.run(60_000);
     Address busy = Address.log(rig.backup().id(), 0);
     rig.world.network().setFilter((from, _, _) -> from.equals(busy));
     rig.run(2_500);
     assertThat(rig.generation()).isEqualTo(1);
     rig.run(1_000);
     assertThat(rig.chain().open().holders()).doesNotContain(busy.node());
+    assertCommits();
+  }
+
+  @Test
+  void theOwnerOutlastsItsBackup() {
+    int terms = ledger.terms();
+    rig.backup().losePower();
+    rig.run(1_500);
+    assertThat(rig.generation()).isEqualTo(2);
+    assertThat(ledger.terms()).isEqualTo(terms);
     assertCommits();
   }
 
