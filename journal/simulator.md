@@ -1,0 +1,87 @@
+# The simulator, and whether it has teeth
+
+## The problem
+
+The faults that matter overlap, and last a millisecond. Real processes meet a few an hour, and cannot
+replay one. So every actor was written against narrow interfaces from the first commit, and
+[the simulator](../docs/simulator.md) binds them to one seed.
+
+## Decisions
+
+**Tenants, so that one run can be both exact and lossy.** Once events may be lost, all that can be
+asked of verdicts is soundness, and a cluster that says "inconclusive" to everything is sound. Three
+sets of event types let sources be abused on one while the others must match the reference one for
+one. That also tests that a gap stays with its types.
+
+**A rule that counts.** Most rules shrug off a repeated event. This one folds every event into a
+total that depends on order, and prints it in a quarter of its steps.
+
+**A subset of faults for each seed,** since with all of them the cluster is mostly down.
+
+**Ambushes.** Half of the faults of nodes wait for a kind of message, with rare kinds as likely as
+common ones. With faults at random times alone, 2,000 seeds found one bug in the cluster. The first
+3,000 with ambushes, and with more faults in each, found four more. The two changes were made together,
+so the credit is shared.
+
+**Small, cheap runs.** A seed has 2 to 6 nodes, about 2,000 events and 30 faults, and takes about 0.1
+s of CPU. `--nodes 200` works, at about 4 s a seed, and has found nothing more.
+
+## Planted bugs
+
+Each is a patch in [simulator/planted](simulator/planted). `journal/simulator/plant 1500` applies
+them in turn to a scratch copy, and runs seeds from 0 until ten fail.
+
+| Bug | Seeds needed | Failed | First broke |
+|---|---|---|---|
+| A lane answers an emitter before the entry is committed | 1 | 13 of 19 | `CONTRACT_ORDER` |
+| A new primary of the verdict log does not look for repeats in older runs | 1 | 14 of 16 | `SAME_VERDICT_EVERYWHERE` |
+| Lanes are trimmed to the newest checkpoint of any copy | 1 | 13 of 15 | `TRIMMED_BELOW_CHECKPOINTS` |
+| The primary commits what it alone has synced | 1 | 12 of 14 | `SYNCED_ON_TWO_DISKS` |
+| A backup seals at the last entry that it knows to be committed | 9 | 10 of 44 | `CONTRACT_ORDER` |
+| A checkpoint is reported, and the old one removed, with no sync | 11 | 13 of 74 | `PROGRESS` |
+| The backup reports entries as synced as soon as it has them | 11 | 10 of 76 | `SYNCED_ON_TWO_DISKS` |
+| The verdict log confirms a batch before it is committed | 15 | 10 of 90 | `CONTRACT_ORDER` |
+| A restarted copy seals the segment without asking the other | 20 | 10 of 103 | `RESTARTED_NODE_VOUCHES_FOR_NOTHING` |
+| Two restarted copies wait for each other, but either may then seal | 20 | 10 of 165 | `RESTARTED_NODE_VOUCHES_FOR_NOTHING` |
+| The controller takes a seal whichever segment is open | 38 | 11 of 102 | `PROGRESS` |
+| A backup that is failing over goes on syncing for the old primary | 74 | 10 of 245 | `RESTARTED_NODE_VOUCHES_FOR_NOTHING` |
+| A node that is asked for a copy of a segment says that it has one | 102 | 10 of 357 | `SYNCED_ON_TWO_DISKS` |
+| Entries are read without their checksum | 186 | 10 of 842 | `NO_CRASH` |
+| A checkpoint leaves out the verdicts that are not yet published | 259 | 5 of 1,500 | `CONTRACT_ORDER` |
+| Any majority of voters restarts the controller, whatever their disks | 291 | 8 of 1,500 | `RESTARTED_NODE_VOUCHES_FOR_NOTHING` |
+| A lane takes again the part of a frame that it already has | not found | 0 of 1,500 |  |
+| The open segment is trimmed past the head that a failover replays from | not found | 0 of 1,500 |  |
+
+The two that were not found show where it is blind. A frame that *partly* repeats needs an old
+connection to be overtaken by a new one, which the fake network never does. And in small runs heads
+are saved at the same offsets at which files end, so trimming cannot pass one.
+
+## Real bugs
+
+| Invariant | Bug | Seeds that found it |
+|---|---|---|
+| `NO_CRASH` | A lane appended after it had resigned | 2 of 2,000 |
+| `PROGRESS` | After a long outage the frontier caught up at only ten times real time, so a cluster that was stopped for a day accepted nothing for hours | 4 of 3,000, and a scripted test |
+| `RESTARTED_NODE_VOUCHES_FOR_NOTHING` | After an operator's override, the controller lacked a seal that it had committed | 1 of 3,000 |
+| `PROGRESS` | The controller found no leader after a voter had been wiped three times | 1 of 3,000 |
+| `BOUNDED` | A write in flight brought back a deleted folder | 3 of 6,000 |
+| `NO_FALSE_VIOLATION` | A spool from before a reboot promised times past its lost events, so its gap began too late | 2 of 1,500 |
+| `SYNCED_ON_TWO_DISKS` | A copy that was only in the page cache was reported as made | 1 of 2,000 |
+| `PROGRESS` | A source that was retired while still connected was ignored for ever | 2 of 10,000 |
+| `PROGRESS` | A log waited for a lost node without saying so | 1 of 10,000 |
+
+## Where the simulator was wrong
+
+- It ordered ties between two incarnations of a source by emission. The engine orders them by
+  incarnation, since they are two sources. One seed in 10,000 had such a tie.
+- It gave the subscriber two seconds to finish. When most clocks are a day ahead during a total
+  outage, cluster time jumps a day, and a random rule with a looping timer raises 900,000 alerts. It
+  now reads to the end of the log.
+- `LogFaultsTest` read back through the owner that had begun to lead last, which can be a deposed one
+  that has just woken. It now uses the one that committed last.
+
+## What it missed
+
+The worst failure on real machines was a collapse in which handshakes starved the lanes and set off
+one failover after another (see [log.md](log.md)). No seed can find that, because computing takes no
+virtual time.
