@@ -1,0 +1,59 @@
+# Balancing
+
+## The problem
+
+One account can have 30% of the work, rows grow to 200 million, and nodes come and go. Nobody tells the
+cluster any of this. Every move costs a copy of a shard's rows, so a balancer that keeps moving is worse
+than none.
+
+## The design
+
+The balancer is a pure function from the map and smoothed loads to a new map. It knows nothing of keys: a
+shard says where its work halves, which may be inside a key.
+
+We wanted one rule for CPU, memory and connections, because separate rules undo each other. Each node's three
+shares are scaled to a mean of 1, and a move must lower the sum of their squares by a margin. Under a steady
+load that cannot cycle. Everything weighs a little when idle, so an idle cluster is spread by count with no
+second mechanism.
+
+## Compared with the plain ways
+
+[Compare.java](balancing/Compare.java) runs the balancer's test model: 30% of the work on one account, half of
+the cores busy, reports with 20% noise, 3 s to load a copy. Five seeds; the worst node and shard after two
+minutes, and the mean number of decisions.
+
+| Cluster | Version | Busiest node over the mean | Busiest shard, cores | Decisions in 2 minutes | In the next 5 |
+|---|---|---|---|---|---|
+| 6 x 4 cores | As built | 1.14 | 0.54 | 9 | 0 |
+| | [Any move that helps](balancing/no-margin.patch) | 1.12 | 0.54 | 67 | 98 |
+| | [No cut inside a key](balancing/whole-keys.patch) | 1.28 | 1.80 | 6 | 0 |
+| 32 x 1 core | As built | 1.18 | 0.38 | 23 | 2 |
+| | Any move that helps | 1.35 | 0.38 | 165 | 368 |
+| | No cut inside a key | 4.37 | 2.40 | 5 | 1 |
+
+A shard has one thread, so anything over 1.0 cores is a cluster that falls behind for ever.
+
+## What we got wrong
+
+- **Small shards.** We split at 2 million rows, to keep checkpoints short. In a profile at 1M events/s, splitting
+  took 21% of the nodes' CPU while state filled, and snapshots had turned out to be copy-on-write anyway. The
+  limit now follows memory, up to 16 million, and a shard that is heading there is split in its first seconds,
+  while that is cheap.
+- **Many shards at the start.** Two copies a core balance better, but each copy costs a wake-up every turn, and
+  more with many rules. It is one a core.
+- **Lanes are not shards.** They were moved by the same sum with a wider margin. On six real machines that made
+  three needless moves in one run, each a spike in alert latency, as thousands of sources shook hands again. An
+  unused lane now moves freely, by count, and a used one only as a last resort after a minute of calm.
+- **Adding lanes whenever nodes join.** Sources never change lanes, so under load the new ones stood empty, and
+  every rule waited for their slower frontier: the median alert went from 460 to 600 ms.
+- **Halving does not isolate a sequential slice.** It stops when no cut is even, and the slice still shared its
+  thread with 0.16 of a core of neighbours. A slice with half of a hot shard's work is now cut out in one step.
+- **Greedy placement makes fixed pairs.** On four nodes every twin of node 0 was on node 3, which would have served
+  a whole rebuild alone. A node now costs up to 10% more for the twins that it already shares.
+- **One noisy report split a shard** that sat just under the limit. It now takes four seconds over it.
+
+## Known limits
+
+With 128 one-core nodes and two or three copies on each, noise alone carries nodes over 1.2 times the mean. The
+model then still makes some 15 to 30 decisions in the five minutes after the first two. A hot account is halved
+about every 9 s, so one that needs 32 shards takes most of a minute to get them.
