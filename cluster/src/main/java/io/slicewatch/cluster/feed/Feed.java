@@ -53,6 +53,11 @@ public final class Feed {
   /** The tick grows by its own length for this many nodes, which caps the frames of a feed. */
   private static final int NODES_PER_TICK = 300;
 
+  /** It also grows with the rules, since a shard pays for each rule's cold state once a tick. */
+  private static final int RULES_PER_TICK = 700;
+
+  private static final int MOST_TICKS_FOR_RULES = 3;
+
   private final Context context;
   private final NodeServices services;
   private final int lane;
@@ -103,12 +108,15 @@ public final class Feed {
     }
     recent.add(offset, entry);
     if (tick == null) {
-      tick = context.schedule(tickNs() - services.clock().nowNs() % tickNs(), this::tick);
+      long tickNs = tickNs();
+      tick = context.schedule(tickNs - services.clock().nowNs() % tickNs, this::tick);
     }
   }
 
   private long tickNs() {
-    return TICK_NS * (1 + map.members().size() / NODES_PER_TICK);
+    int rules = services.programs().of(map, map.inForce().number()).latest().rules().size();
+    int byRules = Math.min(rules / RULES_PER_TICK, MOST_TICKS_FOR_RULES);
+    return TICK_NS * (1 + Math.max(byRules, map.members().size() / NODES_PER_TICK));
   }
 
   public void receive(Address from, Message message) {
@@ -299,8 +307,9 @@ public final class Feed {
     routersByChange
         .entrySet()
         .removeIf(each -> subscribers.ranges(each.getKey()).size() < each.getValue().rangeCount());
+    long idleNs = IDLE_NS + tickNs();
     for (Subscriber each : subscribers.all()) {
-      if (nowNs - each.sentNs >= IDLE_NS + tickNs()) {
+      if (nowNs - each.sentNs >= idleNs) {
         each.sentNs = nowNs;
         List<Share> share = List.of(new Share(each.copy, each.session, null));
         long offset = each.nextOffset;

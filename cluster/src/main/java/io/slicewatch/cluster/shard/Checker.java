@@ -25,7 +25,7 @@ final class Checker {
   private static final long FULL_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A turn covers no more event time than this, which cuts a storm of timers into pieces. */
-  private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** After a long stop, a turn covers this part of what is left instead. */
   private static final int STEPS_WHEN_FAR = 256;
