@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * kept only to close the socket, and reads and writes go through the loop's shared buffers.
  */
 final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
-  private static final boolean ENABLED = !Boolean.getBoolean("slicewatch.pipeline");
+
   private static final EpollIoOps READING = EpollIoOps.EPOLLIN;
   private static final EpollIoOps WRITING = EpollIoOps.EPOLLOUT;
 
@@ -41,11 +41,6 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
     super(listening, null);
     this.channel = channel;
     this.socket = new Socket(channel.fd().intValue());
-  }
-
-  /** Whether this platform allows it. */
-  static boolean canTakeOver(Channel channel) {
-    return ENABLED && channel instanceof EpollSocketChannel;
   }
 
   /** Takes a channel that is not reading away from its loop, with the bytes read from it so far. */

@@ -7,9 +7,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.slicewatch.server.security.Guard;
@@ -18,7 +18,7 @@ import io.slicewatch.server.security.Token;
 import io.slicewatch.wire.Protocol;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,18 +29,28 @@ import org.jspecify.annotations.Nullable;
 final class FirstBytes extends ChannelInboundHandlerAdapter {
   private static final int TLS_HANDSHAKE = 0x16;
   private static final int MAX_TOKEN_BYTES = 512;
+  private static final int MAX_CLIENT_HELLO_BYTES = 32 << 10;
   private static final long PATIENCE_SECONDS = 30;
   private static final String NEEDS_TLS =
       "{\"error\":\"this node is secured: use https, or pass --credentials\"}\n";
 
   private final Port.Services services;
+  private final IoLoop httpLoop;
+  private final @Nullable Handshakes handshakes;
   private final BooleanSupplier roomForClient;
   private final ByteBuf received = Unpooled.buffer(64);
   private @Nullable Future<?> timeout;
   private @Nullable SslHandler tls;
+  private boolean awaitsHandshake;
   private boolean decided;
 
-  FirstBytes(Port.Services services, BooleanSupplier roomForClient) {
+  FirstBytes(
+      Port.Services services,
+      IoLoop httpLoop,
+      @Nullable Handshakes handshakes,
+      BooleanSupplier roomForClient) {
+    this.httpLoop = httpLoop;
+    this.handshakes = handshakes;
     this.services = services;
     this.roomForClient = roomForClient;
   }
@@ -63,14 +73,17 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     ByteBuf in = (ByteBuf) message;
     received.writeBytes(in);
     in.release();
-    if (decided || received.readableBytes() < Integer.BYTES) {
+    Channel channel = context.channel();
+    if (awaitsHandshake && received.readableBytes() > MAX_CLIENT_HELLO_BYTES) {
+      Sockets.abort(channel);
+    }
+    if (decided || awaitsHandshake || received.readableBytes() < Integer.BYTES) {
       return;
     }
-    Channel channel = context.channel();
     Guard guard = services.guard();
     int magic = received.getInt(received.readerIndex());
     if (guard != null && tls == null) {
-      startTls(channel, guard, magic);
+      requireTls(channel, guard, magic);
     } else if (magic == PeerHello.MAGIC) {
       takePeer(channel, guard);
     } else if (!roomForClient.getAsBoolean()) {
@@ -78,9 +91,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     } else if (magic == Protocol.MAGIC) {
       takeEmitter(channel, guard);
     } else if (magic >>> 24 >= 'A' && magic >>> 24 <= 'Z') {
-      decide();
-      services.http().accept(channel.pipeline());
-      passOn(channel);
+      takeHttp(channel);
     } else {
       if (magic >>> 8 == PeerHello.MAGIC >>> 8) {
         services
@@ -95,14 +106,23 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void startTls(Channel channel, Guard guard, int magic) {
-    if (magic >>> 24 == TLS_HANDSHAKE) {
-      tls = guard.newServerHandler(channel.alloc());
-      tls.setHandshakeTimeout(PATIENCE_SECONDS, SECONDS);
-      channel.pipeline().addFirst(tls);
-      ByteBuf handshake = received.copy();
-      received.clear();
-      channel.pipeline().fireChannelRead(handshake).fireChannelReadComplete();
+  private void startTls(Channel channel, Guard guard) {
+    awaitsHandshake = false;
+    tls = guard.newServerHandler(channel.alloc());
+    tls.setHandshakeTimeout(PATIENCE_SECONDS, SECONDS);
+    channel.pipeline().addFirst(tls);
+    ByteBuf handshake = received.copy();
+    received.clear().capacity(0);
+    channel.pipeline().fireChannelRead(handshake).fireChannelReadComplete();
+  }
+
+  private void requireTls(Channel channel, Guard guard, int magic) {
+    if (magic == PeerHello.BEFORE_TLS) {
+      received.skipBytes(Integer.BYTES);
+      startTls(channel, guard);
+    } else if (magic >>> 24 == TLS_HANDSHAKE) {
+      awaitsHandshake = true;
+      requireNonNull(handshakes).enqueue(channel, () -> startTls(channel, guard));
     } else if (magic == Protocol.MAGIC) {
       refuse(channel, Unpooled.copyInt(Protocol.UNAUTHORIZED));
     } else {
@@ -110,6 +130,16 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       refuse(
           channel,
           Unpooled.copiedBuffer(head + NEEDS_TLS.length() + "\r\n\r\n" + NEEDS_TLS, US_ASCII));
+    }
+  }
+
+  private void takeHttp(Channel channel) {
+    if (httpLoop.inEventLoop()) {
+      decide();
+      services.http().accept(channel.pipeline());
+      passOn(channel);
+    } else {
+      handOver(channel, httpLoop, services.http());
     }
   }
 
@@ -125,7 +155,10 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       if (loop == null) {
         refuse(channel, Unpooled.EMPTY_BUFFER);
       } else {
-        handOver(channel, loop, () -> services.peers().newReader(channel, hello));
+        handOver(
+            channel,
+            loop,
+            pipeline -> pipeline.addLast(services.peers().newReader(channel, hello)));
       }
     }
   }
@@ -154,29 +187,30 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     received.skipBytes(openingBytes);
     if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (tls == null && DirectEmitter.canTakeOver(channel)) {
+    } else if (tls == null && channel instanceof EpollSocketChannel epoll) {
       decide();
       channel.config().setAutoRead(false);
-      DirectEmitter.takeOver((EpollSocketChannel) channel, listening, received);
+      DirectEmitter.takeOver(epoll, listening, received);
     } else {
       Token checked = token;
       handOver(
           channel,
           listening.loop,
-          () -> new PipelineEmitter(channel, listening, checked).newHandler());
+          pipeline ->
+              pipeline.addLast(new PipelineEmitter(channel, listening, checked).newHandler()));
     }
   }
 
-  private void handOver(Channel channel, IoLoop loop, Supplier<ChannelHandler> handler) {
+  private void handOver(Channel channel, IoLoop loop, Consumer<ChannelPipeline> install) {
     decide();
     channel.config().setAutoRead(false);
     Sockets.move(
         channel,
         loop,
         () -> {
-          channel.pipeline().addLast(handler.get());
-          passOn(channel);
+          install.accept(channel.pipeline());
           channel.config().setAutoRead(true);
+          passOn(channel);
         });
   }
 

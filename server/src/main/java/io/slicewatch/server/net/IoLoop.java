@@ -18,6 +18,7 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.slicewatch.server.process.Threads;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IoLoop extends SingleThreadIoEventLoop {
   private static final boolean EPOLL = Epoll.isAvailable();
-  private static final long PACE_NS = Long.getLong("slicewatch.paceMicros", 5000) * 1000;
+  private static final long PACE_NS = 5_000_000;
   private static final long WINDOW_NS = 100_000_000;
   private static final int BUSY_FRAMES_PER_WINDOW = 100;
   private static final long MAX_TASKS_BETWEEN_READS_MS = 10;
@@ -48,9 +49,13 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   private boolean busy;
 
   public IoLoop(String name) {
+    this(Threads.named(name));
+  }
+
+  IoLoop(ThreadFactory thread) {
     super(
         null,
-        Threads.named(name),
+        thread,
         EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),

@@ -18,6 +18,9 @@ record PeerHello(long clusterId, int from, int to, Traffic traffic, String endpo
   /** {@code 0x8A S W} and the version of the peers' protocol. */
   static final int MAGIC = 0x8A535701;
 
+  /** Comes before a peer's TLS handshake, so that this need not queue behind clients'. */
+  static final int BEFORE_TLS = 0x8B535701;
+
   private static final int FIXED_BYTES = Long.BYTES + 2 * Integer.BYTES + 1;
   private static final int MAX_BYTES = 512;
 

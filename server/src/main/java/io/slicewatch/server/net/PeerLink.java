@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -151,6 +152,7 @@ final class PeerLink {
   private void opened(Channel open) {
     Guard guard = peers.guard();
     if (guard != null) {
+      Sockets.write(open, Unpooled.copyInt(PeerHello.BEFORE_TLS));
       open.pipeline().addFirst(guard.newPeerHandler(open.alloc()));
     }
     channel = open;

@@ -14,15 +14,14 @@ import io.slicewatch.server.security.Guard;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's one port, for HTTP, emitters and peers. Its own loops accept connections, run TLS
- * handshakes and serve HTTP, so none of that delays an actor.
+ * A node's one port, for HTTP, emitters and peers. Its own loop accepts connections and serves
+ * HTTP, so none of that delays an actor.
  *
  * <p>Clients may not use the last of the process's file descriptors, which logs and peers need.
  */
@@ -32,30 +31,28 @@ public final class Port implements AutoCloseable {
       Peers peers, Listeners listeners, Consumer<ChannelPipeline> http, @Nullable Guard guard) {}
 
   private static final int BACKLOG = 16_384;
-  private static final int MAX_LOOPS = 8;
 
-  private final List<IoLoop> loops = new ArrayList<>();
+  private final IoLoop loop = new IoLoop("port");
+  private final int cores;
   private final AtomicInteger open = new AtomicInteger();
   private final long maxConnections;
   private final long maxClients;
   private final Channel server;
   private volatile @Nullable Services services;
-  private int accepted;
+  private volatile @Nullable Handshakes handshakes;
 
   /** Binds the port. Connections wait until {@link #serve}. */
   public Port(InetSocketAddress address, int cores) throws IOException {
     long files = Machine.openFileLimit();
     maxConnections = files - Math.min(files / 8, 1000);
     maxClients = files - Math.min(files / 4, 2000);
-    for (int i = 0; i < Math.min(cores, MAX_LOOPS); i++) {
-      loops.add(new IoLoop("port-" + i));
-    }
+    this.cores = cores;
     server = IoLoop.newServerChannel();
     server.config().setAutoRead(false);
     server.config().setOption(ChannelOption.SO_REUSEADDR, true);
     server.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
     server.pipeline().addLast(new Acceptor());
-    var _ = loops.getFirst().register(server).syncUninterruptibly();
+    var _ = loop.register(server).syncUninterruptibly();
     ChannelFuture bound = server.bind(address).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       close();
@@ -70,6 +67,7 @@ public final class Port implements AutoCloseable {
   }
 
   public void serve(Services takers) {
+    handshakes = takers.guard() == null ? null : new Handshakes(cores);
     services = takers;
     server.config().setAutoRead(true);
   }
@@ -86,7 +84,8 @@ public final class Port implements AutoCloseable {
   @Override
   public void close() {
     var _ = server.close().awaitUninterruptibly();
-    loops.forEach(IoLoop::stop);
+    Optional.ofNullable(handshakes).ifPresent(Handshakes::stop);
+    loop.stop();
   }
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
@@ -101,8 +100,10 @@ public final class Port implements AutoCloseable {
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
       channel
           .pipeline()
-          .addLast(new FirstBytes(requireNonNull(services), () -> open.get() <= maxClients));
-      var _ = loops.get(Math.floorMod(accepted++, loops.size())).register(channel);
+          .addLast(
+              new FirstBytes(
+                  requireNonNull(services), loop, handshakes, () -> open.get() <= maxClients));
+      var _ = loop.register(channel);
       Sockets.when(channel.closeFuture(), _ -> open.decrementAndGet());
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadFactory;
 
 /** Makes the node's threads, and measures them. */
 public final class Threads {
-  private static final int BACKGROUND_NICE = 5;
+  private static final int BACKGROUND_NICE = 8;
 
   /** Loaded on first use, because the management classes are slow to start. */
   private static final class Clock {
