@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,6 +151,18 @@ final class Cases {
     return table.size() > 0 && (table.hasContaining(event) || isUnderCase(event));
   }
 
+  /** Whether a binding with no stored case about it is exact, and will stay so without one. */
+  boolean isClean(Binding binding, Supplier<@Nullable Instance> lookUp, long timeNs) {
+    long cleanFromNs = presumption.cleanFromNs(shape, timeNs);
+    if (cleanFromNs > timeNs || binding.mask() != shape.version.fullMask()) {
+      return false;
+    }
+    Instance row = lookUp.get();
+    return row == null
+        || (!row.overflowed()
+            && Presumption.enteredNs(shape, row.state(), row.deadlineNs()) >= cleanFromNs);
+  }
+
   /** Stores a case after an event at a time, unless it could be worked out again. */
   void keep(Case doubt, long timeNs) {
     abandonIfHopeless(doubt);
@@ -189,7 +202,7 @@ final class Cases {
     if (!shape.isScope(doubt.binding.mask()) || (presumption.isExact() && !isUnderCase)) {
       return doubt.agreesWithRows();
     }
-    boolean mayWiden = account.is(Room.Pressure.TIGHT) || presumption.isWaitedOut();
+    boolean mayWiden = account.is(Room.Pressure.TIGHT) || presumption.hasGivenUp();
     if (doubt.row().state() == World.ABSENT) {
       if (mayWiden || timeNs - doubt.touchedNs >= GRACE_NS) {
         return doubt.isWithin(inferred(doubt).possible);

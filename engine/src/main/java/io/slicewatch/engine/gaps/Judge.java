@@ -120,14 +120,14 @@ final class Judge implements Case.TimerListener {
     return awaited.containsKey(id);
   }
 
-  /** Takes a violation from the engine. With no ruling, its binding follows the presumption. */
-  void raised(Binding binding, Verdict violation, boolean owned) {
+  /** Takes a violation from the engine. With no ruling, it is either exact or anyone's guess. */
+  void raised(Binding binding, Verdict violation, boolean owned, boolean isExact) {
     Decision decision = awaited.remove(violation.id());
     if (!owned) {
       return;
     }
     if (decision == null) {
-      boolean isExact = cases.presumption.isExact();
+
       Ruling ruling =
           new Ruling(
               isExact ? Ruling.Kind.VIOLATION : Ruling.Kind.HELD_BACK,

@@ -32,11 +32,22 @@ final class Presumption {
   /** Moments of blurring are rounded up to about 17 ms, so that nearby ones share the work. */
   private static final long GRID_MASK = (1 << 24) - 1;
 
+  /** After giving up, following every step is worth its cost only if doubt ends within this. */
+  private static final long WORTH_FOLLOWING_NS = 3_600_000_000_000L;
+
+  private static final long SECOND_NS = 1_000_000_000;
+
   private final Timeline timeline;
   private long sinceNs = NOT_YET;
   private long blurredNs = NOT_YET;
   private long endNs = Timer.NEVER;
   private boolean lacksRoom;
+  private boolean blindForGood;
+
+  /** From when hidden events alone leave no instance, and when to ask next if that is not known. */
+  private long cleanFromNs = NOT_YET;
+
+  private long askCleanNs = Long.MIN_VALUE;
   private long anythingNs = NOT_YET;
   private Belief[] anything = {};
   private long carriedFromNs = NOT_YET;
@@ -57,7 +68,12 @@ final class Presumption {
 
   /** Whether every binding is presumed to be in any state at all, so that steps teach nothing. */
   boolean isBlindAt(long timeNs) {
-    return isBlurred() && timeNs <= lastBlurNs(timeNs);
+    return staysBlind() || (isBlurred() && timeNs <= lastBlurNs(timeNs));
+  }
+
+  /** Whether that lasts until a notice says otherwise. */
+  boolean staysBlind() {
+    return blindForGood || (isBlurred() && timeline.hasOpenGap());
   }
 
   /** Whether hidden events like these have been allowed for all along. */
@@ -79,19 +95,19 @@ final class Presumption {
     blurredNs = isBlurred() ? Math.max(blurredNs, timeNs) : timeNs;
   }
 
-  /** Blurs because there are too many cases. */
+  /** Blurs because there are too many cases, or too many steps. */
   void giveUpAt(long timeNs) {
     blurAt(timeNs);
     lacksRoom = true;
   }
 
-  /** Whether cases that only narrow the presumption are not worth keeping until it ends. */
-  boolean isWaitedOut() {
-    return lacksRoom && endNs != Timer.NEVER;
+  boolean hasGivenUp() {
+    return lacksRoom;
   }
 
   void becomeExact() {
     lacksRoom = false;
+    blindForGood = false;
     sinceNs = NOT_YET;
     blurredNs = NOT_YET;
     endNs = Timer.NEVER;
@@ -105,6 +121,10 @@ final class Presumption {
 
   /** Works out {@link #endNs} again, after any change to this or to the timeline. */
   void reconsider(RuleShape shape, long nowNs) {
+    cleanFromNs = NOT_YET;
+    askCleanNs = Long.MIN_VALUE;
+    blindForGood |=
+        lacksRoom && (shape.lifetimeNs() > WORTH_FOLLOWING_NS / 2 || canFreeze(shape, nowNs));
     if (isExact()) {
       return;
     }
@@ -112,7 +132,7 @@ final class Presumption {
     long lastNs = extent == null ? Long.MIN_VALUE : extent.untilNs();
     if (!timeline.allows(causeAt(Timer.NEVER))) {
       endNs = nowNs;
-    } else if (lastNs == Timeline.OPEN || canFreeze(shape, nowNs)) {
+    } else if (blindForGood || lastNs == Timeline.OPEN || canFreeze(shape, nowNs)) {
       endNs = Timer.NEVER;
     } else if (isBlurred()) {
       // Unseen instances die within one lifetime, and the rows that met them within another.
@@ -134,6 +154,26 @@ final class Presumption {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns a time from which new instances are exact for their whole lives, and so need no case,
+   * or {@code Long.MAX_VALUE}. This is only a short cut, for flat rules whose instances all expire.
+   */
+  long cleanFromNs(RuleShape shape, long nowNs) {
+    if (cleanFromNs == NOT_YET && nowNs >= askCleanNs) {
+      askCleanNs = Value.later(nowNs, SECOND_NS);
+      Cause extent = timeline.extent();
+      if (!isBlurred()
+          && shape.levels.length == 1
+          && extent != null
+          && extent.untilNs() < nowNs
+          && shape.lifetimeNs() != Timer.NEVER
+          && of(shape, Binding.EMPTY, Case.nothing(shape), nowNs).agreesWithRows()) {
+        cleanFromNs = nowNs;
+      }
+    }
+    return cleanFromNs;
   }
 
   /** Returns the presumed case of a binding with these rows, just before an event at this time. */
@@ -165,8 +205,11 @@ final class Presumption {
         || doubt.hasRowAbove()) {
       return Long.MIN_VALUE;
     }
-    long durationNs = doubt.shape.version.timer(row.state()).durationNs();
-    long deadlineNs = row.deadlineNs().low();
+    return enteredNs(doubt.shape, row.state(), row.deadlineNs().low());
+  }
+
+  static long enteredNs(RuleShape shape, int state, long deadlineNs) {
+    long durationNs = shape.version.timer(state).durationNs();
     return durationNs == 0 || deadlineNs == Timer.NEVER ? Long.MIN_VALUE : deadlineNs - durationNs;
   }
 
@@ -196,7 +239,7 @@ final class Presumption {
   }
 
   private long lastBlurNs(long timeNs) {
-    return Math.max(blurredNs, timeline.lastHiddenNs(timeNs));
+    return blindForGood ? timeNs : Math.max(blurredNs, timeline.lastHiddenNs(timeNs));
   }
 
   /** Every world that any trace could lead to by about this time. */
@@ -226,6 +269,7 @@ final class Presumption {
     out.writeLong(blurredNs);
     out.writeLong(endNs);
     out.writeByte(lacksRoom ? 1 : 0);
+    out.writeByte(blindForGood ? 1 : 0);
   }
 
   /** Takes in what {@link #write} wrote. Where merged engines differ, the wider doubt wins. */
@@ -235,6 +279,7 @@ final class Presumption {
     long otherBlurredNs = in.readLong();
     long otherEndNs = in.readLong();
     lacksRoom |= in.readByte() != 0;
+    blindForGood |= in.readByte() != 0;
     if (otherSinceNs != NOT_YET) {
       doubtFrom(otherSinceNs);
       endNs = wasExact ? otherEndNs : Math.max(endNs, otherEndNs);

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.gaps;
 
 /**
- * The heap that one engine's doubt may take, which its rules share.
+ * The heap and the work that one engine's doubt may take, which its rules share.
  *
  * <p>Running short costs exactness and never soundness. It is also the one thing that can make a
  * verdict depend on how positions are cut: one copy may say inconclusive where another, with more
@@ -24,6 +24,11 @@ final class Room {
     }
   }
 
+  private static final int MAX_STEPS_PER_SECOND = 50_000;
+  private static final int SECOND_BITS = 30;
+
+  private long second;
+  private int steps;
   private long maxBytes;
   private long usedBytes;
   private int accounts;
@@ -38,6 +43,17 @@ final class Room {
 
   long usedBytes() {
     return usedBytes;
+  }
+
+  /**
+   * Counts a step that is reasoned about because of a gap with unknown keys, and tells whether
+   * there are more of those than the engine's thread can afford.
+   */
+  boolean isOverworked(long timeNs) {
+    long now = timeNs >> SECOND_BITS;
+    steps = now == second ? steps + 1 : 1;
+    second = now;
+    return steps > MAX_STEPS_PER_SECOND;
   }
 
   /** What one table takes. */

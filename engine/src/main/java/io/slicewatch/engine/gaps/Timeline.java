@@ -69,6 +69,12 @@ final class Timeline {
     }
   }
 
+  void addIfNew(Stretch stretch, long types) {
+    if (!has(stretch.gapId())) {
+      add(stretch, types);
+    }
+  }
+
   /** The result has an ID of its own, so that dismissing one part does not dismiss the other. */
   private static Entry merge(Entry first, Entry second) {
     Gap one = first.stretch.gap();
@@ -137,10 +143,12 @@ final class Timeline {
     return false;
   }
 
-  /** Whether one gap could have held every event that a cause describes. */
+  /**
+   * Whether one open gap could have held every event that a cause describes. A closed one will not
+   * do, as it may have been widened after cases were carried across it.
+   */
   boolean covers(Cause cause) {
-    return Stream.concat(closed.stream(), openByTypes.values().stream().map(TreeSet::first))
-        .anyMatch(entry -> entry.reach.covers(cause));
+    return openByTypes.values().stream().anyMatch(same -> same.first().reach.covers(cause));
   }
 
   /** Returns the first few gaps that allow a cause, closed ones first. */
@@ -239,9 +247,7 @@ final class Timeline {
   /** Adds what {@link #write} wrote to what is here. */
   void read(ByteReader in, RuleShape shape) {
     for (Stretch stretch : DoubtCodec.readAll(in, DoubtCodec::readStretch)) {
-      if (!has(stretch.gapId())) {
-        add(stretch, shape.writerBits(stretch.gap().types()));
-      }
+      addIfNew(stretch, shape.writerBits(stretch.gap().types()));
     }
     DoubtCodec.readAll(in, DoubtCodec::readCause).stream()
         .filter(window -> !windows.contains(window))

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Tracker {
   final Judge judge;
   final Cases cases;
+  private final Room room;
   private final Room.Account forCases;
   private final Room.Account forHeldBack;
   private final Timeline timeline;
@@ -36,6 +37,7 @@ final class Tracker {
   private Occasion.@Nullable Event unjudged;
 
   Tracker(RuleVersion rule, Instances rows, VerdictSink sink, Room room) {
+    this.room = room;
     this.forCases = room.new Account();
     this.forHeldBack = room.new Account();
     this.cases = new Cases(new RuleShape(rule), rows, forCases);
@@ -57,7 +59,7 @@ final class Tracker {
           ? GapHooks.IDLE
           : GapHooks.EVENTS;
     }
-    return presumption.isBlurred() && timeline.hasOpenGap() ? GapHooks.EVENTS : GapHooks.TIMERS;
+    return presumption.staysBlind() ? GapHooks.EVENTS : GapHooks.TIMERS;
   }
 
   void advanced(long timeNs) {
@@ -92,9 +94,6 @@ final class Tracker {
     long timeNs = event.timeNs();
     pass(timeNs - 1);
     unjudged = null;
-    if (!presumption.isExact() && !presumption.isBlurred() && forCases.is(Room.Pressure.CROWDED)) {
-      giveUp(timeNs);
-    }
     boolean followsAll = !presumption.isExact() && !presumption.isBlindAt(timeNs);
     if (event.route().isReader()) {
       if (cases.table.size() > 0 && cases.concern(event.binding())) {
@@ -108,13 +107,21 @@ final class Tracker {
   }
 
   private void write(Occasion.Event event, boolean followsAll) {
+    long timeNs = event.timeNs();
     Binding binding = event.binding();
-    if (followsAll || cases.concernEvent(binding)) {
-      Step step = event.step(cases.shape());
-      for (Case doubt : cases.matching(binding, event.timeNs(), followsAll, judge)) {
-        judge.stepped(doubt, doubt.take(step, true), event);
-        cases.keep(doubt, event.timeNs());
-      }
+    if (!cases.concernEvent(binding)
+        && (!followsAll || cases.isClean(binding, () -> cases.rowOf(binding), timeNs))) {
+      return;
+    }
+    if (followsAll
+        && !presumption.hasGivenUp()
+        && (room.isOverworked(timeNs) || forCases.is(Room.Pressure.CROWDED))) {
+      giveUp(timeNs);
+    }
+    Step step = event.step(cases.shape());
+    for (Case doubt : cases.matching(binding, timeNs, followsAll, judge)) {
+      judge.stepped(doubt, doubt.take(step, true), event);
+      cases.keep(doubt, timeNs);
     }
   }
 
@@ -127,9 +134,10 @@ final class Tracker {
   void beforeTimer(Instance row) {
     long timeNs = row.deadlineNs();
     pass(timeNs - 1);
-    if (!presumption.isExact()
-        && !presumption.isBlindAt(timeNs)
-        && !cases.table.has(row.binding())) {
+    if (presumption.isExact() || presumption.isBlindAt(timeNs) || cases.table.has(row.binding())) {
+      return;
+    }
+    if (cases.isUnderCase(row.binding()) || !cases.isClean(row.binding(), () -> row, timeNs)) {
       cases.openUnder(row, timeNs);
     }
   }
@@ -148,13 +156,16 @@ final class Tracker {
       read(unjudged);
       unjudged = null;
     }
-    judge.raised(binding, violation, owned);
+    judge.raised(binding, violation, owned, !presumption.isBlindAt(timeNs));
   }
 
   /** Takes an event that was dropped at its place in time, and whose keys are known. */
   void lost(Occasion.Event event, Stretch drop) {
     long timeNs = event.timeNs();
     pass(timeNs - 1);
+    if (shed(event, drop)) {
+      return;
+    }
     Step step = event.step(cases.shape());
     for (Case doubt : touchedBy(event)) {
       Belief[] before = doubt.possible;
@@ -163,7 +174,7 @@ final class Tracker {
       if (!doubt.isWithin(before) || !doubt.agreesWithRows()) {
         doubt.blame(drop);
       }
-      keepAfterDrop(doubt, event, drop);
+      keepAfterDrop(doubt, event);
     }
   }
 
@@ -176,13 +187,16 @@ final class Tracker {
     long eventNs = drop.gap().fromNs();
     boolean wasAllowedFor =
         presumption.allowsFor(new Cause(shape.typeBit(trigger), eventNs, eventNs));
-    List<Case> touched = new ArrayList<>(touchedBy(event));
     if (shape.isWriter(trigger)) {
       judge.heldBack.forget(event.binding(), eventNs);
-      if (!shape.isScope(shape.mask(trigger))) {
-        touched.removeIf(doubt -> doubt.binding.mask() == shape.mask(trigger));
-        touched.addFirst(cases.pin(event.binding(), timeNs));
-      }
+    }
+    if (shed(event, drop)) {
+      return;
+    }
+    List<Case> touched = new ArrayList<>(touchedBy(event));
+    if (shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger))) {
+      touched.removeIf(doubt -> doubt.binding.mask() == shape.mask(trigger));
+      touched.addFirst(cases.pin(event.binding(), timeNs));
     }
     for (Case doubt : touched) {
       judge.drifted(doubt, timeNs);
@@ -191,7 +205,7 @@ final class Tracker {
         doubt.blame(drop);
       }
       judge.dropped(doubt, doubt.attempt(event.step(shape)), event, drop);
-      keepAfterDrop(doubt, event, drop);
+      keepAfterDrop(doubt, event);
     }
   }
 
@@ -218,24 +232,27 @@ final class Tracker {
         : cases.matching(event.binding(), event.timeNs(), true, judge);
   }
 
-  /** With no room for its case, a dropped event is treated as if its keys were not known. */
-  private void keepAfterDrop(Case doubt, Occasion.Event event, Stretch drop) {
-    long timeNs = event.timeNs();
-    if (event.route().isReader()) {
-      return;
+  private void keepAfterDrop(Case doubt, Occasion.Event event) {
+    if (!event.route().isReader()) {
+      cases.keep(doubt, event.timeNs());
     }
-    if (!forCases.is(Room.Pressure.FULL)
-        || cases.concern(doubt.binding)
-        || cases.abandoned.has(doubt.binding)) {
-      cases.keep(doubt, timeNs);
-      return;
+  }
+
+  /**
+   * With no room for a case, treats a dropped event as if its keys were not known, which costs no
+   * memory and no report of its own. Returns false if there is room.
+   */
+  private boolean shed(Occasion.Event event, Stretch drop) {
+    if (!forCases.is(Room.Pressure.FULL) || cases.concernEvent(event.binding())) {
+      return false;
     }
-    Stretch second = Drops.wholeSecond(drop, cases.shape().version.eventNames());
-    if (!timeline.has(second.gapId())) {
-      timeline.add(second, cases.shape().writerBits(second.gap().types()));
+    if (cases.shape().isWriter(event.route().trigger())) {
+      Stretch second = Drops.wholeSecond(drop, cases.shape().version.eventNames());
+      timeline.addIfNew(second, cases.shape().writerBits(second.gap().types()));
+      presumption.doubtFrom(second.gap().fromNs());
+      giveUp(event.timeNs());
     }
-    presumption.doubtFrom(second.gap().fromNs());
-    giveUp(timeNs);
+    return true;
   }
 
   private void giveUp(long timeNs) {

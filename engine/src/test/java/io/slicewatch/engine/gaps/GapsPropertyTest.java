@@ -33,9 +33,10 @@ class GapsPropertyTest {
   private static final int RULES = 3;
   private static final int EVENTS = 120;
   private static final int IMAGINED_TRACES = 6;
+  private static final int[] ONCE_FAILED = {374};
 
   static IntStream seeds() {
-    return RandomCase.seeds(100);
+    return IntStream.concat(RandomCase.seeds(80), IntStream.of(ONCE_FAILED));
   }
 
   @ParameterizedTest
