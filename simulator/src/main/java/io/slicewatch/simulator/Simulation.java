@@ -160,8 +160,7 @@ public final class Simulation {
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
     for (Tenant tenant : tenants) {
-      exactVerdicts +=
-          new VerdictsMatchReference(tenant, cluster.map().changes(), untilNs).check(verdicts);
+      exactVerdicts += new VerdictsMatchReference(tenant, cluster, untilNs).check(verdicts);
     }
 
     await(Invariant.SYNCED_ON_TWO_DISKS, recovery::damage);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,25 @@ class OutagesTest {
     world.network().healAll();
     run(10);
     assertThat(holdsIn(subscriber.violations())).isEqualTo(numbers(0, 10));
+  }
+
+  @Test
+  void aSourceThatWasRetiredWhileCutOffIsHeardAgain() {
+    Application holds = connect("hold");
+    world.network().isolate(holds.host().id());
+    run(8);
+    Message retire = new LaneMessage.Retire(Set.of(holds.name()), null);
+    assertThat(cluster.map().lanes())
+        .flatMap(lane ->
+            ((LaneMessage.Retired)
+                    operator.await(lane.primary(), retire, Duration.ofSeconds(1)).orElseThrow())
+                .retired())
+        .containsExactly(holds.name());
+    world.network().healAll();
+    run(3);
+    emit(holds, "hold", 0, 1);
+    holds.close();
+    assertThat(world.runUntil(holds::isFinished, Duration.ofSeconds(5))).isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.cluster;
 
+import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Member;
@@ -12,6 +13,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +28,7 @@ public final class SimulatedCluster {
   private final long clusterId;
   private final Map<Integer, Member> members = new TreeMap<>();
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
+  private final Map<Integer, Map<String, String>> ruleFiles = new HashMap<>();
   private ClusterMap map;
 
   /** Founds a cluster. */
@@ -58,6 +61,11 @@ public final class SimulatedCluster {
   /** The newest map that any node has acted on. */
   public ClusterMap map() {
     return map;
+  }
+
+  /** A change's rules in full, which the map keeps only while the change is recent. */
+  public Map<String, String> ruleFilesOf(Change change) {
+    return Objects.requireNonNull(ruleFiles.get(change.number()));
   }
 
   public void onNewMap(Consumer<ClusterMap> listener) {
@@ -121,6 +129,7 @@ public final class SimulatedCluster {
   private void observe(Address from, Address to, Message message) {
     if (message instanceof MapUpdate update && update.map().version() > map.version()) {
       map = update.map();
+      map.changes().forEach(change -> ruleFiles.putIfAbsent(change.number(), change.ruleFiles()));
       mapListeners.forEach(listener -> listener.accept(map));
     }
   }

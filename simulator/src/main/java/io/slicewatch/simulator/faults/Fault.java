@@ -17,6 +17,10 @@ public enum Fault {
   DELAY,
   LOST_MESSAGES,
   BROKEN_CONNECTIONS,
+  /** Frames of an old connection arrive after a new one has been made. */
+  STALLED_CONNECTIONS,
+  /** A monotonic clock runs fast or slow from now on. */
+  CLOCK_DRIFT,
   CLOCK_JUMP,
   SLOW_DISK,
   FULL_DISK,

@@ -88,6 +88,17 @@ final class NodeFaults {
         schedule.note(what);
         network.resetConnectionsOf(host);
       }
+      case STALLED_CONNECTIONS -> {
+        schedule.note(what);
+        network.stallConnectionsOf(
+            host, Duration.ofMillis(random.nextInt(800)), Duration.ofMillis(random.nextInt(200)));
+      }
+      case CLOCK_DRIFT -> {
+        Host any = schedule.pick(List.copyOf(cluster.world().hosts()));
+        int partsPerMillion = random.nextInt(-500, 501);
+        schedule.note(fault + " of host " + any.id() + " by " + partsPerMillion + " ppm");
+        any.setDrift(partsPerMillion);
+      }
       case CLOCK_JUMP -> {
         Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
         host.setWallError(error);

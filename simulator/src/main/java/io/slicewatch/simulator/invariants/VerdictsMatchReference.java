@@ -8,6 +8,7 @@ import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleKey;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Tenant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,11 +46,13 @@ public final class VerdictsMatchReference {
   private final Map<String, List<Version>> versions = new TreeMap<>();
 
   /** Judges verdicts with times up to {@code untilNs}, which is after the last event. */
-  public VerdictsMatchReference(Tenant tenant, List<Change> changes, long untilNs) {
+  public VerdictsMatchReference(Tenant tenant, SimulatedCluster cluster, long untilNs) {
     this.tenant = tenant;
     this.untilNs = untilNs;
     this.trace = tenant.trace();
-    changes.stream().filter(Change::inForce).forEach(this::follow);
+    cluster.map().changes().stream()
+        .filter(Change::inForce)
+        .forEach(change -> follow(change, cluster.ruleFilesOf(change)));
   }
 
   /** Returns how many violations were held to the exact ones. */
@@ -127,9 +130,9 @@ public final class VerdictsMatchReference {
         .toList();
   }
 
-  private void follow(Change change) {
+  private void follow(Change change, Map<String, String> files) {
     long fromNs = change.number() == 0 ? Long.MIN_VALUE : change.effectiveNs();
-    RuleSet rules = RuleSet.compile(Objects.requireNonNull(change.ruleFiles().get(tenant.name())));
+    RuleSet rules = RuleSet.compile(Objects.requireNonNull(files.get(tenant.name())));
     versions.forEach((name, history) -> {
       if (rules.rule(name).isEmpty()) {
         history.forEach(version -> version.untilNs = Math.min(version.untilNs, fromNs));

@@ -1,6 +1,8 @@
 package io.slicewatch.simulator.world;
 
 import io.slicewatch.cluster.runtime.ClientListener;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An emitter's connection to a node. Frames keep their order, and wait while a link is cut. */
@@ -21,6 +23,7 @@ public final class FakeConnection {
   private @Nullable ClientListener listener;
   private @Nullable FakeContext owner;
   private ClientListener.@Nullable Connection accepted;
+  private @Nullable List<Runnable> held;
   private boolean clientClosed;
   private boolean serverClosed;
 
@@ -35,7 +38,7 @@ public final class FakeConnection {
   /** Sends one frame, without its length. The array must not change afterwards. */
   public void send(byte[] payload) {
     if (server != null && !clientClosed) {
-      network.stream(client, server, () -> arrive(payload));
+      network.stream(client, server, () -> unlessHeld(() -> arrive(payload)));
     }
   }
 
@@ -44,7 +47,7 @@ public final class FakeConnection {
     clientClosed = true;
     network.forget(this);
     if (server != null) {
-      network.stream(client, server, this::endAtServer);
+      network.stream(client, server, () -> unlessHeld(this::endAtServer));
     }
   }
 
@@ -60,8 +63,34 @@ public final class FakeConnection {
   void reset() {
     network.forget(this);
     if (server != null) {
-      network.stream(client, server, this::endAtServer);
+      network.stream(client, server, () -> unlessHeld(this::endAtServer));
       network.stream(server, client, this::endAtClient);
+    }
+  }
+
+  /** Holds back what the emitter sends, until the returned task lets it all arrive. */
+  Runnable hold() {
+    if (held != null || server == null) {
+      return () -> {};
+    }
+    List<Runnable> arrivals = new ArrayList<>();
+    Host host = server;
+    long life = host.life();
+    held = arrivals;
+    return () ->
+        host.run(
+            life,
+            () -> {
+              held = null;
+              arrivals.forEach(Runnable::run);
+            });
+  }
+
+  private void unlessHeld(Runnable arrival) {
+    if (held == null) {
+      arrival.run();
+    } else {
+      held.add(arrival);
     }
   }
 

@@ -20,7 +20,8 @@ public final class Host {
   private final String endpoint;
   private final SplittableRandom random;
   private final FakeDisk disk;
-  private final long monotonicOriginNs;
+  private long monotonicOriginNs;
+  private int driftPpm;
   private final Map<Address, FakeContext> actors = new LinkedHashMap<>();
   private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
   private long wallErrorNs;
@@ -58,7 +59,14 @@ public final class Host {
   }
 
   public long monotonicNs() {
-    return monotonicOriginNs + world.elapsedNs();
+    return monotonicOriginNs + world.elapsedNs() + world.elapsedNs() * driftPpm / 1_000_000;
+  }
+
+  /** Makes the monotonic clock run fast or slow from now on. Timers keep to true time. */
+  public void setDrift(int partsPerMillion) {
+    long beforeNs = monotonicNs();
+    driftPpm = partsPerMillion;
+    monotonicOriginNs += beforeNs - monotonicNs();
   }
 
   public long wallNs() {

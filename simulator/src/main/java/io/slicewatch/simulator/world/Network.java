@@ -114,6 +114,18 @@ public final class Network {
     connections.stream().filter(c -> c.touches(host)).toList().forEach(FakeConnection::reset);
   }
 
+  /**
+   * Acts as a proxy that stalls, closes its sockets to the emitters, and only afterwards passes on
+   * what it held. So a host's old connections are overtaken by the new ones.
+   */
+  public void stallConnectionsOf(Host host, Duration untilClosed, Duration untilPassedOn) {
+    for (FakeConnection connection : connections.stream().filter(c -> c.touches(host)).toList()) {
+      Runnable passOn = connection.hold();
+      world.schedule(untilClosed.toNanos(), connection::reset);
+      world.schedule(untilClosed.plus(untilPassedOn).toNanos(), passOn);
+    }
+  }
+
   void bind(Host host) {
     endpoints.put(host.endpoint(), host);
   }

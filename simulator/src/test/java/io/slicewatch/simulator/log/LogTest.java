@@ -134,6 +134,23 @@ class LogTest {
   }
 
   @Test
+  void aShorterCopyWaitsAgainIfTheLongerAnswersOnceAndDies() {
+    Host longer = rig.primary();
+    Host shorter = rig.backup();
+    shorter.losePower();
+    rig.run(300);
+    longer.losePower();
+    rig.world.network().cut(longer.id(), LogRig.CONTROLLER);
+    rig.boot(longer);
+    rig.boot(shorter);
+    rig.run(2_000);
+    assertThat(rig.status(shorter).role()).isEqualTo(Role.FAILING_OVER);
+    longer.losePower();
+    rig.run(2_000);
+    assertThat(rig.status(shorter).role()).isEqualTo(Role.WAITING);
+  }
+
+  @Test
   void anOperatorCanVouchForARestartedCopy() {
     Host survivor = rig.backup();
     rig.primary().losePower();
