@@ -38,7 +38,6 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- -Werror stops at the first file. With -Dchecks.warnings=-g, all warnings are listed. -->
     <checks.warnings>-Werror</checks.warnings>
-    <antlr.version>4.13.2</antlr.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
 
@@ -124,11 +123,6 @@
         <groupId>org.jspecify</groupId>
         <artifactId>jspecify</artifactId>
         <version>1.0.1</version>
-      </dependency>
-      <dependency>
-        <groupId>org.antlr</groupId>
-        <artifactId>antlr4-runtime</artifactId>
-        <version>${antlr.version}</version>
       </dependency>
       <dependency>
         <groupId>com.dynatrace.hash4j</groupId>

@@ -21,6 +21,8 @@ cluster's own, which `send` reuses too. Only the per-source clocks are sequentia
 | A Jackson parser for each line, and the same decoding | 798 |
 | One Jackson parser for the file, making maps, with no decoding | 292 |
 
+Comparing names a word at a time later took the first row from 305 to 227.
+
 We kept both: the short cut handles what it recognises and hands everything else, errors included, to Jackson, and a fuzz test
 holds them equal. The third row was a surprise. Much of Jackson's cost in the second is setting up a parser for each line, so one parser
 for each piece would narrow the gap, and we did not build that. It would help traces in which every line is nested or escaped, which now
@@ -60,7 +62,8 @@ A check of 1M events took 8.4 CPU-s, of which 3.9 were the optimising compiler.
 | First compiler only | 0.79 | 4.16 | 14.7 |
 | Less inlining | 1.33 | 3.03 | 9.02 |
 
-The launcher therefore uses only the first compiler for files under 200 MB. Huge pages for the heap took a further 18% off 10M events.
+The launcher therefore uses only the first compiler for files under 200 MB, and less inlining for the rest: measured again, that
+saved 24% of the CPU on 3M events and was level on 10M. Huge pages for the heap took a further 18% off 10M events.
 
 ## Start-up
 

@@ -1,9 +1,6 @@
 package io.slicewatch.traces;
 
 import io.slicewatch.traces.Members.Kind;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * legal in a string or a number.
  */
 final class JsonScanner extends Format.Scanner {
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final int UNUSUAL = -1;
@@ -111,7 +106,7 @@ final class JsonScanner extends Format.Scanner {
   /** Looks at eight bytes at a time for a quote, a backslash or a control character. */
   private static int endOfString(byte[] text, int start) {
     for (int i = start; ; i += Long.BYTES) {
-      long word = (long) LONG.get(text, i);
+      long word = (long) NameTable.LONG.get(text, i);
       long quotes = (word ^ (ONES * '"')) - ONES;
       long backslashes = (word ^ (ONES * '\\')) - ONES;
       long found = (quotes | backslashes | (word - ONES * ' ')) & ~word & HIGH_BITS;
