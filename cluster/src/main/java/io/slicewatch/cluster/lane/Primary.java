@@ -32,6 +32,9 @@ final class Primary implements ClientListener {
   private static final long IDLE_NS = 250_000_000;
   private static final long PROMPT_NS = 1_000_000;
   private static final int MAX_REPLIES_A_TICK_TO_BE_PROMPT = 24;
+  private static final long MIN_RETRY_NS = 100_000_000;
+  private static final long MAX_RETRY_NS = 700_000_000;
+  private static final long RETRY_NS_A_SOURCE = 500_000;
   private static final int ENTRY_BYTES = 512 << 10;
   private static final int MAX_WAITING_REPLIES = 500_000;
   private static final long EVENT_COST_NS = 300;
@@ -169,9 +172,14 @@ final class Primary implements ClientListener {
     return Directory.of(map, clock, context.random(), stampNs);
   }
 
-  /** A delay for backpressure, spread so that sources do not all return at once. */
-  long retryDelayNs(long leastNs) {
+  /**
+   * A delay for backpressure. Retries cost as much as new frames, so it grows with the number of
+   * sources, and it is spread so that they do not all return at once.
+   */
+  long retryDelayNs() {
     heldBackFrames++;
+    long leastNs =
+        Math.clamp(draft.state().openSources() * RETRY_NS_A_SOURCE, MIN_RETRY_NS, MAX_RETRY_NS);
     return leastNs + context.random().nextLong(leastNs);
   }
 

@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
 final class Session implements ClientListener.Connection, Intake.Refusals {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final int MAX_SOURCES = 50_000;
-  private static final long RETRY_NS = 100_000_000;
 
   private final Primary lane;
   private final ClientListener.Client client;
@@ -71,7 +70,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   @Override
   public void heldBack(long fromSequence) {
     sendRefusal();
-    reply(new Reply.Backpressure(handle, fromSequence, lane.retryDelayNs(RETRY_NS)));
+    reply(new Reply.Backpressure(handle, fromSequence, lane.retryDelayNs()));
   }
 
   private void data(DataFrame frame, byte[] bytes) {

@@ -35,7 +35,7 @@ final class Watch {
   private static final long RECONNECTING_NS = 1_000_000_000;
 
   /** A source counts as held back, not as overdue, for this long after backpressure. */
-  private static final long HELD_BACK_NS = 1_000_000_000;
+  private static final long HELD_BACK_NS = 2_000_000_000;
 
   private final LaneState state;
   private final SourceGaps gaps;

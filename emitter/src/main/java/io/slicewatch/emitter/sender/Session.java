@@ -25,7 +25,7 @@ public final class Session {
   private static final long ACK_INTERVAL_NS = 900_000_000;
   private static final long MAX_PAUSE_NS = 2_000_000_000;
   private static final long HELLO_RETRY_NS = 500_000_000;
-  private static final int MIN_WINDOW_BYTES = 32 << 10;
+  private static final int MIN_WINDOW_BYTES = 2 << 10;
   private static final int MAX_WINDOW_BYTES = 16 << 20;
 
   private enum State {
@@ -330,9 +330,10 @@ public final class Session {
       return;
     }
     problem = "the cluster is applying backpressure";
+    long sentBytes = Math.min(windowBytes, outbox.bytesInFlight());
     outbox.rewind(backpressure.fromSequence());
     ackAskedSequence = outbox.acknowledgedSequence();
-    windowBytes = MIN_WINDOW_BYTES;
+    windowBytes = (int) Math.max(MIN_WINDOW_BYTES, sentBytes / 4);
     long delayNs = Math.min(backpressure.delayNs(), MAX_PAUSE_NS);
     pausedUntilNs = sender.nowNs() + delayNs;
     sender.schedule(delayNs, () -> send(false));
