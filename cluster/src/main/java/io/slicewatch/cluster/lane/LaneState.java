@@ -57,6 +57,10 @@ final class LaneState implements RecordSink {
   private final Map<Identity, Source> byIdentity = new HashMap<>();
   private final Map<List<EventSchema>, Declarations> declarations = new LinkedHashMap<>();
   private final Map<String, Long> firstUseNs = new TreeMap<>();
+
+  /** In front of {@link #byRef}, whose nodes and boxed keys miss the cache on every frame. */
+  private @Nullable Source[] recent = new Source[16];
+
   private LaneFrontier frontier;
   private int nextRef;
   private int openSources;
@@ -123,7 +127,14 @@ final class LaneState implements RecordSink {
   }
 
   Source source(int ref) {
-    return Objects.requireNonNull(byRef.get(ref), "the log names a source that it never opened");
+    int slot = ref & (recent.length - 1);
+    Source source = recent[slot];
+    if (source == null || source.ref() != ref) {
+      source =
+          Objects.requireNonNull(byRef.get(ref), "the log names a source that it never opened");
+      recent[slot] = source;
+    }
+    return source;
   }
 
   @Nullable Source find(SourceInfo info) {
@@ -246,6 +257,9 @@ final class LaneState implements RecordSink {
     Source source =
         new Source(ref, info, declarations.computeIfAbsent(info.schemas(), Declarations::new));
     byRef.put(ref, source);
+    if (2 * byRef.size() > recent.length) {
+      recent = new Source[2 * recent.length];
+    }
     byIdentity.put(identityOf(info), source);
     openSources++;
     return source;

@@ -7,6 +7,7 @@ final class Source {
   final SourceInfo info;
   final Declarations declarations;
   final LaneSource view;
+  private final int ref;
 
   // From the log.
   long nextSequence;
@@ -26,6 +27,7 @@ final class Source {
   int connections;
 
   Source(int ref, SourceInfo info, Declarations declarations) {
+    this.ref = ref;
     this.declarations = declarations;
     this.info =
         new SourceInfo(
@@ -39,7 +41,7 @@ final class Source {
   }
 
   int ref() {
-    return view.ref();
+    return ref;
   }
 
   boolean ended() {
