@@ -17,8 +17,9 @@ runs, good for ranking options and no more. CPU is the scheduler's time for each
 | Agent, controller, control links | One loop | Votes and heartbeats wait for nothing else |
 | A log, its lane, and the lane's emitters | One loop each | A frame goes from socket to lane with no queue |
 | Log and bulk links | A loop for each four cores | A feed's long turn delays no replication |
-| A shard | Its own thread, at nice 5 | The kernel shares cores evenly, and preempts for a loop at once |
-| Accepting, TLS handshakes, HTTP | Up to eight loops, and a virtual thread for each request | A storm of reconnections reaches a lane already sorted |
+| A shard | Its own thread, at nice 8 | The kernel shares cores evenly, and preempts for a loop at once |
+| Accepting, HTTP | One loop, and a virtual thread for each request | A route can block, and stays a few lines |
+| Clients' TLS handshakes | Up to eight loops, at nice 8 | See [TLS](#tls) |
 | A file | A pooled thread while it has work | A stuck checkpoint holds up no log |
 
 I did not build a pool of one thread a core for shards. It would save context switches, but a shard would then
@@ -69,7 +70,30 @@ a fresh node, without resumption. The figure is the node's whole CPU for each, w
 
 Nodes use BoringSSL, and derive the keys of session tickets from the cluster's key, so a ticket from one node works
 on any other. Records matter less than handshakes: even with the JDK's TLS, 300,000 events a second from 10,000
-sources took 3.6 cores against 3.1 in plain text.
+sources took 3.6 cores against 3.1 in plain text. With BoringSSL the workload of the first table takes 0.74 cores
+in the log loops, so I did not also take TLS connections out of the pipeline.
+
+**A failure:** I had kept handshakes off the lanes' threads, and thought that enough. On four-core machines with
+40,000 sources they still took the cores at equal priority. Logs looked dead, lanes failed over, and each failover
+brought more handshakes. Clients' handshakes now wait in line on low-priority threads. A peer announces itself
+before TLS and skips the line, or a new backup's link would wait behind the very storm that it should end.
+
+## The collector
+
+Rows are off the heap, so the heap holds batches that live for a second or so. `bench --rate 400000 --sources 500`
+for 60 s, on three nodes with 16 GiB each, two options at a time:
+
+| Collector | Pauses in all | Longest | Resident memory a node |
+|---|---|---|---|
+| Serial, default sizes | 4.2 s | 78 ms | 2.0 to 2.5 GiB |
+| Serial, young 384 MiB | 3.1 s | 207 ms | 1.5 to 1.8 GiB |
+| Parallel, young 384 MiB | 2.8 s | 139 ms | 1.7 to 1.9 GiB |
+| G1 | 1.2 s | 102 ms | 1.8 to 1.9 GiB |
+
+I began with Serial, expecting G1's barriers and threads to cost more than they saved. They do not show: the engine
+writes few references. On three one-core nodes with 2 GiB at 100,000 events a second, G1 took 1.10 cores and a tuned
+Serial 1.14. Serial also needs its young size computed for each node, and lets dead batches fill the old generation
+before it collects. So every node runs G1, with one set of options.
 
 ## Disk
 

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.server.Membership;
 import io.slicewatch.server.disk.DataFolder;
+import io.slicewatch.server.net.Port;
 import io.slicewatch.server.process.Machine;
+import io.slicewatch.server.process.Predecessor;
 import io.slicewatch.server.security.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -132,11 +134,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException taken) {
-      return false;
-    }
+    return Port.isFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
   }
 
   void start() throws IOException {
@@ -194,12 +192,10 @@ final class LocalCluster implements AutoCloseable {
       System.err.println(
           "The cluster exists already, and keeps the settings that it started with.");
     }
-    for (int index = 0; index < nodes; index++) {
-      if (!isFree(port + index)) {
+    for (int wanted : IntStream.range(port, port + nodes).toArray()) {
+      if (!Predecessor.outwait(() -> isFree(wanted))) {
         throw CommandFailure.unfinished(
-            "port "
-                + (port + index)
-                + " is in use. Stop what holds it, or choose other ports with --port");
+            "port " + wanted + " is in use. Stop what holds it, or choose other ports with --port");
       }
     }
     record.putIfAbsent("id", Long.toString(new SecureRandom().nextLong()));

@@ -3,12 +3,12 @@ package io.slicewatch.cli;
 import static io.slicewatch.cli.Terminal.bytes;
 import static io.slicewatch.cli.Terminal.count;
 import static io.slicewatch.cli.Terminal.millis;
-import static io.slicewatch.cli.Terminal.pairs;
 import static io.slicewatch.cli.Terminal.styled;
 import static io.slicewatch.cli.Terminal.text;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Shows the cluster's status to a person, with what needs attention first. */
@@ -41,10 +41,13 @@ final class StatusText {
                 millis(status.path("lag_ms"))));
     list("Waiting", status.path("waits").valueStream().map(StatusText::describeWait).toList());
     list("Warnings", status.path("warnings").valueStream().map(Terminal::text).toList());
-    table("nodes", "NODE ADDRESS STATE SHARDS INSTANCES MEMORY DISK CONNECTIONS", this::nodeRow);
+    table(
+        "nodes",
+        "NODE ADDRESS STATE SHARDS INSTANCES MEMORY COLD_ROWS DISK CONNECTIONS",
+        this::nodeRow);
     table("lanes", "LANE NODES SOURCES ACCEPTED LAG STORED BACKPRESSURE", StatusText::laneRow);
     table("shards", "SHARD POSITIONS NODE STATE INSTANCES MEMORY LAG", StatusText::shardRow);
-    table("rules", "RULE MATCHES LAG INSTANCES STATES AGES", StatusText::ruleRow);
+    table("rules", "RULE MATCHES LAG INSTANCES BY_STATE BY_AGE_UP_TO", StatusText::ruleRow);
     table("sources", SourcesCommand.HEADINGS, SourcesCommand::row);
     table(
         "hot_keys",
@@ -108,6 +111,7 @@ final class StatusText {
       count(node.path("shards")),
       count(node.path("instances")),
       bytes(node.path("resident_bytes")),
+      bytes(node.path("cold_bytes")),
       bytes(node.path("disk_used_bytes")),
       count(node.path("connections"))
     };
@@ -147,8 +151,16 @@ final class StatusText {
       count(rule.path("matches")),
       millis(rule.path("lag_ms")),
       count(rule.path("instances")),
-      pairs(rule.path("instances_by_state")),
-      pairs(rule.path("instances_by_age"))
+      counts(rule.path("instances_by_state")),
+      counts(rule.path("instances_by_age"))
     };
+  }
+
+  private static String counts(JsonNode byName) {
+    return byName
+        .propertyStream()
+        .filter(entry -> entry.getValue().asLong() > 0)
+        .map(entry -> Terminal.safe(entry.getKey()) + "=" + count(entry.getValue()))
+        .collect(Collectors.joining(" "));
   }
 }

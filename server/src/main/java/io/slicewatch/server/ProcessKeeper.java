@@ -1,9 +1,11 @@
 package io.slicewatch.server;
 
+import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
@@ -40,6 +42,7 @@ final class ProcessKeeper implements Actor {
   private final Consumer<ClusterMap> onMap;
   private final long startNs = System.nanoTime();
   private Membership membership;
+  private @Nullable NodeServices services;
 
   ProcessKeeper(
       Context context,
@@ -68,6 +71,11 @@ final class ProcessKeeper implements Actor {
     if (message instanceof MapUpdate(ClusterMap map)) {
       onMap.accept(map);
       remember(map);
+      if (services == null) {
+        context.send(Address.agent(runtime.node()), new Request.GetView());
+      }
+    } else if (message instanceof Reply.NodeView view) {
+      services = view.services();
     } else if (message instanceof ProcessStatus.Query) {
       context.send(from, status());
     }
@@ -105,6 +113,7 @@ final class ProcessKeeper implements Actor {
         Machine.processCpuSeconds(),
         Machine.processResidentBytes(),
         jvm.totalMemory() - jvm.freeMemory(),
+        services == null ? 0 : services.rowBudget().coldBytes(),
         runtime.disk().usedBytes(),
         runtime.disk().freeBytes(),
         port.connections(),

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.runtime.Message;
  * #address}.
  *
  * @param cpuSeconds user and system time since the process started
+ * @param coldBytes the rows that have moved from memory to disk, before any compression
  * @param droppedMessages messages between nodes that found a queue full
  */
 public record ProcessStatus(
@@ -16,6 +17,7 @@ public record ProcessStatus(
     double cpuSeconds,
     long residentBytes,
     long heapBytes,
+    long coldBytes,
     long diskUsedBytes,
     long diskFreeBytes,
     int connections,

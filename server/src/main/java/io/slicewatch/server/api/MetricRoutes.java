@@ -81,6 +81,10 @@ final class MetricRoutes {
         Samples.of((double) process.residentBytes()));
     out.gauge("heap_bytes", "Java heap in use.", Samples.of((double) process.heapBytes()));
     out.gauge(
+        "cold_bytes",
+        "Rows that have moved from memory to disk.",
+        Samples.of((double) process.coldBytes()));
+    out.gauge(
         "disk_used_bytes",
         "Size of the node's logs and checkpoints.",
         Samples.of((double) process.diskUsedBytes()));

@@ -14,7 +14,9 @@ import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.cluster.shard.ShardStatus;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -126,12 +128,29 @@ record StatusReport(
             .toList(),
         ruleViews,
         sources,
-        once.stream().flatMap(shard -> shard.hotKeys().stream()).toList(),
+        hotKeys(once),
         controller == null ? List.of() : controller.moves());
   }
 
   static <T> long sum(Collection<T> items, ToLongFunction<T> value) {
     return items.stream().mapToLong(value).sum();
+  }
+
+  /** A key that several ranges share appears once, with their sum. */
+  private static List<ShardLoad.HotKey> hotKeys(List<ShardStatus> shards) {
+    Map<List<String>, Double> rates = new LinkedHashMap<>();
+    for (ShardStatus shard : shards) {
+      shard
+          .hotKeys()
+          .forEach(hot ->
+              rates.merge(List.of(hot.parameter(), hot.key()), hot.eventsPerSecond(), Double::sum));
+    }
+    return rates.entrySet().stream()
+        .map(rate ->
+            new ShardLoad.HotKey(
+                rate.getKey().getFirst(), rate.getKey().getLast(), rate.getValue()))
+        .sorted(Comparator.comparingDouble(ShardLoad.HotKey::eventsPerSecond).reversed())
+        .toList();
   }
 
   private static @Nullable Long lagMs(Survey survey, ShardStatus shard) {

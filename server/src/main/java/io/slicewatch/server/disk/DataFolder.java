@@ -1,8 +1,10 @@
 package io.slicewatch.server.disk;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.server.process.Fatal;
+import io.slicewatch.server.process.Predecessor;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -65,7 +68,7 @@ public final class DataFolder implements AutoCloseable {
     }
     FileChannel lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lock.tryLock() == null) {
+    if (!Predecessor.outwait(() -> lock.tryLock() != null)) {
       lock.close();
       Path pid = root.resolve("pid");
       throw new Unusable(
@@ -75,9 +78,22 @@ public final class DataFolder implements AutoCloseable {
                   ? "process " + Files.readString(pid).strip()
                   : "another process"));
     }
-    Path draft = Files.writeString(root.resolve("pid.new"), ProcessHandle.current().pid() + "\n");
-    Files.move(draft, root.resolve("pid"), StandardCopyOption.ATOMIC_MOVE);
+    recordPid(root);
     return new DataFolder(root, lock);
+  }
+
+  /** A node must start on a full disk too, since only it can trim its logs. */
+  private static void recordPid(Path root) throws IOException {
+    String text = ProcessHandle.current().pid() + "\n";
+    Path file = root.resolve("pid");
+    try {
+      Files.move(
+          Files.writeString(root.resolve("pid.new"), text), file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException noRoom) {
+      try (FileChannel inPlace = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        inPlace.truncate(inPlace.write(US_ASCII.encode(text)));
+      }
+    }
   }
 
   public Path path() {
@@ -119,13 +135,17 @@ public final class DataFolder implements AutoCloseable {
     return values;
   }
 
-  /** Replaces a settings file, atomically and durably. */
+  /** Replaces a settings file, atomically and durably, unless it holds these values already. */
   public synchronized void write(String name, Map<String, String> values) throws IOException {
     StringBuilder lines = new StringBuilder();
     new TreeMap<>(values).forEach((key, value) -> lines.append(key + "=" + value + "\n"));
     String text =
         "slicewatch format " + FORMAT + " crc32c " + checksum(lines.toString()) + "\n" + lines;
-    new FileOperations(root, Fatal::stop).replace(root.resolve(name), text.getBytes(UTF_8));
+    Path file = root.resolve(name);
+    byte[] bytes = text.getBytes(UTF_8);
+    if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), bytes)) {
+      new FileOperations(root, Fatal::stop).replace(file, bytes);
+    }
   }
 
   @Override

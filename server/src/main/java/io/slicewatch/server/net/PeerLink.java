@@ -133,6 +133,7 @@ final class PeerLink {
             .channelFactory(sockets)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_REUSEADDR, true)
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(WRITE_BYTES, 2 * WRITE_BYTES))
@@ -142,14 +143,14 @@ final class PeerLink {
         connection,
         connected -> {
           if (connected) {
-            opened(connection.channel());
+            opened(connection.channel(), address);
           } else {
             loop.execute(this::lost);
           }
         });
   }
 
-  private void opened(Channel open) {
+  private void opened(Channel open, InetSocketAddress address) {
     Guard guard = peers.guard();
     if (guard != null) {
       Sockets.write(open, Unpooled.copyInt(PeerHello.BEFORE_TLS));
@@ -157,6 +158,11 @@ final class PeerLink {
     }
     channel = open;
     Sockets.when(open.closeFuture(), _ -> lost());
+    if (address.equals(open.localAddress())) {
+      // TCP can connect to itself when a local peer is down, and would then hold that peer's port.
+      Sockets.abort(open);
+      return;
+    }
     Sockets.write(open, hello.encode());
     drain();
   }

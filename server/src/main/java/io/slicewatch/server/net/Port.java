@@ -10,10 +10,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.slicewatch.server.process.Machine;
+import io.slicewatch.server.process.Predecessor;
 import io.slicewatch.server.security.Guard;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -53,6 +55,7 @@ public final class Port implements AutoCloseable {
     server.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
     server.pipeline().addLast(new Acceptor());
     var _ = loop.register(server).syncUninterruptibly();
+    var _ = Predecessor.outwait(() -> isFree(address));
     ChannelFuture bound = server.bind(address).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       close();
@@ -63,6 +66,15 @@ public final class Port implements AutoCloseable {
               + address.getPort()
               + ": "
               + bound.cause().getMessage());
+    }
+  }
+
+  /** Whether an address could be listened on now. */
+  public static boolean isFree(InetSocketAddress address) {
+    try (ServerSocket socket = new ServerSocket(address.getPort(), 1, address.getAddress())) {
+      return socket.isBound();
+    } catch (IOException taken) {
+      return false;
     }
   }
 

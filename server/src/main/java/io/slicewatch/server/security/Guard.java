@@ -10,7 +10,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -26,10 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Guard {
   private static final String TLS = "TLSv1.3";
-
-  /** The cheapest suite of TLS 1.3 on processors with AES instructions, and one for the others. */
-  private static final List<String> SUITES =
-      List.of("TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256");
 
   private static final int TICKET_KEY_BYTES = 16;
 
@@ -47,7 +42,6 @@ public final class Guard {
             .trustManager(key.certificate())
             .clientAuth(ClientAuth.OPTIONAL)
             .protocols(TLS)
-            .ciphers(SUITES)
             .sessionCacheSize(1024)
             .build();
     if (accepting.sessionContext() instanceof OpenSslSessionContext sessions) {
@@ -62,7 +56,6 @@ public final class Guard {
             .trustManager(key.certificate())
             .endpointIdentificationAlgorithm(null)
             .protocols(TLS)
-            .ciphers(SUITES)
             .build();
   }
 
