@@ -34,6 +34,16 @@ public final class MemoryBudget {
     return all <= bytes ? Long.MAX_VALUE : (long) ((double) engineStateBytes * bytes / all);
   }
 
+  /** Tells whether it is time to find out which rows are idle. */
+  public boolean isNearlyFull() {
+    return stateBytes.get() > bytes / 2;
+  }
+
+  /** Tells whether busy rows must go to disk too. That comes well before exhaustion. */
+  public boolean isTight() {
+    return residentBytes.get() > bytes + bytes / 16 + TOLERATED_BYTES / 2;
+  }
+
   public boolean isExhausted() {
     return residentBytes.get() > bytes + bytes / 8 + TOLERATED_BYTES;
   }

@@ -21,8 +21,8 @@ public record NodeServices(
     Programs programs,
     InputSources sources,
     MemoryBudget rowBudget) {
-  /** What a node needs whatever its size: the JVM's own code and data, and network buffers. */
-  private static final long FIXED_BYTES = 256 << 20;
+  /** What a node needs whatever its size: the JVM itself, network buffers and the cold store. */
+  private static final long FIXED_BYTES = 512 << 20;
 
   public NodeServices(
       long bootId, ClusterClock clock, int cores, long memoryBytes, Programs programs) {
@@ -36,8 +36,12 @@ public record NodeServices(
         rowBudget(memoryBytes));
   }
 
-  /** A quarter of the memory is the heap's, and the budget may be exceeded by an eighth. */
+  /**
+   * A quarter of the memory is the heap's, and the budget may be exceeded by an eighth. A node too
+   * small to be real, as the simulator makes them, sends every idle row to its cold store.
+   */
   private static MemoryBudget rowBudget(long memoryBytes) {
-    return new MemoryBudget(Math.max(memoryBytes / 64, memoryBytes * 5 / 8 - FIXED_BYTES));
+    long bytes = Math.max(memoryBytes / 8, memoryBytes * 3 / 5 - FIXED_BYTES);
+    return new MemoryBudget(memoryBytes < FIXED_BYTES / 4 ? 0 : bytes);
   }
 }

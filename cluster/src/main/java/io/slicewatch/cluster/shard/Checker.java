@@ -111,6 +111,10 @@ final class Checker {
     intake.worked(parts::cutNs, frontiers.commonNs(), isOutOfMemory() ? 0 : progressNs);
     if (more) {
       turnAfter(0);
+    } else if (isOutOfMemory()) {
+      // No input will bring another turn, and an engine sends rows to disk only when it is called.
+      parts.engines().forEach(engine -> engine.advance(new BitSet(), Engine.BEGINNING));
+      turnAfter(FULL_WAIT_NS);
     }
   }
 

@@ -134,11 +134,22 @@ public final class Pages implements AutoCloseable {
     table[page] = (table[page] & ((1L << LABEL_SHIFT) - 1)) | (long) label << LABEL_SHIFT;
   }
 
-  /** Tells whether {@link #address} was asked for the page since the last call of this. */
-  public boolean takeTouched(int page) {
-    boolean touched = (table[page] & TOUCHED) != 0;
-    table[page] &= ~TOUCHED;
-    return touched;
+  /**
+   * Tells whether a page is in memory, and its address was not asked since {@link #takeUntouched}.
+   */
+  public boolean isUntouched(int page) {
+    return resident.get(page) && (table[page] & TOUCHED) == 0;
+  }
+
+  /** Lists the pages that are untouched, and then counts all as such. */
+  public void takeUntouched(BitSet into) {
+    into.clear();
+    for (int page = resident.nextSetBit(0); page >= 0; page = resident.nextSetBit(page + 1)) {
+      if (isUntouched(page)) {
+        into.set(page);
+      }
+      table[page] &= ~TOUCHED;
+    }
   }
 
   /** Returns the first page in use from this number on, or a negative number. */

@@ -158,7 +158,7 @@ public final class RowEngine implements Engine {
         }
       }
       tidier.afterAdvance(started);
-      spiller.relieveInPause();
+      spiller.relieveInPause(timeNs);
     } finally {
       Reference.reachabilityFence(this);
     }

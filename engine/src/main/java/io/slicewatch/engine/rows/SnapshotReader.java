@@ -144,6 +144,6 @@ final class SnapshotReader implements Restore {
       table.link(pendingRefs[i], pendingKeys[i]);
     }
     pending = 0;
-    spiller.relieve();
+    spiller.relieveInRestore();
   }
 }

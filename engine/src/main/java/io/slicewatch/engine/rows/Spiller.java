@@ -1,27 +1,41 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.MemoryBudget;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an engine within its part of a {@link MemoryBudget} by sending idle pages to the cold
  * store.
  *
- * <p>A hand goes round the pages in memory, and takes one that nobody has asked for since it last
- * came by. It moves only as fast as pages are needed, so busy pages stay. Indexes stay too, which
- * is what lets a new key cost no read unless its 32-bit hash is taken. Call this only while no
- * address of a row is held; refs stay good.
+ * <p>Every few seconds of event time it notes which pages nobody has asked for, and it spills
+ * those, the longer idle first. The textbook clock, whose hand turns as fast as pages are needed,
+ * collapses here: each page that comes back turns the hand, until it laps the busy pages too. So
+ * with no idle page the engine stays over its part, and busy pages go only when the whole budget is
+ * tight.
+ *
+ * <p>Indexes stay in memory, which is what lets a new key cost no read unless its 32-bit hash is
+ * taken. Call this only while no address of a row is held; refs stay good.
  */
 final class Spiller {
-  /** How many pages the hand may pass for each new one, and in a pause between blocks. */
-  private static final int PAGES_IN_STEP = 64;
+  private static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** How many pages may go for each one that comes, and in a pause between blocks. */
+  private static final int PAGES_IN_STEP = 16;
 
   private static final int PAGES_IN_PAUSE = 1024;
 
   private final RowStore store;
+
+  /** Pages that nobody asked for in the last period, and in the last two. */
+  private final BitSet idle = new BitSet();
+
+  private final BitSet longIdle = new BitSet();
   private @Nullable MemoryBudget budget;
   private long reportedStateBytes;
   private long reportedResidentBytes;
+  private long periodEndNs = Long.MIN_VALUE;
   private int pagesSeen;
   private int hand;
 
@@ -36,13 +50,25 @@ final class Spiller {
   /** Costs one comparison unless the number of pages in memory has changed. */
   void relieve() {
     if (store.pages.residentPages() != pagesSeen) {
-      spill(PAGES_IN_STEP);
+      spill(PAGES_IN_STEP, false);
     }
   }
 
-  /** Also follows a budget that other engines have tightened. */
-  void relieveInPause() {
-    spill(PAGES_IN_PAUSE);
+  /** While rows are being restored nothing is known about their use, so any page may go. */
+  void relieveInRestore() {
+    spill(PAGES_IN_STEP, true);
+  }
+
+  /** Also follows time, and a budget that other engines have tightened. */
+  void relieveInPause(long nowNs) {
+    if (budget != null && nowNs >= periodEndNs && budget.isNearlyFull()) {
+      periodEndNs = nowNs + PERIOD_NS;
+      longIdle.clear();
+      longIdle.or(idle);
+      store.pages.takeUntouched(idle);
+      longIdle.and(idle);
+    }
+    spill(PAGES_IN_PAUSE, false);
   }
 
   void leave() {
@@ -51,19 +77,35 @@ final class Spiller {
     }
   }
 
-  private void spill(int maxPages) {
+  private void spill(int maxPages, boolean anyPage) {
     if (budget != null) {
       report(budget);
       long allowance = budget.allowance(reportedStateBytes);
-      int left = Math.min(maxPages, store.pages.residentPages());
-      for (; left > 0 && residentBytes() > allowance; left--) {
-        hand = store.pages.nextResident(hand);
-        if (!store.pages.takeTouched(hand) && !store.spill(hand)) {
+      for (int left = maxPages; left > 0 && residentBytes() > allowance; left--) {
+        int page = takeIdle(longIdle);
+        page = page > 0 ? page : takeIdle(idle);
+        if (page <= 0 && (anyPage || budget.isTight()) && store.pages.residentPages() > 0) {
+          hand = store.pages.nextResident(hand);
+          page = hand;
+        }
+        if (page <= 0 || !store.spill(page)) {
           break;
         }
+        report(budget);
       }
     }
     pagesSeen = store.pages.residentPages();
+  }
+
+  /** Takes the highest, because a bit set finds that at once. */
+  private int takeIdle(BitSet pages) {
+    for (int page = pages.length() - 1; page > 0; page = pages.length() - 1) {
+      pages.clear(page);
+      if (store.pages.isUntouched(page)) {
+        return page;
+      }
+    }
+    return 0;
   }
 
   private void report(MemoryBudget shared) {

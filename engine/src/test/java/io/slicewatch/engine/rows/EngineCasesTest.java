@@ -94,19 +94,29 @@ class EngineCasesTest {
           state start { on say if words == last fail "again"  on say set last = words }
         }
         """;
-    Rig rig = new Rig(rules).limitMemory(0);
+    Rig rig = new Rig(rules).exhaustMemory();
     for (int i = 0; i < 40; i++) {
-      rig.emit(i, "say", "a", "é".repeat(256), "b", "#" + i % 20, "words", "w".repeat(i * 500 + 1));
-      rig.advance(i);
+      rig.emit(
+          i * SECOND,
+          "say",
+          "a",
+          "é".repeat(256),
+          "b",
+          "#" + i % 20,
+          "words",
+          "w".repeat(i * 500 + 1));
+      rig.advance(i * SECOND);
     }
     assertThat(rig.engine.coldBytes()).isGreaterThan(200_000);
 
     Rig restored = new Rig(rules).restore(rig.snapshot());
     for (Rig each : List.of(rig, restored)) {
-      each.emit(50, "say", "a", "é".repeat(256), "b", "#1", "words", "w".repeat(21 * 500 + 1));
-      each.emit(51, "say", "a", "é".repeat(256), "b", "#2", "words", "w".repeat(21 * 500 + 1));
-      each.advance(60);
-      assertThat(each.verdicts).extracting(Verdict::timeNs).containsExactly(50L);
+      each.emit(
+          50 * SECOND, "say", "a", "é".repeat(256), "b", "#1", "words", "w".repeat(21 * 500 + 1));
+      each.emit(
+          51 * SECOND, "say", "a", "é".repeat(256), "b", "#2", "words", "w".repeat(21 * 500 + 1));
+      each.advance(60 * SECOND);
+      assertThat(each.verdicts).extracting(Verdict::timeNs).containsExactly(50 * SECOND);
     }
   }
 
@@ -126,7 +136,7 @@ class EngineCasesTest {
     assertRefused(SETTLED, low, "do not cover");
     assertRefused(SETTLED, atTwoCuts, "different cuts");
     assertRefused(SETTLED.replace("30s", "5s"), chunks, "program lacks");
-    chunks.get(1)[20] ^= 1;
+    chunks.get(1)[4] ^= 1;
     assertRefused(SETTLED, chunks, "damaged");
   }
 

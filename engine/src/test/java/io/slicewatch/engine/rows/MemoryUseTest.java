@@ -8,6 +8,7 @@ import io.slicewatch.engine.HeapColdStore;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.RuleStats;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 /** What instances cost. Work is measured by the cold pages that it has to read, not by time. */
 class MemoryUseTest {
   private static final int MIB = 1 << 20;
+  private static final long MILLISECOND = SECOND / 1000;
   private static final long HOUR = 3600 * SECOND;
   private static final String REMEMBERED =
       """
@@ -90,7 +92,9 @@ class MemoryUseTest {
   void idleRowsGoToDiskWhereEventsTimersAndSnapshotsStillReachThem() {
     MemoryBudget budget = new MemoryBudget(5 * MIB);
     try (Rig rig = counted(REMEMBERED, budget)) {
-      see(rig, 0, 300_000);
+      for (int from = 0; from < 300_000; from += 5000) {
+        see(rig, from, from + 5000);
+      }
       // Among this many keys, about ten pairs have the same 32-bit hash.
       assertThat(reads).as("reads for new keys").isLessThan(30);
       assertThat(rig.engine.bytes()).isLessThan(9 * MIB);
@@ -103,15 +107,31 @@ class MemoryUseTest {
         assertThat(restored.engine.bytes()).isLessThan(9 * MIB);
       }
 
-      rig.emit(SECOND, "seen", "id", uuid(100_000));
-      rig.advance(HOUR + 1);
+      rig.emit(400 * SECOND, "seen", "id", uuid(100_000));
+      rig.advance(HOUR + MILLISECOND);
       assertThat(rig.summaries())
           .containsExactly(
-              "[" + uuid(100_000) + "] 1 again",
+              "[" + uuid(100_000) + "] 400 again",
               "[" + uuid(0) + "] 3600 expired",
               "[" + uuid(1) + "] 3600 expired");
     }
     assertThat(budget.coldBytes()).isZero();
+  }
+
+  @Test
+  void busyRowsStayInMemoryEvenIfTheyAloneAreOverTheBudget() {
+    String rules = "event seen(id: key) rule n per id { state start { on seen -> start } }";
+    SplittableRandom random = new SplittableRandom(1);
+    try (Rig rig = counted(rules, new MemoryBudget(MIB))) {
+      for (int i = 0; i < 200_000; i++) {
+        rig.emit(i * MILLISECOND / 10, "seen", "id", uuid(random.nextInt(40_000)));
+        if (i % 1000 == 0) {
+          rig.advance(i * MILLISECOND / 10);
+        }
+      }
+      assertThat(rig.engine.bytes()).isGreaterThan(2 * MIB);
+      assertThat(reads).isZero();
+    }
   }
 
   @Test
@@ -131,19 +151,22 @@ class MemoryUseTest {
       int children = 50_000;
       IntStream.range(0, children)
           .forEach(i -> rig.emit(0, "hold", "account", "a", "hold", uuid(i)));
-      IntStream.range(0, 10).forEach(rig::advance);
+      IntStream.rangeClosed(1, 10).forEach(second -> rig.advance(second * SECOND));
+      assertThat(rig.engine.coldBytes()).isGreaterThan(children * 76L);
       reads = 0;
       for (int flip = 1; flip <= 1001; flip++) {
-        rig.emit(flip * 1_000_000L, "flip", "account", "a");
+        rig.emit(10 * SECOND + flip * MILLISECOND, "flip", "account", "a");
       }
-      rig.advance(2 * SECOND);
+      rig.advance(12 * SECOND);
 
       assertThat(reads).isZero();
       assertThat(rig.engine.stats().getFirst().byState()).containsExactly(0, 0, children);
 
-      IntStream.range(7, children).forEach(i -> rig.emit(3 * SECOND, "release", "hold", uuid(i)));
+      IntStream.range(7, children).forEach(i -> rig.emit(13 * SECOND, "release", "hold", uuid(i)));
       rig.advance(HOUR);
-      assertThat(rig.verdicts).hasSize(7).allMatch(verdict -> verdict.timeNs() == 11_001_000_000L);
+      assertThat(rig.verdicts)
+          .hasSize(7)
+          .allMatch(verdict -> verdict.timeNs() == 21_001 * MILLISECOND);
       assertThat(rig.engine.rows()).isZero();
     }
   }
@@ -196,10 +219,10 @@ class MemoryUseTest {
     return rig;
   }
 
-  /** Emits one event a nanosecond, each with a new key. */
+  /** Emits one event a millisecond, each with a new key. */
   private static void see(Rig rig, int from, int to) {
-    IntStream.range(from, to).forEach(i -> rig.emit(i, "seen", "id", uuid(i)));
-    rig.advance(to);
+    IntStream.range(from, to).forEach(i -> rig.emit(i * MILLISECOND, "seen", "id", uuid(i)));
+    rig.advance(to * MILLISECOND - 1);
   }
 
   private static String uuid(int number) {

@@ -45,6 +45,16 @@ final class Rig implements AutoCloseable {
     return this;
   }
 
+  /**
+   * Makes the engine spill every page at every chance, as if other engines had used up the budget.
+   */
+  Rig exhaustMemory() {
+    MemoryBudget budget = new MemoryBudget(0);
+    budget.add(1L << 40, 1L << 40);
+    engine.limitMemory(budget, HeapColdStore::new);
+    return this;
+  }
+
   /** Queues an event from the source "app". The fields are names and values in turn. */
   void emit(long timeNs, String type, Object... fields) {
     Map<String, Object> byName = new HashMap<>();

@@ -85,7 +85,7 @@ class StorageIsInvisibleTest {
   }
 
   private static Rig busyRig(Program program, SplittableRandom random) {
-    return new Rig(program, PositionRange.ALL, 1 + random.nextInt(3)).limitMemory(0);
+    return new Rig(program, PositionRange.ALL, 1 + random.nextInt(3)).exhaustMemory();
   }
 
   private static Rig splitAndMerge(Rig whole, Program program, SplittableRandom random) {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -31,6 +33,8 @@ final class ColdPages implements AutoCloseable {
   private static final long WRITE_BUFFER_BYTES = 16 << 20;
   private static final long CACHE_BYTES = 8 << 20;
   private static final int OPEN_FILES = 500;
+  private static final int PUTS_BETWEEN_CHECKS = 16_384;
+  private static final double COLLECTED_SHARE = 0.1;
 
   /** With less free than this the store takes no more, leaving the rest to logs and checkpoints. */
   private static final long RESERVED_DISK_BYTES = 1L << 30;
@@ -40,6 +44,7 @@ final class ColdPages implements AutoCloseable {
   private final Path folder;
   private final LongSupplier freeBytes;
   private @Nullable Database database;
+  private final AtomicInteger puts = new AtomicInteger();
   private int stores;
 
   ColdPages(Path folder, LongSupplier freeBytes) throws IOException {
@@ -83,8 +88,7 @@ final class ColdPages implements AutoCloseable {
               .setMaxOpenFiles(OPEN_FILES)
               .setCompressionType(CompressionType.NO_COMPRESSION)
               .setEnableBlobFiles(true)
-              .setEnableBlobGarbageCollection(true)
-              .setBlobGarbageCollectionAgeCutoff(0.02)
+              .setBlobGarbageCollectionAgeCutoff(COLLECTED_SHARE)
               .setAvoidFlushDuringShutdown(true)
               .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
               .setTableFormatConfig(
@@ -94,6 +98,17 @@ final class ColdPages implements AutoCloseable {
     } catch (IOException | RocksDBException e) {
       throw failure("open", e);
     }
+  }
+
+  /**
+   * Collecting copies the oldest blob files at every compaction, even if nothing in them is
+   * garbage. So it is on only while a third of the space is.
+   */
+  private static void collectIfWasteful(RocksDB rocks) throws RocksDBException {
+    long garbageBytes = rocks.getLongProperty("rocksdb.live-blob-file-garbage-size");
+    boolean wasteful = 3 * garbageBytes > rocks.getLongProperty("rocksdb.live-blob-file-size");
+    rocks.setOptions(
+        MutableColumnFamilyOptions.builder().setEnableBlobGarbageCollection(wasteful).build());
   }
 
   private UncheckedIOException failure(String action, Exception cause) {
@@ -117,6 +132,9 @@ final class ColdPages implements AutoCloseable {
       }
       try {
         database.rocks().put(database.writes(), key(page), bytes);
+        if (puts.incrementAndGet() % PUTS_BETWEEN_CHECKS == 0) {
+          collectIfWasteful(database.rocks());
+        }
         return true;
       } catch (RocksDBException e) {
         throw failure("write", e);

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ColdPagesTest {
-  private static final int PAGES = 6000;
+  private static final int PAGES = 9000;
 
   @TempDir Path folder;
 
