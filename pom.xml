@@ -31,6 +31,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>microbench</module>
+    <module>faultcheck</module>
   </modules>
 
   <properties>

@@ -1,0 +1,182 @@
+package io.slicewatch.faultcheck;
+
+import io.slicewatch.faultcheck.check.Checker;
+import io.slicewatch.faultcheck.check.Findings;
+import io.slicewatch.faultcheck.check.Timings;
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.load.Api;
+import io.slicewatch.faultcheck.load.Recorder;
+import io.slicewatch.faultcheck.load.Workload;
+import io.slicewatch.faultcheck.local.Harm;
+import io.slicewatch.faultcheck.local.LocalCluster;
+import io.slicewatch.faultcheck.local.Nemesis;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The command line of {@code faultcheck/run}. */
+@Command(
+    name = "faultcheck/run",
+    scope = CommandLine.ScopeType.INHERIT,
+    showDefaultValues = true,
+    exitCodeOnExecutionException = 3,
+    footer = "Exit status 1 means that a promise was broken.")
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT)
+  boolean help;
+
+  static final class Load {
+    @Option(names = "--seed")
+    long seed = 1;
+
+    @Option(names = "--seconds")
+    int seconds = 90;
+
+    @Option(names = "--rate", description = "Events a second, on average.")
+    int rate = 20_000;
+
+    @Option(names = "--sources", description = "Emitters for the bulk of the load.")
+    int sources = 32;
+
+    @Option(names = "--settle", description = "Seconds that the cluster gets to catch up after.")
+    int settleSeconds = 120;
+
+    @Option(
+        names = "--command",
+        defaultValue = "${env:SLICEWATCH_COMMAND}",
+        description = "The slicewatch command. 'record' can do without.")
+    @Nullable Path command;
+
+    Workload workload(Duration sourceWait) {
+      return new Workload(
+          seed,
+          Duration.ofSeconds(seconds),
+          rate,
+          sources,
+          sourceWait,
+          Duration.ofSeconds(settleSeconds),
+          command);
+    }
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Main()).execute(arguments));
+  }
+
+  @Command(
+      name = "record",
+      description = "Replace a cluster's rules, load it, record a history and check that.")
+  int record(
+      @Mixin Load load,
+      @Option(names = "--cluster", required = true, paramLabel = "HOST:PORT,...") String cluster,
+      @Option(
+              names = "--credentials",
+              paramLabel = "FILE",
+              defaultValue = "${env:SLICEWATCH_CREDENTIALS}",
+              description = "An admin's.")
+          @Nullable Path credentials,
+      @Option(
+              names = "--source-wait",
+              paramLabel = "SECONDS",
+              defaultValue = "30",
+              description = "The cluster's setting.")
+          int sourceWaitSeconds,
+      @Option(names = "--out", required = true, paramLabel = "FILE") Path out)
+      throws IOException, InterruptedException {
+    Workload workload = load.workload(Duration.ofSeconds(sourceWaitSeconds));
+    try (History history = new History(out)) {
+      new Recorder(new Api(cluster, credentials), history, workload).record(() -> {});
+      return report(history.entries());
+    }
+  }
+
+  @Command(name = "check", description = "Check a history.")
+  int check(
+      @Parameters(paramLabel = "HISTORY") Path file,
+      @Option(
+              names = "--faults",
+              paramLabel = "FILE",
+              description = "Faults to report waits for, as lines of Unix seconds and a label.")
+          @Nullable Path faults)
+      throws IOException {
+    List<Entry> history = new ArrayList<>(History.read(file));
+    for (String line : faults == null ? List.<String>of() : Files.readAllLines(faults)) {
+      String[] words = line.trim().split("\\s+", 2);
+      if (words.length == 2) {
+        long atMs = Math.round(Double.parseDouble(words[0]) * 1000);
+        history.add(new Entry.Fault(words[1], atMs, atMs, false));
+      }
+    }
+    return report(history);
+  }
+
+  @Command(name = "local", description = "Run nodes here, harm them under load, and check.")
+  int local(
+      @Mixin Load load,
+      @Option(names = "--nodes", paramLabel = "N", defaultValue = "3") int nodes,
+      @Option(names = "--port", paramLabel = "P", defaultValue = "12000") int port,
+      @Option(
+              names = "--partitions",
+              description = "Give each node a network namespace, use TLS, and cut links too.")
+          boolean partitions,
+      @Option(
+              names = "--faults",
+              paramLabel = "FAULT",
+              split = ",",
+              description = "Only these, of: ${COMPLETION-CANDIDATES}.")
+          @Nullable List<Harm> only,
+      @Option(
+              names = "--data",
+              paramLabel = "DIR",
+              description = "A new folder for the nodes, their logs and the history.")
+          @Nullable Path data)
+      throws IOException, InterruptedException {
+    Path command = load.command;
+    List<Harm> harms =
+        only != null
+            ? only
+            : Arrays.stream(Harm.values()).filter(h -> partitions || !h.isPartition()).toList();
+    if (command == null
+        || nodes < 3
+        || nodes > LocalCluster.MOST_NODES
+        || (!partitions && harms.stream().anyMatch(Harm::isPartition))) {
+      System.err.println("local needs --command, 3 to 12 nodes, and --partitions to cut links");
+      return 2;
+    }
+    Path folder =
+        data == null ? Files.createTempDirectory("faultcheck") : Files.createDirectory(data);
+    System.err.println("the nodes' folders, their logs and history.jsonl are in " + folder);
+    Workload workload = load.workload(LocalCluster.SOURCE_WAIT);
+    try (History history = new History(folder.resolve("history.jsonl"));
+        LocalCluster cluster =
+            new LocalCluster(command, folder.toAbsolutePath(), port, partitions)) {
+      cluster.found(nodes);
+      Nemesis nemesis = new Nemesis(cluster, history, load.seed);
+      new Recorder(cluster.api(), history, workload)
+          .record(() -> nemesis.run(harms, workload.length()));
+      return report(history.entries());
+    }
+  }
+
+  private static int report(List<Entry> history) {
+    Findings findings = Checker.check(history);
+    System.out.println(Timings.report(history));
+    System.out.print(findings);
+    System.out.println(findings.broken().isEmpty() ? "PASSED" : "FAILED " + findings.broken());
+    return findings.broken().isEmpty() ? 0 : 1;
+  }
+}

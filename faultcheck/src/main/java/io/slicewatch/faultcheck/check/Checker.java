@@ -1,0 +1,147 @@
+package io.slicewatch.faultcheck.check;
+
+import static io.slicewatch.faultcheck.history.History.only;
+
+import io.slicewatch.faultcheck.history.Entry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Checks a history against every {@link Promise}. It knows nothing but the history. */
+public final class Checker {
+  private final List<Entry> history;
+  private final Findings findings = new Findings();
+
+  /** Every verdict that any reader got, by ID. */
+  private final Map<String, Verdict> verdicts = new LinkedHashMap<>();
+
+  private Checker(List<Entry> history) {
+    this.history = history;
+  }
+
+  public static Findings check(List<Entry> history) {
+    Checker checker = new Checker(history);
+    checker.checkReaders();
+    new VerdictCheck(history, checker.findings).check(checker.verdicts.values());
+    checker.checkEmitters();
+    checker.checkPosts();
+    checker.checkFaults();
+    return checker.findings;
+  }
+
+  private void checkReaders() {
+    Map<String, List<String>> followed = new HashMap<>();
+    for (Entry.Seen seen : only(Entry.Seen.class, history)) {
+      followed.computeIfAbsent(seen.follower(), _ -> new ArrayList<>()).add(read(seen.json()));
+    }
+    Map<String, List<String>> listed = new LinkedHashMap<>();
+    for (Entry.Listed list : only(Entry.Listed.class, history)) {
+      listed.put(list.reader(), list.verdicts().stream().map(this::read).toList());
+    }
+    findings.require(Promise.COMPLETE_LISTS, !listed.isEmpty(), () -> "no list could be read");
+    listed.forEach((reader, ids) -> {
+      Set<String> stored = Set.copyOf(ids);
+      findings.require(
+          Promise.SAME_LOG_EVERYWHERE,
+          stored.size() == ids.size(),
+          () -> reader + " listed a verdict twice");
+      verdicts.forEach((id, verdict) ->
+          findings.require(
+              Promise.NEVER_WITHDRAWN,
+              stored.contains(id),
+              () -> reader + " does not list " + verdict));
+      followed.forEach((follower, got) ->
+          findings.require(
+              Promise.SAME_LOG_EVERYWHERE,
+              got.equals(ids),
+              () ->
+                  "%s got %d verdicts and %s listed %d, the same only up to number %d"
+                      .formatted(follower, got.size(), reader, ids.size(), shared(got, ids))));
+    });
+    for (Entry.LogEnd end : only(Entry.LogEnd.class, history)) {
+      findings.require(Promise.COMPLETE_LISTS, end.end() >= end.read(), end::toString);
+    }
+  }
+
+  private static int shared(List<String> one, List<String> other) {
+    int length = 0;
+    while (length < Math.min(one.size(), other.size())
+        && one.get(length).equals(other.get(length))) {
+      length++;
+    }
+    return length;
+  }
+
+  private String read(String line) {
+    Verdict verdict = Verdict.parse(line);
+    Verdict before = verdicts.putIfAbsent(verdict.id(), verdict);
+    if (before != null) {
+      findings.require(
+          Promise.STABLE_IDS,
+          before.json().equals(verdict.json()),
+          () -> "one ID for " + before.json() + " and " + line);
+    }
+    return verdict.id();
+  }
+
+  private void checkEmitters() {
+    boolean silence =
+        only(Entry.Stalled.class, history).stream().anyMatch(Entry.Stalled::pastSourceWait);
+    for (Entry.Closed closed : only(Entry.Closed.class, history)) {
+      long excused = silence && closed.source().endsWith("straggler") ? closed.refused() : 0;
+      findings.require(
+          Promise.EVERYTHING_IS_ACCEPTED,
+          !closed.delivery().equals("PENDING") && closed.accepted() + excused == closed.buffered(),
+          closed::toString);
+    }
+  }
+
+  private void checkPosts() {
+    for (Entry.Posted post : only(Entry.Posted.class, history)) {
+      switch (post.status()) {
+        case 0 -> {}
+        case 200 -> {
+          long repeated = JsonMapper.shared().readTree(post.body()).path("repeated").asLong();
+          if (post.again()) {
+            findings.require(Promise.RETRIES_ARE_SAFE, repeated == post.events(), post::toString);
+          }
+        }
+        case 429, 503 ->
+            findings.require(Promise.REFUSALS_ARE_EXPLICIT, post.retryAfter(), post::toString);
+        // The cluster has forgotten events that it had acknowledged.
+        case 409 -> findings.require(Promise.RETRIES_ARE_SAFE, false, post::toString);
+        default -> findings.require(Promise.EVERYTHING_IS_ACCEPTED, false, post::toString);
+      }
+    }
+  }
+
+  private void checkFaults() {
+    List<Entry.Acknowledged> acknowledgements = Timings.acknowledgements(history);
+    for (Entry.Fault fault : only(Entry.Fault.class, history)) {
+      if (fault.alone()) {
+        List<Entry.Acknowledged> within =
+            acknowledgements.stream()
+                .filter(ack -> ack.sentMs() > fault.fromMs() && ack.atMs() < fault.untilMs())
+                .toList();
+        findings.require(
+            Promise.TWO_NODES_TO_ACCEPT,
+            within.isEmpty(),
+            () -> within.getFirst() + " in " + fault);
+      }
+    }
+    String stuck =
+        only(Entry.Stuck.class, history).stream()
+            .map(Entry.Stuck::what)
+            .collect(Collectors.joining("\n    "));
+    findings.require(Promise.RECOVERS_UNAIDED, stuck.isEmpty(), () -> stuck);
+    findings.require(
+        Promise.RECOVERS_UNAIDED,
+        !only(Entry.Ended.class, history).isEmpty(),
+        () -> "the history is cut short");
+  }
+}

@@ -1,0 +1,165 @@
+package io.slicewatch.faultcheck.check;
+
+import static io.slicewatch.faultcheck.history.Times.SECOND;
+
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.Entry.Sent;
+import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.history.Span;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Works out from the events that were sent what faultcheck.rules must report.
+ *
+ * <p>It is not an interpreter. It knows those six rules, and that the clients use each key for one
+ * story. So it shares no code, and no mistake, with the product.
+ */
+final class Oracle {
+  static final Set<String> RULES =
+      Set.of("counts", "counts_restarts", "settled", "ends_with_account", "answered", "edited");
+
+  /** One binding of one rule. */
+  record Slice(String rule, String key) {}
+
+  /** A violation. It is not certain if it hangs on a time that the client knows too roughly. */
+  record Due(Slice slice, String message, Span time, boolean certain) {}
+
+  /** A dropped event that must make a slice inconclusive. */
+  record Drop(Slice slice, Span time, boolean certain) {}
+
+  private enum Truth {
+    NO,
+    MAYBE,
+    YES;
+
+    Truth and(Truth other) {
+      return compareTo(other) < 0 ? this : other;
+    }
+
+    Truth not() {
+      return values()[YES.ordinal() - ordinal()];
+    }
+  }
+
+  final List<Due> violations = new ArrayList<>();
+  final List<Drop> drops = new ArrayList<>();
+
+  /** The slices that may be inconclusive. */
+  final Set<Slice> doubtful = new HashSet<>();
+
+  private final Map<String, Sent> byTypeAndKey = new HashMap<>();
+  private final Map<String, TreeMap<Long, Span>> closes = new HashMap<>();
+  private final List<Entry.Stalled> silences;
+  private final Span edit;
+
+  Oracle(List<Entry> history) {
+    silences =
+        History.only(Entry.Stalled.class, history).stream()
+            .filter(Entry.Stalled::pastSourceWait)
+            .toList();
+    edit =
+        History.only(Entry.RulesEdited.class, history).stream()
+            .map(edited -> Span.at(edited.effectiveNs()))
+            .findFirst()
+            .orElse(Span.NEVER);
+    List<Sent> events = History.only(Sent.class, history);
+    for (Sent event : events) {
+      byTypeAndKey.put(event.type() + " " + event.key(), event);
+      if (event.type().equals("close")) {
+        closes
+            .computeIfAbsent(event.account(), _ -> new TreeMap<>())
+            .put(event.time().latestNs(), event.time());
+      }
+    }
+    for (Sent event : events) {
+      switch (event.type()) {
+        case "probe" -> count("counts", event);
+        case "audit" -> count("counts_restarts", event);
+        case "hold" -> hold(event);
+        case "ask" -> ask(event);
+        case "enter" -> enter(event);
+        default -> {}
+      }
+    }
+  }
+
+  /** Whether the straggler was silent for longer than the cluster waits, about then. */
+  boolean inSilence(long timeNs) {
+    return silences.stream()
+        .anyMatch(s -> timeNs >= s.fromNs() - 2 * SECOND && timeNs <= s.untilNs() + 2 * SECOND);
+  }
+
+  private void hold(Sent hold) {
+    Slice settled = new Slice("settled", hold.key());
+    Slice ends = new Slice("ends_with_account", hold.account() + " " + hold.key());
+    Sent lost = hold.lost() ? hold : byTypeAndKey.get("capture " + hold.key());
+    Span captured = timeOf("capture", hold);
+    if (lost != null && lost.lost()) {
+      doubtful.addAll(List.of(settled, ends));
+      // Only a stall of the client makes such a capture late, and its instance may be gone by then.
+      boolean timely = after(captured, hold.time().plus(SECOND)) == Truth.NO;
+      drops.add(new Drop(settled, lost.time(), timely));
+      drops.add(new Drop(ends, lost.time(), timely));
+    }
+    Truth known = lost != null && lost.lost() ? Truth.MAYBE : Truth.YES;
+    Span deadline = hold.time().plus(5 * SECOND);
+    Truth late = after(captured, deadline);
+    due(late.and(known), settled, "not captured", deadline);
+    Span released = timeOf("release", hold);
+    Truth remembered = after(released, captured.plus(5 * SECOND)).not();
+    due(late.not().and(remembered), settled, "released after capture", released);
+    // Tags order an account's holds and closes, so their spans do not overlap.
+    Map.Entry<Long, Span> close =
+        closes.getOrDefault(hold.account(), new TreeMap<>()).higherEntry(hold.time().latestNs());
+    if (close != null) {
+      Truth open = after(close.getValue(), hold.time().plus(3 * SECOND)).not();
+      Span limit = close.getValue().plus(SECOND);
+      due(open.and(after(captured, limit)).and(known), ends, "open after the close", limit);
+    }
+  }
+
+  private void ask(Sent ask) {
+    Slice slice = new Slice("answered", ask.key());
+    Span deadline = ask.time().plus(SECOND);
+    due(after(timeOf("answer", ask), deadline), slice, "not answered", deadline);
+    if (inSilence(ask.time().latestNs())) {
+      doubtful.add(slice);
+    }
+  }
+
+  private void enter(Sent enter) {
+    Slice slice = new Slice("edited", enter.key());
+    Truth edited = after(timeOf("lock", enter), edit);
+    due(edited.not(), slice, "edition 1", enter.time());
+    due(edited, slice, "edition 2", enter.time());
+  }
+
+  private void count(String rule, Sent probe) {
+    due(Truth.YES, new Slice(rule, probe.key()), "counted " + probe.n(), probe.time());
+  }
+
+  /** When the event of this type in the same story happened. */
+  private Span timeOf(String type, Sent story) {
+    Sent event = byTypeAndKey.get(type + " " + story.key());
+    return event == null ? Span.NEVER : event.time();
+  }
+
+  private static Truth after(Span one, Span other) {
+    if (one.earliestNs() > other.latestNs()) {
+      return Truth.YES;
+    }
+    return one.latestNs() > other.earliestNs() ? Truth.MAYBE : Truth.NO;
+  }
+
+  private void due(Truth broken, Slice slice, String message, Span time) {
+    if (broken != Truth.NO) {
+      violations.add(new Due(slice, message, time, broken == Truth.YES));
+    }
+  }
+}

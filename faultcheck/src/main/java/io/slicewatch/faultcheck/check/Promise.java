@@ -1,0 +1,23 @@
+package io.slicewatch.faultcheck.check;
+
+/** The promises that a history can show to be broken. docs/promises.md gives their wording. */
+public enum Promise {
+  EXACTLY_ONCE_IN_ORDER,
+  CAUSAL_ORDER,
+  SOURCES_RESTART_SAFELY,
+  NO_FALSE_ALERT,
+  NO_LOST_ALERT,
+  EXACT_TIMES,
+  STABLE_IDS,
+  NEVER_WITHDRAWN,
+  SAME_LOG_EVERYWHERE,
+  COMPLETE_LISTS,
+  DROPS_ARE_REPORTED,
+  NO_NEEDLESS_DOUBT,
+  RULES_CHANGE_AT_ONE_TIME,
+  EVERYTHING_IS_ACCEPTED,
+  RETRIES_ARE_SAFE,
+  REFUSALS_ARE_EXPLICIT,
+  TWO_NODES_TO_ACCEPT,
+  RECOVERS_UNAIDED
+}

@@ -1,0 +1,94 @@
+package io.slicewatch.faultcheck.check;
+
+import static io.slicewatch.faultcheck.history.History.only;
+import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
+
+import io.slicewatch.faultcheck.history.Entry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * How long clients waited, around each fault and before the first. These are reported and not
+ * judged, because they depend on the machine.
+ */
+public final class Timings {
+  /** A wait that began this long before a fault can have been caught by it. */
+  private static final long LEAD_MS = 1000;
+
+  /** These rules wait for sources that are slow on purpose. */
+  private static final Set<String> SLOW_RULES = Set.of("answered", "counts_restarts");
+
+  private record Wait(long fromMs, long lengthMs) {}
+
+  private Timings() {}
+
+  /** Emitters' acknowledgements, and the first 200 for each post. */
+  static List<Entry.Acknowledged> acknowledgements(List<Entry> history) {
+    List<Entry.Acknowledged> all = new ArrayList<>(only(Entry.Acknowledged.class, history));
+    for (Entry.Posted post : only(Entry.Posted.class, history)) {
+      if (post.status() == 200 && !post.again()) {
+        all.add(new Entry.Acknowledged("http", post.sentMs(), post.atMs()));
+      }
+    }
+    return all;
+  }
+
+  public static String report(List<Entry> history) {
+    List<Wait> acceptance =
+        only(Entry.Acknowledged.class, history).stream()
+            .map(ack -> new Wait(ack.sentMs(), ack.atMs() - ack.sentMs()))
+            .toList();
+    List<Wait> alerts = alerts(history);
+    long beganMs = only(Entry.Began.class, history).getFirst().atMs();
+    List<Entry.Fault> stretches = new ArrayList<>(only(Entry.Fault.class, history));
+    stretches.sort(Comparator.comparingLong(Entry.Fault::fromMs));
+    stretches.addFirst(new Entry.Fault("no fault yet", beganMs, beganMs, false));
+    StringBuilder text =
+        new StringBuilder("    AT   LASTED  LONGEST WAIT TO ACCEPT  ALERT P99  LATEST ALERT\n");
+    for (int i = 0; i < stretches.size(); i++) {
+      Entry.Fault fault = stretches.get(i);
+      long fromMs = fault.fromMs() - LEAD_MS;
+      long untilMs =
+          i + 1 < stretches.size() ? stretches.get(i + 1).fromMs() - LEAD_MS : Long.MAX_VALUE;
+      text.append(
+          "%5.0fs  %6.1fs  %22s  %9s  %12s  %s%n"
+              .formatted(
+                  (fault.fromMs() - beganMs) / 1e3,
+                  (fault.untilMs() - fault.fromMs()) / 1e3,
+                  quantile(acceptance, fromMs, untilMs, 1),
+                  quantile(alerts, fromMs, untilMs, 0.99),
+                  quantile(alerts, fromMs, untilMs, 1),
+                  fault.what()));
+    }
+    long events = only(Entry.Closed.class, history).stream().mapToLong(c -> c.accepted()).sum();
+    return text
+        + "%d events accepted from emitters, %d alerts timed%n".formatted(events, alerts.size());
+  }
+
+  /** From each violation's time until the first follower had it. */
+  private static List<Wait> alerts(List<Entry> history) {
+    List<Wait> waits = new ArrayList<>();
+    Set<String> ids = new HashSet<>();
+    for (Entry.Seen seen : only(Entry.Seen.class, history)) {
+      Verdict verdict = Verdict.parse(seen.json());
+      if (verdict.violation() && !SLOW_RULES.contains(verdict.rule()) && ids.add(verdict.id())) {
+        long lateMs = (seen.timeNs() - verdict.timeNs()) / MILLISECOND;
+        waits.add(new Wait(seen.atMs() - lateMs, lateMs));
+      }
+    }
+    return waits;
+  }
+
+  private static String quantile(List<Wait> waits, long fromMs, long untilMs, double share) {
+    long[] lengths =
+        waits.stream()
+            .filter(wait -> wait.fromMs() >= fromMs && wait.fromMs() < untilMs)
+            .mapToLong(Wait::lengthMs)
+            .sorted()
+            .toArray();
+    return lengths.length == 0 ? "-" : lengths[(int) Math.ceil(share * lengths.length) - 1] + " ms";
+  }
+}

@@ -1,0 +1,139 @@
+package io.slicewatch.faultcheck.check;
+
+import static io.slicewatch.faultcheck.history.History.only;
+import static io.slicewatch.faultcheck.history.Times.SECOND;
+
+import io.slicewatch.faultcheck.check.Oracle.Slice;
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.Span;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** Compares the verdicts that readers got with those that the {@link Oracle} expects. */
+final class VerdictCheck {
+  private record Failure(Slice slice, String message) {}
+
+  /** One source's drops in one second are one gap, which is reported at that second's start. */
+  private record Gap(String rule, long second) {}
+
+  private final List<Entry> history;
+  private final Findings findings;
+  private final Oracle oracle;
+
+  VerdictCheck(List<Entry> history, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+    this.oracle = new Oracle(history);
+  }
+
+  void check(Collection<Verdict> all) {
+    Entry.Began began = only(Entry.Began.class, history).getFirst();
+    // A cluster may have served earlier runs, whose timers still fire.
+    List<Verdict> ours =
+        all.stream()
+            .filter(v -> Oracle.RULES.contains(v.rule()))
+            .filter(v ->
+                v.key().isEmpty()
+                    ? v.timeNs() > began.timeNs() - SECOND
+                    : v.key().startsWith(began.run()))
+            .toList();
+    checkViolations(ours.stream().filter(Verdict::violation).toList());
+    checkDoubts(ours.stream().filter(v -> !v.violation()).toList());
+    for (Entry.RulesEdited edit : only(Entry.RulesEdited.class, history)) {
+      findings.require(
+          Promise.RULES_CHANGE_AT_ONE_TIME,
+          edit.badFileStatus() == 400,
+          () -> "a bad file got " + edit.badFileStatus());
+    }
+  }
+
+  private void checkViolations(List<Verdict> violations) {
+    Map<Failure, List<Verdict>> reported = new HashMap<>();
+    for (Verdict verdict : violations) {
+      reported
+          .computeIfAbsent(new Failure(verdict.slice(), verdict.message()), _ -> new ArrayList<>())
+          .add(verdict);
+    }
+    Set<Failure> expected = new HashSet<>();
+    for (Oracle.Due due : oracle.violations) {
+      Failure failure = new Failure(due.slice(), due.message());
+      expected.add(failure);
+      List<Verdict> found = reported.getOrDefault(failure, List.of());
+      findings.require(
+          Promise.NO_LOST_ALERT, !found.isEmpty() || !due.certain(), () -> "nobody got " + due);
+      findings.require(Promise.STABLE_IDS, found.size() <= 1, () -> "two IDs for " + found);
+      if (!found.isEmpty() && !due.time().equals(Span.UNKNOWN)) {
+        findings.require(
+            Promise.EXACT_TIMES,
+            due.time().contains(found.getFirst().timeNs()),
+            () -> found.getFirst() + " was due at " + due.time());
+      }
+    }
+    for (Verdict verdict : violations) {
+      findings.require(
+          promiseOf(verdict),
+          expected.contains(new Failure(verdict.slice(), verdict.message())),
+          verdict::toString);
+    }
+  }
+
+  /** The promise that this violation breaks if it is false. Counters are named for their use. */
+  private static Promise promiseOf(Verdict verdict) {
+    return switch (verdict.rule()) {
+      case "counts" ->
+          verdict.key().contains("relay") ? Promise.CAUSAL_ORDER : Promise.EXACTLY_ONCE_IN_ORDER;
+      case "counts_restarts" -> Promise.SOURCES_RESTART_SAFELY;
+      case "edited" -> Promise.RULES_CHANGE_AT_ONE_TIME;
+      default -> Promise.NO_FALSE_ALERT;
+    };
+  }
+
+  private void checkDoubts(List<Verdict> doubts) {
+    Set<Gap> gaps = new HashSet<>();
+    oracle.drops.forEach(drop -> gaps.addAll(gapsOf(drop)));
+    Set<Gap> reportedGaps = new HashSet<>();
+    Set<Slice> reportedSlices = new HashSet<>();
+    for (Verdict doubt : doubts) {
+      boolean explained;
+      if (doubt.key().isEmpty()) {
+        Gap gap = new Gap(doubt.rule(), doubt.timeNs() / SECOND);
+        reportedGaps.add(gap);
+        explained =
+            gaps.contains(gap)
+                || (doubt.rule().equals("answered") && oracle.inSilence(doubt.timeNs()));
+      } else {
+        reportedSlices.add(doubt.slice());
+        explained = oracle.doubtful.contains(doubt.slice());
+      }
+      findings.require(Promise.NO_NEEDLESS_DOUBT, explained, doubt::toString);
+      findings.require(
+          Promise.DROPS_ARE_REPORTED,
+          !doubt.json().path("reason").asString("").isEmpty(),
+          () -> "no reason in " + doubt);
+    }
+    for (Oracle.Drop drop : oracle.drops) {
+      findings.require(
+          Promise.DROPS_ARE_REPORTED,
+          reportedSlices.contains(drop.slice()) || !drop.certain(),
+          () -> "no inconclusive verdict for " + drop);
+      findings.require(
+          Promise.DROPS_ARE_REPORTED,
+          gapsOf(drop).stream().anyMatch(reportedGaps::contains),
+          () -> "no report of the gap of " + drop);
+    }
+  }
+
+  /** The gaps that a drop may be part of. */
+  private static List<Gap> gapsOf(Oracle.Drop drop) {
+    return LongStream.rangeClosed(
+            drop.time().earliestNs() / SECOND, drop.time().latestNs() / SECOND)
+        .mapToObj(second -> new Gap(drop.slice().rule(), second))
+        .toList();
+  }
+}

@@ -1,0 +1,73 @@
+package io.slicewatch.faultcheck.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/**
+ * One line of a history. Times in {@code Ns} are the cluster's, and times in {@code Ms} are the
+ * recorder's wall clock, both since 1970.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+public sealed interface Entry {
+  /** The first line. Every key and source of the run starts with {@code run}. */
+  record Began(int version, String run, long atMs, long timeNs) implements Entry {}
+
+  /** The last line: the clients have finished, or have given up. */
+  record Ended(long atMs) implements Entry {}
+
+  /**
+   * An event. Two kinds are too many to list: ticks, for which a probe's {@code n} says how many
+   * went before it, and holds that were captured within a second with nothing lost.
+   *
+   * @param time its effective time
+   * @param lost whether it was dropped, in a rehearsal or by a full buffer
+   */
+  record Sent(String type, String account, String key, long n, Span time, boolean lost)
+      implements Entry {}
+
+  /** What an emitter had been given by {@code sentMs} was answered for by {@code atMs}. */
+  record Acknowledged(String source, long sentMs, long atMs) implements Entry {}
+
+  /** An emitter's last figures, beside the count of its {@code emit} calls that were buffered. */
+  record Closed(String source, long buffered, long accepted, long refused, String delivery)
+      implements Entry {}
+
+  /**
+   * One try at posting numbered events.
+   *
+   * @param status 0 if there was no answer
+   * @param again whether the same request had been answered with 200 before
+   */
+  record Posted(
+      long sentMs,
+      long atMs,
+      int events,
+      boolean again,
+      int status,
+      boolean retryAfter,
+      String body)
+      implements Entry {}
+
+  /** The straggler sent nothing for this stretch, on purpose. */
+  record Stalled(long fromNs, long untilNs, boolean pastSourceWait) implements Entry {}
+
+  /** The rules were edited, after a bad file had got {@code badFileStatus}. */
+  record RulesEdited(long effectiveNs, int badFileStatus) implements Entry {}
+
+  /** A follower got a verdict, as this line of JSON. */
+  record Seen(String follower, long atMs, long timeNs, String json) implements Entry {}
+
+  /**
+   * A node said where the verdict log ends, when some follower had already reached {@code read}.
+   */
+  record LogEnd(String node, long atMs, long read, long end) implements Entry {}
+
+  /** A whole list of the verdicts, read after everything else. */
+  record Listed(String reader, List<String> verdicts) implements Entry {}
+
+  /** Harm was done to the cluster. With {@code alone}, at most one node ran for all that time. */
+  record Fault(String what, long fromMs, long untilMs, boolean alone) implements Entry {}
+
+  /** Something did not finish, or stopped, although no fault was left to explain it. */
+  record Stuck(String what) implements Entry {}
+}

@@ -1,0 +1,126 @@
+package io.slicewatch.faultcheck.load;
+
+import io.slicewatch.emitter.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A cluster's HTTP interface. It learns of new nodes from the answers. */
+public final class Api {
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
+
+  /** An answer. The status is 0 if none came. */
+  public record Answer(int status, HttpHeaders headers, String body) {
+    public JsonNode json() {
+      return JsonMapper.shared().readTree(body);
+    }
+
+    long cursor(String header) {
+      return headers.firstValueAsLong("Slicewatch-" + header).orElseThrow();
+    }
+  }
+
+  private final String addresses;
+  private final @Nullable Path credentialsFile;
+  private final @Nullable Credentials credentials;
+  private final CopyOnWriteArrayList<String> nodes;
+  private final HttpClient client;
+
+  public Api(String addresses, @Nullable Path credentialsFile) throws IOException {
+    this.addresses = addresses;
+    this.credentialsFile = credentialsFile;
+    credentials = credentialsFile == null ? null : Credentials.read(credentialsFile);
+    nodes = new CopyOnWriteArrayList<>(addresses.split(",", -1));
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(Duration.ofSeconds(2));
+    if (credentials != null) {
+      builder.sslContext(credentials.sslContext());
+    }
+    client = builder.build();
+  }
+
+  /** Makes a process of the product, or of this module, a client of the same cluster. */
+  public ProcessBuilder asClient(ProcessBuilder process) {
+    process.environment().put("SLICEWATCH_CLUSTER", addresses);
+    if (credentialsFile != null) {
+      process.environment().put(Credentials.VARIABLE, credentialsFile.toString());
+    }
+    return process;
+  }
+
+  String addresses() {
+    return addresses;
+  }
+
+  @Nullable Path credentialsFile() {
+    return credentialsFile;
+  }
+
+  List<String> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  public String anyNode() {
+    return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+  }
+
+  public Answer get(String node, String path) throws InterruptedException {
+    return send(node, "GET", path, "");
+  }
+
+  /** Tries any node until one neither refuses for now nor stays silent. */
+  Answer insist(String method, String path, String body) throws InterruptedException {
+    while (true) {
+      Answer answer = send(anyNode(), method, path, body);
+      if (answer.status() != 0 && answer.status() != 429 && answer.status() != 503) {
+        return answer;
+      }
+      Thread.sleep(200);
+    }
+  }
+
+  Answer send(String node, String method, String path, String body) throws InterruptedException {
+    String scheme = credentials == null ? "http://" : "https://";
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(scheme + node + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (credentials != null) {
+      request.header("Authorization", "Bearer " + credentials.token());
+    }
+    // A request's own time limit does not cover a body that stops halfway.
+    Future<HttpResponse<String>> pending =
+        client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    try {
+      Duration patience = method.equals("PUT") ? PATIENCE.multipliedBy(5) : PATIENCE;
+      HttpResponse<String> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      response
+          .headers()
+          .firstValue("Slicewatch-Nodes")
+          .ifPresent(known -> nodes.addAllAbsent(List.of(known.split(",", -1))));
+      return new Answer(response.statusCode(), response.headers(), response.body());
+    } catch (ExecutionException | TimeoutException e) {
+      return new Answer(0, HttpHeaders.of(Map.of(), (_, _) -> true), e.toString());
+    } finally {
+      pending.cancel(true);
+    }
+  }
+}

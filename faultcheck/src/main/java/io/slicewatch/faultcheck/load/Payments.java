@@ -1,0 +1,233 @@
+package io.slicewatch.faultcheck.load;
+
+import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
+import static io.slicewatch.faultcheck.history.Times.SECOND;
+
+import io.slicewatch.emitter.CausalTag;
+import io.slicewatch.emitter.Event;
+import io.slicewatch.faultcheck.history.Entry.Sent;
+import io.slicewatch.faultcheck.history.Span;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One thread's share of the bulk load: numbered ticks, and holds with their captures.
+ *
+ * <p>The load is uneven. It comes in bursts, a few sources emit most of it, and one counter and one
+ * account each have 30% of their kind. A counter keeps to one source and has no tags, so it tests a
+ * source's own order. A hold's events come from any sources, and each is tagged with the one
+ * before, so their order is known.
+ */
+final class Payments {
+  private static final int COUNTERS = 2000;
+  private static final int STORM_HOLDS = 400;
+
+  private enum Ending {
+    CAPTURE,
+    CAPTURE_AND_RELEASE,
+    LOST_CAPTURE,
+    CRAMPED_CAPTURE
+  }
+
+  private record Open(Sent hold, Ending ending, long dueNs) {}
+
+  private final Run run;
+  private final String name;
+  private final double eventsPerSecond;
+  private final SplittableRandom random;
+  private final List<Source> sources = new ArrayList<>();
+
+  /** A source whose buffer is so small that a storm overflows it. */
+  private final Source cramped;
+
+  private final long[] ticks = new long[COUNTERS];
+  private final long[] probed = new long[COUNTERS];
+  private final PriorityQueue<Open> open =
+      new PriorityQueue<>(Comparator.comparingLong(Open::dueNs));
+  private long holds;
+
+  /** The time of the last event about holds, which the next is tagged with. */
+  private Span last = Span.at(CausalTag.NONE);
+
+  Payments(Run run, int index, int threads) {
+    this.run = run;
+    name = run.name("p" + index);
+    eventsPerSecond = (double) run.workload.eventsPerSecond() / threads;
+    random = new SplittableRandom(run.workload.seed() * 1000 + index);
+    for (int i = 0; i < Math.max(2, run.workload.sources() / threads); i++) {
+      sources.add(
+          run.connect(
+              "p" + index + "-" + i,
+              builder ->
+                  builder
+                      .declare(Types.TICK, Types.PROBE, Types.HOLD)
+                      .declare(Types.CAPTURE, Types.RELEASE, Types.CLOSE)
+                      .connectWait(Duration.ZERO)));
+    }
+    cramped =
+        run.connect(
+            "p" + index + "-cramped",
+            builder -> builder.declare(Types.CAPTURE).maxEventBytes(256).bufferBytes(16 << 10));
+    sources.forEach(source -> source.emitter.connected().join());
+  }
+
+  void play() throws InterruptedException {
+    long beganNs = System.nanoTime();
+    long lastNs = beganNs;
+    long second = 0;
+    double owed = 0;
+    while (run.playing() || !open.isEmpty()) {
+      long nowNs = System.nanoTime();
+      while (!open.isEmpty() && open.element().dueNs() - nowNs <= 0) {
+        end(open.remove());
+      }
+      if (run.playing()) {
+        double pace = second % 7 == 6 ? 2.5 : 0.75;
+        owed += pace * eventsPerSecond * Math.min(nowNs - lastNs, SECOND / 10) / SECOND;
+        for (; owed >= 4; owed -= 4) {
+          tick();
+          tick();
+          begin();
+        }
+        if ((nowNs - beganNs) / SECOND > second) {
+          everySecond(++second);
+        }
+      }
+      lastNs = nowNs;
+      Thread.sleep(2);
+    }
+    for (int counter = 0; counter < COUNTERS; counter++) {
+      probe(counter);
+    }
+    sources.forEach(source -> source.emitter.closeAsync().isDone());
+    sources.forEach(run::close);
+    run.close(cramped);
+  }
+
+  private void everySecond(long second) throws InterruptedException {
+    probe(0);
+    if (second % 2 == 0) {
+      close(name + "-hot");
+    }
+    if (second % 13 == 3) {
+      String account = name + "-storm" + second;
+      for (int i = 0; i < STORM_HOLDS; i++) {
+        run.history.add(hold(account, false));
+      }
+      close(account);
+    } else if (second % 13 == 8) {
+      long dueNs = System.nanoTime() + 100 * MILLISECOND;
+      for (int i = 0; i < STORM_HOLDS; i++) {
+        open.add(new Open(hold(name + "-hot", false), Ending.CRAMPED_CAPTURE, dueNs));
+      }
+    }
+  }
+
+  private void tick() throws InterruptedException {
+    int counter = random.nextInt(10) < 3 ? 0 : random.nextInt(COUNTERS);
+    Source source = sourceOf(counter);
+    source.emit(
+        source.event(Types.TICK).set("counter", name + "-c" + counter).set("n", ++ticks[counter]));
+    if (rarely(40)) {
+      probe(counter);
+    }
+  }
+
+  private void probe(int counter) throws InterruptedException {
+    if (ticks[counter] > probed[counter]) {
+      probed[counter] = ticks[counter];
+      Source source = sourceOf(counter);
+      String key = name + "-c" + counter;
+      run.sent(
+          "probe", key, ticks[counter], source.emit(source.event(Types.PROBE).set("counter", key)));
+    }
+  }
+
+  private void begin() throws InterruptedException {
+    Sent hold =
+        hold(name + (random.nextInt(10) < 3 ? "-hot" : "-a" + random.nextInt(10_000)), rarely(2));
+    Ending ending = Ending.CAPTURE;
+    long delayMs = random.nextLong(700);
+    if (!hold.lost()) {
+      if (rarely(40)) {
+        run.history.add(hold);
+        return;
+      } else if (rarely(200)) {
+        delayMs = random.nextBoolean() ? random.nextLong(4990, 5010) : random.nextLong(4000);
+      } else if (rarely(20)) {
+        ending = Ending.CAPTURE_AND_RELEASE;
+      } else if (rarely(4)) {
+        ending = Ending.LOST_CAPTURE;
+      }
+    } else {
+      // It is captured at once, so that no stall of this thread can make it a violation too.
+      end(new Open(hold, ending, 0));
+      return;
+    }
+    open.add(new Open(hold, ending, System.nanoTime() + delayMs * MILLISECOND));
+  }
+
+  private Sent hold(String account, boolean lose) throws InterruptedException {
+    String key = name + "-h" + holds++;
+    Source source = anySource();
+    emit(source, source.event(Types.HOLD).set("account", account).set("hold", key), lose);
+    return new Sent("hold", account, key, 0, last, lose);
+  }
+
+  private void end(Open story) throws InterruptedException {
+    Sent hold = story.hold();
+    Source source = anySource();
+    source.awaitRoom();
+    boolean timely = source.emitter.clusterTimeNs() - hold.time().earliestNs() < 800 * MILLISECOND;
+    boolean lost = timely && story.ending() == Ending.LOST_CAPTURE;
+    if (timely && story.ending() == Ending.CRAMPED_CAPTURE) {
+      Event squeezed =
+          cramped.emitter.event(Types.CAPTURE).set("hold", hold.key()).after(last.latestNs());
+      AtomicBoolean buffered = new AtomicBoolean();
+      last = cramped.time(last.latestNs(), () -> buffered.set(cramped.offer(squeezed)));
+      lost = !buffered.get();
+    } else {
+      emit(source, source.event(Types.CAPTURE).set("hold", hold.key()), lost);
+    }
+    boolean released = story.ending() == Ending.CAPTURE_AND_RELEASE;
+    if (lost || hold.lost() || released || last.latestNs() - hold.time().earliestNs() >= SECOND) {
+      run.history.add(hold);
+      run.history.add(new Sent("capture", "", hold.key(), 0, last, lost));
+    }
+    if (released) {
+      Source other = anySource();
+      emit(other, other.event(Types.RELEASE).set("hold", hold.key()), false);
+      run.sent("release", hold.key(), 0, last);
+    }
+  }
+
+  private void close(String account) throws InterruptedException {
+    Source source = anySource();
+    emit(source, source.event(Types.CLOSE).set("account", account), false);
+    run.history.add(new Sent("close", account, "", 0, last, false));
+  }
+
+  private void emit(Source source, Event event, boolean lose) {
+    long tag = last.latestNs();
+    last = lose ? source.time(tag, () -> event.after(tag).emitAsLost()) : source.emit(event, tag);
+  }
+
+  /** True for about this many events a second, whatever the rate. */
+  private boolean rarely(double perSecond) {
+    return random.nextDouble() < perSecond / Math.max(1000, run.workload.eventsPerSecond() / 2.0);
+  }
+
+  private Source sourceOf(int counter) {
+    return sources.get(counter % sources.size());
+  }
+
+  private Source anySource() {
+    double draw = random.nextDouble();
+    return sources.get(sources.size() - 1 - (int) (draw * draw * sources.size()));
+  }
+}

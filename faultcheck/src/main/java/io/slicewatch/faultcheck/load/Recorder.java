@@ -1,0 +1,159 @@
+package io.slicewatch.faultcheck.load;
+
+import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
+import static io.slicewatch.faultcheck.history.Times.SECOND;
+
+import io.slicewatch.emitter.EventType;
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.history.Times;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** Plays a workload to a cluster, and writes down what its clients send and get back. */
+public final class Recorder {
+  private static final int EVENTS_PER_THREAD = 100_000;
+
+  /** No timer of faultcheck.rules that can fail is longer. */
+  private static final long LONGEST_DEADLINE_NS = 5 * SECOND;
+
+  /** Work that runs beside the load. */
+  @FunctionalInterface
+  public interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Run run;
+  private final List<Thread> writers = new ArrayList<>();
+  private final List<Thread> watchers = new ArrayList<>();
+
+  public Recorder(Api api, History history, Workload workload) {
+    run = new Run(api, history, workload);
+  }
+
+  /** Records one run. The load goes on until its time is up and {@code faults} has returned. */
+  public void record(Task faults) throws IOException, InterruptedException {
+    RuleEdit.apply(run.api, 1);
+    // It only tells the time, and no rule waits for it.
+    Source clock = run.connect("clock", EventType.named("unused").key("key"));
+    clock.emitter.connected().join();
+    Readers readers = new Readers(run, clock.emitter::clusterTimeNs);
+    Path command = run.workload.command();
+    Process alerts = command == null ? null : readers.alerts(command, "--follow");
+    try {
+      if (alerts != null) {
+        start("alerts --follow", () -> readers.follow(alerts));
+      }
+      startWatchers(readers);
+      int threads = Math.ceilDiv(run.workload.eventsPerSecond(), EVENTS_PER_THREAD);
+      List<Payments> payments = new ArrayList<>();
+      for (int i = 0; i < threads; i++) {
+        payments.add(new Payments(run, i, threads));
+      }
+      long beganMs = System.currentTimeMillis();
+      run.history.add(
+          new Entry.Began(History.VERSION, run.id, beganMs, clock.emitter.clusterTimeNs()));
+      System.err.println("playing run " + run.id + " from " + beganMs);
+      startWriters(payments);
+      faults.run();
+      long leftMs = beganMs + run.workload.length().toMillis() - System.currentTimeMillis();
+      Thread.sleep(Math.max(0, leftMs));
+      run.stop();
+      long limitNs = System.nanoTime() + run.workload.settle().toNanos();
+      for (Thread writer : writers) {
+        if (!writer.join(Duration.ofNanos(limitNs - System.nanoTime()))) {
+          run.history.add(new Entry.Stuck(writer.getName() + " could not finish"));
+        }
+      }
+      settle(clock.emitter.clusterTimeNs() + LONGEST_DEADLINE_NS, limitNs, readers);
+      readers.list();
+      run.history.add(new Entry.Ended(System.currentTimeMillis()));
+    } finally {
+      run.stop();
+      writers.forEach(Thread::interrupt);
+      watchers.forEach(Thread::interrupt);
+      if (alerts != null) {
+        alerts.toHandle().destroy();
+      }
+      clock.emitter.close();
+    }
+  }
+
+  private void startWatchers(Readers readers) {
+    List<String> nodes = run.api.nodes();
+    watchers.add(start("first", () -> readers.follow("first", nodes.getFirst(), false)));
+    watchers.add(start("last", () -> readers.follow("last", nodes.getLast(), false)));
+    watchers.add(start("roaming", () -> readers.follow("roaming", nodes.getFirst(), true)));
+    watchers.add(start("ends", readers::askForEnds));
+    watchers.add(
+        start(
+            "acknowledgements",
+            () -> {
+              while (true) {
+                run.watchSources();
+                Thread.sleep(25);
+              }
+            }));
+  }
+
+  private void startWriters(List<Payments> payments) {
+    payments.forEach(share -> writers.add(start("payments", share::play)));
+    for (String name : List.of("poster-a", "poster-b")) {
+      writers.add(start(name, new Poster(run, name)::count));
+    }
+    writers.add(start("relay", new Poster(run, "relay")::relay));
+    writers.add(start("straggler", () -> Straggler.play(run)));
+    writers.add(start("restarting source", () -> Restarts.restart(run)));
+    writers.add(start("killed source", () -> Restarts.kill(run)));
+    writers.add(start("doors", () -> RuleEdit.play(run)));
+    writers.add(start("rule edit", () -> RuleEdit.editMidway(run)));
+  }
+
+  /** Waits until status says that every rule has been judged past the end, and readers agree. */
+  private void settle(long endNs, long limitNs, Readers readers) throws InterruptedException {
+    String last;
+    int calm = 0;
+    do {
+      Thread.sleep(500);
+      Api.Answer status = run.api.get(run.api.anyNode(), "/v1/status");
+      last = status.body();
+      if (status.status() == 200) {
+        calm = judgedNs(status.json()) > endNs && readers.level() ? calm + 1 : 0;
+      }
+      if (calm == 4) {
+        return;
+      }
+    } while (System.nanoTime() - limitNs < 0);
+    run.history.add(new Entry.Stuck("the cluster or a follower did not catch up: " + last));
+  }
+
+  private static long judgedNs(JsonNode status) {
+    if (!status.path("ready").asBoolean(false) || !status.path("lag_ms").isNumber()) {
+      return 0;
+    }
+    long lagMs = status.path("lag_ms").asLong();
+    for (JsonNode rule : status.path("rules")) {
+      lagMs = Math.max(lagMs, rule.path("lag_ms").asLong(0));
+    }
+    return Times.parse(status.path("time").asString()) - lagMs * MILLISECOND;
+  }
+
+  private Thread start(String name, Task task) {
+    return Thread.ofPlatform()
+        .daemon()
+        .name(name)
+        .start(() -> {
+          try {
+            task.run();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          } catch (IOException | RuntimeException e) {
+            run.history.add(new Entry.Stuck(name + " stopped: " + e));
+          }
+        });
+  }
+}

@@ -1,0 +1,66 @@
+package io.slicewatch.faultcheck.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.Times;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Applies the rules, edits one midway, and plays the events that show which text is in force. */
+final class RuleEdit {
+  private static final int LOCKED_DOORS = 150;
+
+  private RuleEdit() {}
+
+  /** Applies one edition of the rules, and returns when it took effect. */
+  static long apply(Api api, int edition) throws IOException, InterruptedException {
+    Api.Answer answer = put(api, text(edition));
+    if (answer.status() != 200) {
+      throw new IOException("the rules were refused: " + answer.body());
+    }
+    return Times.parse(answer.json().path("effective").asString());
+  }
+
+  static void editMidway(Run run) throws IOException, InterruptedException {
+    Thread.sleep(run.workload.length().dividedBy(2));
+    int badFileStatus = put(run.api, text(3) + "rule unfinished per door {").status();
+    run.history.add(new Entry.RulesEdited(apply(run.api, 2), badFileStatus));
+  }
+
+  /** Locks doors, and enters each a few seconds later. */
+  static void play(Run run) throws InterruptedException {
+    Source source = run.connect("doors", Types.LOCK, Types.ENTER);
+    source.emitter.connected().join();
+    Queue<String> locked = new ArrayDeque<>();
+    for (long door = 0; run.playing() || !locked.isEmpty(); door++) {
+      if (run.playing()) {
+        String key = run.name("d" + door);
+        run.sent("lock", key, 0, source.emit(source.event(Types.LOCK).set("door", key)));
+        locked.add(key);
+        Thread.sleep(25);
+      }
+      if (locked.size() > LOCKED_DOORS || !run.playing()) {
+        String key = locked.remove();
+        run.sent("enter", key, 0, source.emit(source.event(Types.ENTER).set("door", key)));
+      }
+    }
+    run.close(source);
+  }
+
+  private static String text(int edition) throws IOException {
+    try (InputStream in = requireNonNull(RuleEdit.class.getResourceAsStream("faultcheck.rules"))) {
+      return new String(in.readAllBytes(), UTF_8).replace("EDITION", Integer.toString(edition));
+    }
+  }
+
+  private static Api.Answer put(Api api, String text) throws InterruptedException {
+    Map<String, Object> request = Map.of("files", Map.of("faultcheck.rules", text), "fresh", true);
+    return api.insist("PUT", "/v1/rules", JsonMapper.shared().writeValueAsString(request));
+  }
+}

@@ -1,0 +1,73 @@
+package io.slicewatch.faultcheck.load;
+
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EmitterBuilder;
+import io.slicewatch.emitter.EventType;
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.history.Span;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+
+/** What the clients of one run share. */
+final class Run {
+  final Api api;
+  final History history;
+  final Workload workload;
+
+  /** Starts every key and source name, so that a cluster can serve one run after another. */
+  final String id = Long.toString(System.currentTimeMillis() / 1000, 36);
+
+  private final Set<Source> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean playing = true;
+
+  Run(Api api, History history, Workload workload) {
+    this.api = api;
+    this.history = history;
+    this.workload = workload;
+  }
+
+  /** Whether clients should begin new stories. They always finish those that they have begun. */
+  boolean playing() {
+    return playing;
+  }
+
+  void stop() {
+    playing = false;
+  }
+
+  String name(String suffix) {
+    return id + "-" + suffix;
+  }
+
+  Source connect(String name, EventType... types) {
+    return connect(name, builder -> builder.declare(types));
+  }
+
+  Source connect(String name, UnaryOperator<EmitterBuilder> settings) {
+    EmitterBuilder builder = Emitter.builder(name(name)).cluster(api.addresses());
+    Path credentials = api.credentialsFile();
+    if (credentials != null) {
+      builder.credentials(credentials);
+    }
+    Source source = new Source(name(name), settings.apply(builder).connect(), history);
+    open.add(source);
+    return source;
+  }
+
+  void close(Source source) {
+    source.close(workload.settle());
+    open.remove(source);
+  }
+
+  void watchSources() {
+    open.forEach(Source::watch);
+  }
+
+  /** Records an event that has one key and was not dropped. */
+  void sent(String type, String key, long n, Span time) {
+    history.add(new Entry.Sent(type, "", key, n, time, false));
+  }
+}

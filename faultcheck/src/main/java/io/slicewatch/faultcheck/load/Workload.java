@@ -1,0 +1,21 @@
+package io.slicewatch.faultcheck.load;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to record.
+ *
+ * @param sourceWait the cluster's setting, which a straggler outlasts once in a long enough run
+ * @param settle how long the cluster gets to catch up after the load
+ * @param command the {@code slicewatch} command, if its {@code alerts} is to be a reader too
+ */
+public record Workload(
+    long seed,
+    Duration length,
+    int eventsPerSecond,
+    int sources,
+    Duration sourceWait,
+    Duration settle,
+    @Nullable Path command) {}
