@@ -29,6 +29,15 @@ pages are in the timer heap. A snapshot reads cold pages without making them res
 The plain file is a little cheaper. We kept RocksDB for what the file would still need: checksums, giving space back, and
 one folder for many engines. Both are far below the cost of a step.
 
+## What failed
+
+Pages were first chosen by a clock: a hand that clears a touched bit, and turns as fast as pages are needed. On three
+nodes with 1,300 MiB each it kept alerts within 0.7 s up to about 20 million instances, and then collapsed to a lag of
+minutes, with 58% of the engine's time in reading pages back. Every page that came back turned the hand, until it lapped
+the open holds. Now a page goes only after 3 s of event time untouched, and busy pages go only as a last resort.
+
+The same run passed its memory limit by a fifth, because 256 MiB was too little for the JVM, its buffers and RocksDB.
+
 ## What it costs
 
 - The index stays in memory, as the filter that spares new keys a read. With the page table that is about 14 bytes of an

@@ -40,4 +40,6 @@ first event may walk up to 4,096 rows.
 
 A rule may reach its rows by several partial bindings, such as organisation and account. A move through one leaves the
 other's lists out of date. Only one of them at a time may have moved groups, and events of the other step each child
-meanwhile. Nested groups would fix that. It matters only where both are large and frequent.
+meanwhile. Once that has cost as much as there are moved rows, those are rewritten and the turn passes, so a small account
+cannot keep a large organisation slow. Large parents of both kinds that alternate still cost by children. Nested groups
+would fix that, and we did not build them.

@@ -4,6 +4,7 @@ import static io.slicewatch.engine.rows.RowStore.NONE;
 
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Timer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A table may have several kins, and a move in one leaves the others' groups out of date. So
  * only one kin at a time may have moved groups, and the others step their members one by one
- * meanwhile.
+ * meanwhile. When that has cost as much as the moved rows number, those are rewritten and the turn
+ * passes.
  */
 final class Groups {
   /** Smaller groups are joined by marking their rows again, which frees the group at once. */
@@ -26,7 +28,10 @@ final class Groups {
   private final Table table;
   private final RowStore store;
   private final Numbered<Group> groups = new Numbered<>();
-  private int movedRoots;
+  private long movedRows;
+
+  /** How many members have been stepped one by one because another kin had moved groups. */
+  private long steppedRows;
 
   Groups(Kin kin) {
     this.kin = kin;
@@ -41,6 +46,28 @@ final class Groups {
   /** Tells whether groups hold the true states of their members, and so may move. */
   boolean areCurrent() {
     return table.movedKin == null || kin.equals(table.movedKin);
+  }
+
+  /**
+   * Notes that a family's groups cannot move for now, and tells whether that has come to cost as
+   * much as it would to write the other kin's moves into their rows.
+   */
+  boolean shouldDisplace(Kin other, Family family) {
+    steppedRows += family.size;
+    if (steppedRows < other.groups.movedRows) {
+      return false;
+    }
+    steppedRows = 0;
+    return true;
+  }
+
+  /** Visits the rows of all moved groups. The visitor must change nothing. */
+  void forEachMovedRow(IntConsumer visitor) {
+    groups.forEach(group -> {
+      if (group.moved) {
+        kin.forEachFrom(group.head, visitor);
+      }
+    });
   }
 
   /** Puts a row at the end of the loose group for the state that it stores. */
@@ -79,6 +106,7 @@ final class Groups {
     root.weight -= weight;
     root.digest -= weight * (root.moved ? factor(root.move) : table.storedDigestFactor(address));
     root.family.size--;
+    movedRows -= root.moved ? 1 : 0;
     if (--root.size == 0) {
       withdraw(root);
     }
@@ -104,8 +132,9 @@ final class Groups {
   void withdraw(Group group) {
     group.family.detach(group);
     table.run.timers.schedule(group, Timer.NEVER);
-    if (group.moved && --movedRoots == 0) {
-      table.movedKin = null;
+    if (group.moved) {
+      movedRows -= group.size;
+      table.movedKin = movedRows == 0 ? null : kin;
     }
     group.moved = false;
   }
@@ -119,7 +148,7 @@ final class Groups {
     group.digest = group.weight * factor(group.move);
     table.digest += group.digest;
     group.moved = true;
-    movedRoots++;
+    movedRows += group.size;
     table.movedKin = kin;
     if (target == Line.DONE) {
       group.family.attach(group, group.family.idleSlot());

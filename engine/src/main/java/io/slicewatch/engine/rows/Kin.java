@@ -144,8 +144,8 @@ final class Kin {
     for (int ref = first; ref != NONE; ref = next(store.address(ref))) {
       length++;
     }
-    if (length < minLength) {
-      setMark(store.address(first), length);
+    if (length < minLength || families.size() == RowStore.MAX_TAGS) {
+      setMark(store.address(first), Math.min(length, minLength - 1));
       return first;
     }
     int states = table.countByState.length;

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class RowStore implements AutoCloseable {
   static final int NONE = 0;
 
+  static final int MAX_TAGS = Pages.MAX_PAGES;
+
   private static final int OFFSET_BITS = 10;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
 

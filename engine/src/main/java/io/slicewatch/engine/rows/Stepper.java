@@ -226,6 +226,14 @@ final class Stepper {
       }
       return;
     }
+    Kin mover = kin.table.movedKin;
+    if (mover != null
+        && !kin.groups.areCurrent()
+        && kin.groups.shouldDisplace(mover, kin.family(found))) {
+      writeOutMoves(mover);
+      stepKin(kin, keys, route);
+      return;
+    }
     if (kin.groups.areCurrent()) {
       moveGroups(kin.family(found), route);
     } else {
@@ -263,17 +271,42 @@ final class Stepper {
     }
   }
 
+  /** Gives every row of a moved group its true state, so that no group overrules it. */
+  private void writeOutMoves(Kin mover) {
+    Table table = mover.table;
+    mover.groups.forEachMovedRow(addMember);
+    forEachMember(
+        table,
+        ref -> {
+          long address = store.address(ref);
+          table.loadKeys(address, rowKeys);
+          table.read(address, row);
+          if (row.state == Line.DONE) {
+            table.remove(ref, address, rowKeys);
+          } else {
+            table.layout.readVariables(address, frame);
+            table.update(ref, address, rowKeys, row, frame);
+          }
+        });
+  }
+
   private void addMember(int ref) {
     members.push(ref);
     spiller.relieve();
   }
 
   private void stepMembers(Table table, @Nullable Route route) {
+    if (members.size() > 0) {
+      forEachMember(table, ref -> stepRow(table, ref, null, route));
+    }
+  }
+
+  private void forEachMember(Table table, IntConsumer action) {
     for (int i = 0, fetched = 0; i < members.size(); i++) {
       if (i == fetched) {
         fetched = store.prefetch.fetchListed(table, members, i);
       }
-      stepRow(table, members.get(i), null, route);
+      action.accept(members.get(i));
       spiller.relieve();
     }
     members.clear();

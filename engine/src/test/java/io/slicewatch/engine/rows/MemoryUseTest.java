@@ -172,6 +172,43 @@ class MemoryUseTest {
   }
 
   @Test
+  void aSmallParentsMoveDoesNotMakeALargeOneStepEachChild() {
+    String rules =
+        """
+        event hold(org: key, account: key, hold: key)
+        event flip_org(org: key)
+        event flip_account(account: key)
+        rule children per org, account, hold {
+          state start  { on hold -> open }
+          state open   { on flip_org or flip_account -> frozen }
+          state frozen { on flip_org or flip_account -> open }
+        }
+        """;
+    try (Rig rig = counted(rules, new MemoryBudget(0))) {
+      for (int i = 0; i < 20_000; i++) {
+        rig.emit(
+            0,
+            "hold",
+            "org",
+            i < 100 ? "small" : "large",
+            "account",
+            "a" + i / 100,
+            "hold",
+            uuid(i));
+      }
+      rig.emit(1, "flip_account", "account", "a0");
+      IntStream.rangeClosed(1, 10).forEach(second -> rig.advance(second * SECOND));
+      reads = 0;
+      IntStream.rangeClosed(1, 3)
+          .forEach(i -> rig.emit(10 * SECOND + i, "flip_org", "org", "large"));
+      rig.advance(11 * SECOND);
+
+      assertThat(reads).as("pages of the small account").isBetween(1, 5);
+      assertThat(rig.engine.stats().getFirst().byState()).containsExactly(0, 0, 20_000);
+    }
+  }
+
+  @Test
   void childrenThatEndTogetherAreGoneAtOnceAndFreedLater() {
     try (Rig rig = new Rig(CHILDREN)) {
       IntStream.range(0, 100_000)
