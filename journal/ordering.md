@@ -58,3 +58,12 @@ gaining. It now follows how fast the shard's cuts move, from the last moment whe
 Subscribers that are behind are served lowest offset first, so that they merge into one pass over the log. That was wrong
 for one case, which only real processes showed. A node restarted, a lane failed over, and the healthy twins, a few entries
 short, queued behind the restarted node's copies: alerts took 9.0 s. Serving each range's furthest copy first made it 1.7 s.
+
+At first a subscriber with a full window just fell behind, and was served later from the log. That failed under load, on
+real machines and on one. Routing an entry costs nearly as much for one subscriber as for all, so each slow copy cost
+another pass, the lanes took 61% of a node, and more copies became slow. Now a slow copy's batches are routed with the
+others' and queue at the feed, and passes over the log get a bounded share of the thread.
+
+The same overload showed that backpressure leaked. A copy that waited for another lane told this lane not to hold back for
+it. Under load the lanes take turns at being slowest, so each was excused in turn: shards fell 80 s behind and filled the
+disk with waiting input. Now only a lane that has stood still for 2 s, with the copy idle, is an excuse.

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.feed;
 
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
+import io.slicewatch.cluster.feed.Subscriber.Span;
 import io.slicewatch.cluster.lane.LaneEntries;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -12,6 +13,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  * Serves a lane's log to the shards that subscribe to it.
  *
  * <p>Subscribers at one offset are served together: an entry is read and routed once for all of
- * them, twins share one batch, and each node gets one message. Nothing is queued for a subscriber.
- * One whose window is full simply falls behind, and its input waits in the log.
+ * them, twins share one batch, and each node gets one message. Routing an entry costs nearly as
+ * much for one subscriber as for all, so a slow one stays in that group, and its batches queue
+ * here. Only when the queues are full does it fall behind, and its input wait in the log.
  *
  * <p>Those at the end of the log always come first, then those whose entries are still in memory,
  * then the {@linkplain Subscribers#mostUrgent most urgent} of the rest. A group that reaches the
  * next joins it, so the fifty shards of a restarted node cost one pass over the log, not fifty.
- * Catching up pauses for half as long as it has worked, so that the lane's own work is not starved.
+ * Catching up gets a third of the thread at most, or two thirds if alerts are waiting for it.
  */
 public final class Feed {
   /** A delivery is routed inside the processor's cache, unless that would make its batches tiny. */
@@ -38,6 +41,7 @@ public final class Feed {
 
   private static final int MAX_DELIVERY_BYTES = 4 << 20;
   private static final int DELIVERY_BYTES_PER_SUBSCRIBER = 8 << 10;
+  private static final int QUEUE_MEMORY_PARTS = 32;
   private static final int READ_BYTES = 2 << 20;
   private static final long MAX_RECENT_BYTES = 12 << 20;
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -123,7 +127,9 @@ public final class Feed {
     switch (message) {
       case FeedMessage.Subscribe subscribe -> {
         subscribers.update(from, subscribe.subscriptions(), context.monotonicNs());
-        if (subscribe.subscriptions().stream().anyMatch(this::isBehind)) {
+        List<Subscriber> heard = subscribers.of(subscribe.subscriptions());
+        send(heard);
+        if (heard.stream().anyMatch(each -> each.nextOffset < liveOffset)) {
           catchUpAfter(0);
         }
       }
@@ -134,10 +140,6 @@ public final class Feed {
       case FeedMessage.Query _ -> context.send(from, status());
       default -> {}
     }
-  }
-
-  private boolean isBehind(FeedMessage.Subscription subscription) {
-    return subscribers.nextOffset(subscription.copy()) < liveOffset;
   }
 
   /** Stops the timers. */
@@ -186,8 +188,10 @@ public final class Feed {
   }
 
   private NavigableMap<Long, List<Subscriber>> waiting() {
+    int lanesHere = Math.ceilDiv(map.lanes().size(), map.members().size());
+    long queueBytes = services.memoryBytes() / QUEUE_MEMORY_PARTS / Math.max(1, lanesHere);
     return subscribers.waiting(
-        map.inForce().number(), liveOffset, recent.endOffset(), context.monotonicNs());
+        map.inForce().number(), recent.endOffset(), queueBytes, context.monotonicNs());
   }
 
   private void catchUpAfter(long delayNs) {
@@ -202,8 +206,9 @@ public final class Feed {
     Long nearOffset = waiting.ceilingKey(recent.firstOffset());
     if (nearOffset != null && nearOffset < liveOffset) {
       long startNs = context.monotonicNs();
+      boolean awaited = subscribers.leadsAt(nearOffset);
       serve(waiting.tailMap(nearOffset, true), recent.from(nearOffset));
-      catchUpAfter((context.monotonicNs() - startNs) / 2);
+      pause(startNs, awaited);
     } else if (!reading && !waiting.isEmpty() && waiting.firstKey() < recent.firstOffset()) {
       long offset =
           subscribers.mostUrgent(waiting.headMap(recent.firstOffset(), false), liveOffset);
@@ -215,6 +220,7 @@ public final class Feed {
   private void serveRead(long offset, List<byte[]> read) {
     reading = false;
     long startNs = context.monotonicNs();
+    boolean awaited = subscribers.leadsAt(offset);
     if (read.isEmpty()) {
       for (Subscriber subscriber : waiting().getOrDefault(offset, List.of())) {
         subscriber.retryNs = startNs + IDLE_NS;
@@ -227,7 +233,15 @@ public final class Feed {
         inside = waiting().subMap(offset, true, endOffset, false)) {
       serve(inside, read.subList((int) (inside.firstKey() - offset), (int) (endOffset - offset)));
     }
-    catchUpAfter((context.monotonicNs() - startNs) / 2);
+    pause(startNs, awaited);
+  }
+
+  private void pause(long startNs, boolean awaited) {
+    long workedNs = context.monotonicNs() - startNs;
+    if (catchUp != null) {
+      catchUp.cancel();
+    }
+    catchUp = context.schedule(awaited ? workedNs / 2 : workedNs * 2, this::catchUp);
   }
 
   /** Sends the first group one delivery of its next entries, stopping where the second group is. */
@@ -260,8 +274,15 @@ public final class Feed {
         entries.read(available.get(i), router);
       }
       countedOffset = Math.max(countedOffset, fromOffset + count);
-      deliver(router, each.getValue(), fromOffset, fromOffset + count, bytes);
+      Span span = new Span(fromOffset, fromOffset + count, bytes, router.lastFrontier());
+      each.getValue()
+          .forEach((range, twins) -> {
+            byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
+            twins.forEach(twin -> twin.queue(span, batch));
+          });
+      router.clear();
     }
+    send(groups.firstEntry().getValue());
   }
 
   private EntryRouter router(int change, Map<PositionRange, List<Subscriber>> wanted) {
@@ -274,30 +295,22 @@ public final class Feed {
     return router;
   }
 
-  private void deliver(
-      EntryRouter router,
-      Map<PositionRange, List<Subscriber>> byRange,
-      long fromOffset,
-      long toOffset,
-      long entryBytes) {
-    long nowNs = context.monotonicNs();
-    Map<Address, List<Share>> sharesByNode = new LinkedHashMap<>();
-    byRange.forEach((range, twins) -> {
-      byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
-      for (Subscriber twin : twins) {
-        twin.sent(toOffset, batch == null ? 0 : batch.length, nowNs);
-        sharesByNode
-            .computeIfAbsent(twin.address, _ -> new ArrayList<>())
-            .add(new Share(twin.copy, twin.session, batch));
-      }
-    });
-    router.clear();
-    long endOffset = recent.endOffset();
-    sharesByNode.forEach((node, shares) ->
-        context.send(
-            node,
-            new Delivery(
-                lane, fromOffset, toOffset, endOffset, entryBytes, router.lastFrontier(), shares)));
+  private void send(Collection<Subscriber> some) {
+    Subscribers.send(some, recent.endOffset(), context.monotonicNs())
+        .forEach((node, spans) -> spans.forEach((span, shares) -> send(node, span, shares)));
+  }
+
+  private void send(Address node, Span span, List<Share> shares) {
+    context.send(
+        node,
+        new Delivery(
+            lane,
+            span.fromOffset(),
+            span.toOffset(),
+            recent.endOffset(),
+            span.entryBytes(),
+            span.frontier(),
+            shares));
   }
 
   /** Forgets subscribers that have gone, and shows idle ones where the feed thinks they are. */
@@ -312,9 +325,7 @@ public final class Feed {
       if (nowNs - each.sentNs >= idleNs) {
         each.sentNs = nowNs;
         List<Share> share = List.of(new Share(each.copy, each.session, null));
-        long offset = each.nextOffset;
-        context.send(
-            each.address, new Delivery(lane, offset, offset, recent.endOffset(), 0, null, share));
+        send(each.address, new Span(each.unsentOffset(), each.unsentOffset(), 0, null), share);
       }
     }
     if (subscribers.anyBetween(0, liveOffset)) {
@@ -326,7 +337,7 @@ public final class Feed {
     return new FeedMessage.Status(
         lane,
         subscribers.all().size(),
-        (int) subscribers.all().stream().filter(each -> each.nextOffset < liveOffset).count(),
+        (int) subscribers.all().stream().filter(each -> each.unsentOffset() < liveOffset).count(),
         shared.undeclaredEvents().counts(),
         shared.undeclaredFields().counts(),
         shared.malformedEvents().counts());

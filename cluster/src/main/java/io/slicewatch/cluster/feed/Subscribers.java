@@ -1,19 +1,22 @@
 package io.slicewatch.cluster.feed;
 
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
+import io.slicewatch.cluster.feed.Subscriber.Routed;
+import io.slicewatch.cluster.feed.Subscriber.Span;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** The copies that subscribe to one feed. */
@@ -23,6 +26,9 @@ final class Subscribers {
 
   /** A few seconds of a busy lane: what a failover or a pause leaves a subscriber short of. */
   private static final int NEAR_ENTRIES = 128;
+
+  private static final Comparator<Span> OLDEST_FIRST =
+      Comparator.comparingLong(Span::fromOffset).thenComparingLong(Span::toOffset);
 
   private final Map<Long, Subscriber> byCopy = new LinkedHashMap<>();
 
@@ -46,15 +52,10 @@ final class Subscribers {
     return byCopy.values();
   }
 
-  long nextOffset(long copy) {
-    Subscriber subscriber = byCopy.get(copy);
-    return subscriber == null ? Long.MAX_VALUE : subscriber.nextOffset;
-  }
-
-  /** Whether a subscriber with room in its window needs an entry in [fromOffset, toOffset) next. */
+  /** Whether a subscriber needs an entry in [fromOffset, toOffset) routed next. */
   boolean anyBetween(long fromOffset, long toOffset) {
     for (Subscriber each : all()) {
-      if (each.nextOffset >= fromOffset && each.nextOffset < toOffset && each.hasRoom()) {
+      if (each.nextOffset >= fromOffset && each.nextOffset < toOffset) {
         return true;
       }
     }
@@ -70,34 +71,73 @@ final class Subscribers {
   }
 
   /**
-   * The subscribers that lack entries and can take more, by their next offset.
+   * The subscribers that lack entries and have room for more, by their next offset.
    *
-   * @param liveOffset those near this are keeping up, and are never held back for a link's sake
+   * @param queueBytes bounds all the queues together. Half is for whoever needs it, and the other
+   *     half is shared equally, so that one slow copy takes no other's room
    */
   NavigableMap<Long, List<Subscriber>> waiting(
-      int change, long liveOffset, long endOffset, long nowNs) {
-    Map<Integer, Long> catchUpBytes = new HashMap<>();
-    Set<Integer> flooded = new HashSet<>();
+      int change, long endOffset, long queueBytes, long nowNs) {
+    long queued = 0;
     for (Subscriber each : all()) {
-      if (each.nextOffset < liveOffset
-          && each.hasRoom()
-          && catchUpBytes.merge(each.address.node(), each.unackedBytes(), Long::sum)
-              > CATCH_UP_BYTES_PER_NODE) {
-        flooded.add(each.address.node());
-      }
+      queued += each.queuedBytes();
     }
+    long roomBytes =
+        queued < queueBytes / 2 ? queueBytes : queueBytes / 2 / Math.max(1, byCopy.size());
     TreeMap<Long, List<Subscriber>> waiting = new TreeMap<>();
     for (Subscriber each : all()) {
       if (each.nextOffset < endOffset
           && each.change <= change
-          && each.hasRoom()
-          && nowNs - each.retryNs >= 0
-          && (each.nextOffset >= liveOffset - NEAR_ENTRIES
-              || !flooded.contains(each.address.node()))) {
+          && each.queuedBytes() <= roomBytes
+          && nowNs - each.retryNs >= 0) {
         waiting.computeIfAbsent(each.nextOffset, _ -> new ArrayList<>()).add(each);
       }
     }
     return waiting;
+  }
+
+  /**
+   * Takes what the windows allow from the queues of some subscribers: for each node, the shares of
+   * each span, oldest first.
+   */
+  static Map<Address, Map<Span, List<Share>>> send(
+      Collection<Subscriber> subscribers, long endOffset, long nowNs) {
+    Map<Address, Long> inFlight = new HashMap<>();
+    subscribers.forEach(each -> inFlight.merge(each.address, each.unackedBytes(), Long::sum));
+    List<Subscriber> ready = new ArrayList<>(subscribers);
+    ready.removeIf(each -> !each.canSend());
+    ready.sort(Comparator.comparingLong(Subscriber::unsentOffset));
+    Map<Address, Map<Span, List<Share>>> byNode = new LinkedHashMap<>();
+    for (Subscriber each : ready) {
+      while (each.canSend()
+          && (each.unsentOffset() >= endOffset - NEAR_ENTRIES
+              || each.unackedBytes() == 0
+              || inFlight.getOrDefault(each.address, 0L) < CATCH_UP_BYTES_PER_NODE)) {
+        Routed next = each.send(nowNs);
+        inFlight.merge(each.address, (long) next.bytes(), Long::sum);
+        byNode
+            .computeIfAbsent(each.address, _ -> new TreeMap<>(OLDEST_FIRST))
+            .computeIfAbsent(next.span(), _ -> new ArrayList<>())
+            .add(next.share());
+      }
+    }
+    return byNode;
+  }
+
+  /** The subscribers of some subscriptions. */
+  List<Subscriber> of(List<Subscription> subscriptions) {
+    return subscriptions.stream().map(each -> requireNonNull(byCopy.get(each.copy()))).toList();
+  }
+
+  /** Whether a subscriber at an offset is the furthest copy of its range. */
+  boolean leadsAt(long offset) {
+    return furthest().containsValue(offset);
+  }
+
+  private Map<PositionRange, Long> furthest() {
+    Map<PositionRange, Long> furthest = new HashMap<>();
+    all().forEach(each -> furthest.merge(each.range, each.nextOffset, Math::max));
+    return furthest;
   }
 
   /**
@@ -106,8 +146,7 @@ final class Subscribers {
    * there. Otherwise it is the lowest, which takes the other groups along as it passes.
    */
   long mostUrgent(NavigableMap<Long, List<Subscriber>> groups, long liveOffset) {
-    Map<PositionRange, Long> furthest = new HashMap<>();
-    all().forEach(each -> furthest.merge(each.range, each.nextOffset, Math::max));
+    Map<PositionRange, Long> furthest = furthest();
     for (long fromOffset : new long[] {liveOffset - NEAR_ENTRIES, 0}) {
       for (Map.Entry<Long, List<Subscriber>> group : groups.entrySet()) {
         if (group.getKey() >= fromOffset

@@ -20,6 +20,10 @@ final class Intake {
 
   private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** Lanes take turns at being the slowest. Only one that stands still this long excuses a copy. */
+  private static final long BLOCKED_NS = 2 * SECOND_NS;
+
   private static final long MIN_WINDOW_BYTES = 4 << 10;
   private static final long MAX_WINDOW_BYTES = 16 << 20;
 
@@ -34,6 +38,9 @@ final class Intake {
   private long events;
   private long entryBytes;
   private long followedNs;
+  private long lastCommonNs;
+  private long movedNs;
+  private boolean blocked;
 
   /** Starts to read each lane from an offset. {@code loaded} runs when spilled input is back. */
   Intake(Home home, Map<Integer, Long> offsets, Runnable loaded, Consumer<GapNotice> notices) {
@@ -105,6 +112,13 @@ final class Intake {
    */
   void worked(IntToLongFunction cutNs, long commonNs, long progressNs) {
     long nowNs = home.context.monotonicNs();
+    if (commonNs != lastCommonNs || progressNs != Long.MAX_VALUE) {
+      lastCommonNs = commonNs;
+      movedNs = nowNs;
+    }
+    blocked =
+        nowNs - movedNs >= BLOCKED_NS
+            && lanes.values().stream().anyMatch(lane -> lane.isStoppedAt(commonNs));
     if (inbox.isDamaged()) {
       Shard.LOG.warn("{} found its spilled input damaged, and reads it again", home);
       lanes.values().forEach(lane -> lane.rewind(offset(lane)));
@@ -152,7 +166,7 @@ final class Intake {
     Map<Integer, Subscription> byLane = new TreeMap<>();
     for (LaneInput lane : lanes.values()) {
       urgent |= lane.isUrgent();
-      byLane.put(lane.lane, lane.subscription(home.copy, change, windowBytes(lane)));
+      byLane.put(lane.lane, lane.subscription(home.copy, change, windowBytes(lane), blocked));
     }
     tell(new ShardMessage.Following(home.copy.id(), byLane, urgent));
   }

@@ -36,7 +36,6 @@ final class LaneInput {
   private long takenNs;
   private boolean atEnd;
   private boolean atMarker;
-  private boolean waitsForOthers;
 
   /** Whether the feed must hear of this subscription soon. */
   private boolean urgent;
@@ -114,8 +113,7 @@ final class LaneInput {
     for (long frontierNs : lagging.values()) {
       leastNs = Math.min(leastNs, frontierNs);
     }
-    waitsForOthers = leastNs > waitNs;
-    if (canStore && !waitsForOthers && commonNs - takenNs <= AHEAD_NS) {
+    if (canStore && leastNs <= waitNs && commonNs - takenNs <= AHEAD_NS) {
       urgent |= ackedOffset < nextOffset && (!atEnd || unackedBytes > windowBytes / 3);
       ackedOffset = nextOffset;
     }
@@ -125,14 +123,18 @@ final class LaneInput {
     return urgent;
   }
 
-  /** The subscription as it stands, which the caller passes on. */
-  Subscription subscription(ShardCopy copy, int change, long windowBytes) {
+  /**
+   * The subscription as it stands, which the caller passes on.
+   *
+   * @param blocked whether the copy has nothing to do because some lane, or a change, stands still
+   */
+  Subscription subscription(ShardCopy copy, int change, long windowBytes, boolean blocked) {
     if (ackedOffset == nextOffset) {
       unackedBytes = 0;
     }
     urgent = false;
     // Waiting for another lane or for the controller is no reason for this lane to refuse events.
-    long reportedNs = atMarker || waitsForOthers ? Long.MAX_VALUE : takenNs;
+    long reportedNs = blocked ? Long.MAX_VALUE : takenNs;
     return new Subscription(
         copy.id(),
         session,
@@ -156,6 +158,11 @@ final class LaneInput {
   /** The types that an overdue source holds back, with their frontiers. */
   Map<String, Long> lagging() {
     return lagging;
+  }
+
+  /** Whether the lane's frontier is this one, and it has nothing more for the copy. */
+  boolean isStoppedAt(long frontierNs) {
+    return commonNs == frontierNs && (atEnd || atMarker);
   }
 
   /** Whether the last delivery reached the end of the log. */

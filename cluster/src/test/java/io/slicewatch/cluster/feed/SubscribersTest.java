@@ -24,7 +24,7 @@ class SubscribersTest {
   }
 
   private long mostUrgent() {
-    return subscribers.mostUrgent(subscribers.waiting(0, END, END, 0), END);
+    return subscribers.mostUrgent(subscribers.waiting(0, END, 1000, 0), END);
   }
 
   @Test
@@ -40,6 +40,27 @@ class SubscribersTest {
 
     subscribe(4, HIGH, END, 0);
     assertThat(mostUrgent()).isEqualTo(100);
+  }
+
+  @Test
+  void aCopyWithAFullWindowIsRoutedWithTheOthersUntilTheQueuesAreFull() {
+    subscribe(1, LOW, 0, 0);
+    subscribe(2, HIGH, 0, 0);
+    List<Subscriber> both = List.copyOf(subscribers.all());
+    Subscriber slow = both.getFirst();
+    long queueBytes = 100_000;
+
+    long offset = 0;
+    for (; both.equals(subscribers.waiting(0, END, queueBytes, 0).get(offset)); offset++) {
+      slow.queue(new Subscriber.Span(offset, offset + 1, 0, null), new byte[744]);
+      both.getLast().nextOffset++;
+      Subscribers.send(both, END, 0);
+    }
+
+    assertThat(slow.unsentOffset()).isOne();
+    assertThat(slow.queuedBytes()).isEqualTo(queueBytes / 2);
+    assertThat(subscribers.waiting(0, END, queueBytes, 0).get(offset))
+        .containsExactly(both.getLast());
   }
 
   @Test

@@ -8,6 +8,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.FeedMessage;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.NodeAgent;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -173,6 +176,28 @@ class ShardTest {
 
       budgets.forEach(budget -> budget.add(0, -1L << 40));
       assertEachAccountPaid(rig, source, 100);
+    }
+  }
+
+  @Test
+  void aLaneThatStandsStillMakesNoOtherRefuseEvents() {
+    try (ShardRig rig =
+        new ShardRig(RULES, new Shape(3, 3, 2, 2, 1 << 20, Duration.ofSeconds(30)))) {
+      List<Application> sources =
+          IntStream.range(0, 8).mapToObj(i -> rig.source("till" + i, "pay", "audit")).toList();
+      rig.world
+          .network()
+          .setFilter(
+              (from, _, message) -> from.id() == 0 && message instanceof FeedMessage.Delivery);
+      List<Address> lanes = rig.cluster.map().lanes().stream().map(LogChain::primary).toList();
+      rig.play(8000, 20, i -> pay(sources.get(i % 8), i));
+
+      LaneMessage.Query query = new LaneMessage.Query(false);
+      assertThat(rig.ask(lanes.get(1), query, LaneStatus.class).pressure())
+          .isEqualTo(LaneStatus.Pressure.NONE);
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      assertEachAccountPaid(rig, sources.getFirst(), 400);
     }
   }
 
