@@ -50,6 +50,11 @@ A shard has one thread, so anything over 1.0 cores is a cluster that falls behin
   thread with 0.16 of a core of neighbours. A slice with half of a hot shard's work is now cut out in one step.
 - **Greedy placement makes fixed pairs.** On four nodes every twin of node 0 was on node 3, which would have served
   a whole rebuild alone. A node now costs up to 10% more for the twins that it already shares.
+- **Early splits all at once.** Eight of them in the first seconds of 1M events/s, on cold JVMs, were followed by
+  20 s of alerts up to 9 s late: each new copy has the lanes route their recent log again. They are now paced.
+- **A core is not a core.** On real machines one node sat at 86% beside one at 50%, since a range was costed by
+  its faster twin. Twins do the same work, so their ratio now gives each node a speed. Learning it quickly and
+  trusting every figure raised late decisions on 32 one-core nodes from 2 to 11, so differences under 12% are ignored.
 - **One noisy report split a shard** that sat just under the limit. It now takes four seconds over it.
 
 ## Known limits

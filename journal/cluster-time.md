@@ -41,8 +41,8 @@ Random faults found all three.
   of 600 seeds. Heartbeats now echo the leader's clock, which bounds their time on the way.
 - **We ranked a remembered vote above a bare wall clock.** With two nodes, one wiped and the other a day ahead,
   the cluster jumped a day. All votes now count alike, and a remembered one only refines the result.
-- **A node used the time before it had saved it.** A second outage just after a first then took the time back
-  by 5 s. A node now starts no actor until its clock is on disk.
+- **A node used the time before it had saved it.** A second outage just after a first could then take the time
+  back. A node now starts no actor until its clock is on disk.
 
 Still open: if most wall clocks jump ahead while every node is down, nothing can tell that from a long outage.
 Emitters that ran on know better, but are not asked.

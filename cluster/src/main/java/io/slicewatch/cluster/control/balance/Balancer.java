@@ -28,6 +28,7 @@ public final class Balancer {
   /** A node holds a dozen full shards, so that it has room to split or take in a few. */
   private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 1_024;
 
+  private static final int NODES_FOR_A_SPLIT = 3;
   private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
   private static final double LEAST_CORES_TO_SPLIT = 0.15;
   private static final double SEQUENTIAL_SHARE = 0.5;
@@ -66,7 +67,9 @@ public final class Balancer {
     balancer.splitToFillNodes();
     List<Member> stuck = new Leveller(plan, balancer.ranges).level();
     stuck.forEach(balancer::splitToRelieve);
-    balancer.mergeCold();
+    if (!plan.loads.behind()) {
+      balancer.mergeCold();
+    }
   }
 
   /** If splits do not share the work out, this bound on busy threads is what stops them. */
@@ -84,15 +87,22 @@ public final class Balancer {
 
   /** A split copies every row, so one that will soon be needed is made while there are few. */
   private void splitLarge() {
+    long underWay = ranges.stream().filter(range -> !range.leaving().isEmpty()).count();
     for (Range range : descending(Comparator.comparingLong(RangeLoad::rows))) {
       RangeLoad load = load(range);
       boolean full = load.rows() > mostRows && load.measuredSeconds() > 0;
       boolean filling =
-          load.rows() < mostRows / 4
+          load.rows() < mostRows / 2
               && count < 4 * leastRanges
               && load.measuredSeconds() >= SECONDS_TO_JUDGE
               && load.rowsPerSecond() * SECONDS_OF_GROWTH_FORESEEN > (double) mostRows;
+      // Each new copy has the lanes route their recent log again, so these go a few at a time.
+      boolean canWait = load.rows() < 2 * mostRows;
+      if (canWait && (plan.loads.behind() || underWay > plan.nodes.size() / NODES_FOR_A_SPLIT)) {
+        return;
+      }
       if ((full || filling) && split(range, load.rowSplit())) {
+        underWay += 2;
         plan.note(
             "split shard %s, which has %d rows%s"
                 .formatted(range.name(), load.rows(), full ? "" : " and grows fast"));

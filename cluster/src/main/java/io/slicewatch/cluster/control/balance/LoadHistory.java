@@ -31,14 +31,18 @@ import org.jspecify.annotations.Nullable;
 public final class LoadHistory {
   private static final double NEWEST_WEIGHT = 0.3;
   private static final long LAGGING_NS = Duration.ofSeconds(1).toNanos();
+  private static final int BEHIND_ONE_IN = 10;
   private static final double COLD_CORES = 0.04;
 
   private final Map<Long, ShardLoad> reports = new HashMap<>();
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
+  private final Speeds speeds = new Speeds();
   private Map<PositionRange, RangeLoad> ranges = Map.of();
   private List<Long> lastEpochs = List.of();
   private List<Member> lastMembers = List.of();
+  private Map<Integer, Double> unusualSpeeds = Map.of();
   private int calmSeconds;
+  private boolean behind;
 
   public void record(ClusterMap map, ShardLoad report) {
     ShardCopy copy = map.shard(report.copy());
@@ -64,14 +68,21 @@ public final class LoadHistory {
   public void advance(ClusterMap map) {
     reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
     List<Range> current = Range.of(map);
-    boolean fewLag =
-        2 * reports.values().stream().filter(LoadHistory::lags).count() < reports.size();
+    current.forEach(this::compareTwins);
+    speeds.conclude(map);
+    unusualSpeeds = speeds.unusual();
+    long lagging = reports.values().stream().filter(LoadHistory::lags).count();
+    boolean fewLag = 2 * lagging < reports.size();
+    behind = lagging * BEHIND_ONE_IN > reports.size();
     Map<PositionRange, RangeLoad> next = new LinkedHashMap<>();
     for (Range range : current) {
       RangeLoad old = ranges.get(range.positions());
       RangeLoad known = old != null ? old : inherit(range.positions(), current);
       next.put(
-          range.positions(), cheapest(range).map(now -> update(known, now, fewLag)).orElse(known));
+          range.positions(),
+          cheapest(range)
+              .map(copy -> update(known, reportOf(copy), work(copy), fewLag))
+              .orElse(known));
     }
     ranges = next;
 
@@ -86,7 +97,7 @@ public final class LoadHistory {
   }
 
   public Loads loads() {
-    return new Loads(ranges, lanes, calmSeconds);
+    return new Loads(ranges, lanes, unusualSpeeds, calmSeconds, behind);
   }
 
   /** The latest report of a copy that runs. */
@@ -98,7 +109,8 @@ public final class LoadHistory {
   public Set<Integer> drainedEverywhere(ClusterMap map) {
     List<List<Integer>> reported =
         Range.of(map).stream()
-            .map(range -> cheapest(range).map(ShardLoad::drainedRules).orElse(List.of()))
+            .map(range ->
+                cheapest(range).map(copy -> reportOf(copy).drainedRules()).orElse(List.of()))
             .toList();
     Set<Integer> drained = new TreeSet<>(reported.getFirst());
     reported.forEach(drained::retainAll);
@@ -109,11 +121,33 @@ public final class LoadHistory {
     return copy != null && map.isUp(copy.node());
   }
 
-  private Optional<ShardLoad> cheapest(Range range) {
+  private void compareTwins(Range range) {
+    ShardCopy one = range.copies().get(0);
+    ShardCopy other = range.copies().get(1);
+    ShardLoad first = reports.get(one.id());
+    ShardLoad second = reports.get(other.id());
+    if (first != null
+        && second != null
+        && range.leaving().isEmpty()
+        && !lags(first)
+        && !lags(second)) {
+      speeds.compare(one.node(), first.cores(), other.node(), second.cores());
+    }
+  }
+
+  private Optional<ShardCopy> cheapest(Range range) {
     return range.copies().stream()
-        .map(copy -> reports.get(copy.id()))
-        .filter(Objects::nonNull)
-        .min(Comparator.comparingDouble(ShardLoad::cores));
+        .filter(copy -> reports.containsKey(copy.id()))
+        .min(Comparator.comparingDouble(this::work));
+  }
+
+  private ShardLoad reportOf(ShardCopy copy) {
+    return Objects.requireNonNull(reports.get(copy.id()));
+  }
+
+  /** What a copy would take on a node of the usual speed. */
+  private double work(ShardCopy copy) {
+    return reportOf(copy).cores() * unusualSpeeds.getOrDefault(copy.node(), 1.0);
   }
 
   private RangeLoad inherit(PositionRange positions, List<Range> current) {
@@ -138,9 +172,9 @@ public final class LoadHistory {
   /**
    * On a busy node a shard cannot get a whole core, so falling behind its neighbours counts too.
    */
-  private static RangeLoad update(RangeLoad old, ShardLoad now, boolean fewLag) {
+  private static RangeLoad update(RangeLoad old, ShardLoad now, double work, boolean fewLag) {
     // A guess is far worse than one report.
-    double cores = old.measuredSeconds() == 0 ? now.cores() : smooth(old.cores(), now.cores());
+    double cores = old.measuredSeconds() == 0 ? work : smooth(old.cores(), work);
     return new RangeLoad(
         cores,
         now.rows(),

@@ -2,17 +2,24 @@ package io.slicewatch.cluster.control.balance;
 
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.engine.PositionRange;
 import java.util.Map;
 
 /**
  * What shards and lanes cost, as far as it has been measured.
  *
+ * @param speeds by node, what one of its cores is worth beside a usual one
+ * @param behind whether more than a few copies lag, so that nothing should be started that can wait
  * @param calmSeconds for how long sources have been connected, with no node or log coming or going
  */
 public record Loads(
-    Map<PositionRange, RangeLoad> ranges, Map<Integer, LaneLoad> lanes, int calmSeconds) {
-  public static final Loads NONE = new Loads(Map.of(), Map.of(), 0);
+    Map<PositionRange, RangeLoad> ranges,
+    Map<Integer, LaneLoad> lanes,
+    Map<Integer, Double> speeds,
+    int calmSeconds,
+    boolean behind) {
+  public static final Loads NONE = new Loads(Map.of(), Map.of(), Map.of(), 0, false);
 
   /**
    * What one copy of a range costs.
@@ -51,6 +58,11 @@ public record Loads(
     return log == LogChain.VERDICTS
         ? lanes.values().stream().anyMatch(lane -> lane.connections() > 0)
         : ofLog(log).connections() > 0 || (!lanes.isEmpty() && !lanes.containsKey(log));
+  }
+
+  /** A node's cores, counted in usual ones. */
+  double capacity(Member node) {
+    return node.cores() * speeds.getOrDefault(node.id(), 1.0);
   }
 
   LaneLoad ofLog(int id) {

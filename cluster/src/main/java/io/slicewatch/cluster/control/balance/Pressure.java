@@ -22,12 +22,14 @@ final class Pressure {
   private static final double LEAST_CPU_SHARE = 1e-4;
 
   private final Map<Integer, Weight> byNode = new HashMap<>();
+  private final Loads loads;
   private final double meanCores;
   private final double cpuScale;
   private final double memoryScale;
   private final double connectionScale;
 
   Pressure(ClusterMap map, Loads loads, List<Member> nodes) {
+    this.loads = loads;
     for (ShardCopy copy : map.shards()) {
       if (!copy.leaving()) {
         add(copy.node(), Weight.of(loads.of(Range.positionsOf(copy))));
@@ -40,7 +42,7 @@ final class Pressure {
       }
     }
     Weight total = nodes.stream().map(this::on).reduce(Weight.NOTHING, Weight::plus);
-    double cores = Math.max(1, nodes.stream().mapToInt(Member::cores).sum());
+    double cores = Math.max(1, nodes.stream().mapToDouble(loads::capacity).sum());
     double bytes = Math.max(1, nodes.stream().mapToDouble(Member::memoryBytes).sum());
     int count = Math.max(1, nodes.size());
     meanCores = cores / count;
@@ -59,12 +61,12 @@ final class Pressure {
 
   /** The node's share of its CPU, as a multiple of the mean. */
   double cpu(Member node) {
-    return on(node).cores() / node.cores() / cpuScale;
+    return on(node).cores() / loads.capacity(node) / cpuScale;
   }
 
   /** The length of a weight on this node, where 1 is a mean node's whole load of one kind. */
   double size(Member node, Weight weight) {
-    double cpu = weight.cores() / node.cores() / cpuScale;
+    double cpu = weight.cores() / loads.capacity(node) / cpuScale;
     double memory = weight.bytes() / (double) Math.max(1, node.memoryBytes()) / memoryScale;
     double connections = weight.connections() / connectionScale;
     return Math.sqrt(cpu * cpu + memory * memory + connections * connections);
@@ -79,6 +81,6 @@ final class Pressure {
 
   /** Larger nodes count for more, so that strain is least when all are equally busy. */
   double importance(Member node) {
-    return node.cores() / meanCores;
+    return loads.capacity(node) / meanCores;
   }
 }

@@ -75,11 +75,14 @@ class BalancerTest {
   }
 
   @Test
-  void aShardThatGrowsFastIsSplitWhileThatIsCheap() {
+  void shardsThatGrowFastAreSplitAFewAtATimeBeforeTheyAreHalfFull() {
     Model model = new Model(1, 4, 4, 4);
-    for (int second = 0; second < 20; second++) {
+    for (int second = 0; second < 32; second++) {
       model.spread(ALL, 0, 2e6);
       model.run(1);
+      assertThat(Range.of(model.map))
+          .filteredOn(range -> !range.leaving().isEmpty())
+          .hasSizeLessThan(5);
     }
     assertThat(Range.of(model.map)).hasSize(16);
   }
@@ -110,6 +113,16 @@ class BalancerTest {
     model.run(120);
     assertThat(joined).allMatch(node -> model.copiesOn(node).isEmpty());
     assertThat(model.busiest()).isLessThan(1.25);
+  }
+
+  @Test
+  void slowMachinesAreGivenLess() {
+    Model model = new Model(1, 6, 6, 4);
+    model.slowness.putAll(Map.of(0, 2.0, 3, 2.0));
+    model.spread(ALL, 3.6, 2e6);
+    model.run(120);
+    assertThat(model.busiest()).isLessThan(1.25);
+    assertThat(model.decisionsIn(200)).hasSizeLessThan(3);
   }
 
   @Test
@@ -171,6 +184,6 @@ class BalancerTest {
 
   private static Loads lanesWith(int connections) {
     LaneLoad each = new LaneLoad(0, 0.1, 0, connections);
-    return new Loads(Map.of(), Map.of(0, each, 1, each, 2, each), 0);
+    return new Loads(Map.of(), Map.of(0, each, 1, each, 2, each), Map.of(), 0, false);
   }
 }

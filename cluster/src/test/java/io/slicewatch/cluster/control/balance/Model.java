@@ -41,6 +41,7 @@ final class Model {
 
   final List<String> notes = new ArrayList<>();
   final Map<Integer, Double> laneCores = new HashMap<>();
+  final Map<Integer, Double> slowness = new HashMap<>();
   ClusterMap map;
 
   private final SplittableRandom random;
@@ -153,7 +154,7 @@ final class Model {
     Truth truth = truths.computeIfAbsent(Range.positionsOf(copy), this::truthOf);
     return new ShardLoad(
         copy.id(),
-        noisy(truth.cores),
+        noisy(truth.cores * slowness.getOrDefault(copy.node(), 1.0)),
         0,
         truth.rows,
         truth.rows * BYTES_A_ROW,
@@ -222,7 +223,8 @@ final class Model {
             .filter(lane -> lane.primary().node() == node)
             .mapToDouble(lane -> laneCores.getOrDefault(lane.id(), 0.0))
             .sum();
-    return lanes + copiesOn(node).stream().mapToDouble(c -> cores(Range.positionsOf(c))).sum();
+    double shards = copiesOn(node).stream().mapToDouble(c -> cores(Range.positionsOf(c))).sum();
+    return lanes + shards * slowness.getOrDefault(node, 1.0);
   }
 
   List<ShardCopy> copiesOn(int node) {
