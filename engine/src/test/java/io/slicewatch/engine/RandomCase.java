@@ -8,6 +8,7 @@ import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Random rules and a random trace for them, from one seed. */
@@ -26,10 +27,15 @@ public final class RandomCase {
 
   /** Long ticks let a short trace outlast the minute for which the engine remembers some things. */
   public RandomCase(int seed, int ruleCount, int eventCount) {
+    this(seed, eventCount, writer -> writer.file(ruleCount));
+  }
+
+  /** Does the same with rules that the caller writes, perhaps with the writer that it is given. */
+  public RandomCase(int seed, int eventCount, Function<RandomRules, String> file) {
     random = new SplittableRandom(seed);
     tickNs = random.nextBoolean() ? 1_000_000 : 7_000_000_000L;
     writer = new RandomRules(random, tickNs);
-    text = writer.file(ruleCount);
+    text = file.apply(writer);
     rules = RuleSet.compile(text);
     program = Program.of(List.of(AppliedRules.always(rules)), random.nextLong());
     traces = new RandomTraces(random, tickNs, random.nextInt(1, 5));

@@ -104,6 +104,10 @@ record Belief(List<World> worlds) {
     return kept.size() == worlds.size() ? this : new Belief(kept);
   }
 
+  Belief withoutAbsence() {
+    return new Belief(worlds.stream().filter(world -> world.state() != World.ABSENT).toList());
+  }
+
   List<World> hidden() {
     List<World> hidden = new ArrayList<>(worlds);
     hidden.removeIf(World::isPlain);

@@ -2,9 +2,11 @@ package io.slicewatch.engine.gaps;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Describes dropped events as gaps. All that one source drops in one second of event time is one
@@ -54,6 +56,13 @@ final class Drops {
             timeNs,
             isLate ? Gap.Reason.LATE : Gap.Reason.DROPPED);
     return new Stretch(event.timeNs(), gap, timeNs);
+  }
+
+  /** Shows a drop in the story of a verdict that no row tells. */
+  static Evidence evidence(Stretch drop) {
+    Gap gap = drop.gap();
+    return new Evidence.Event(
+        gap.types().getFirst(), gap.source(), gap.fromNs(), "", "", Map.of(), "");
   }
 
   /** The whole gap that a drop belongs to. */

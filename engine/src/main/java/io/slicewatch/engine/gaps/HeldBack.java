@@ -60,6 +60,13 @@ final class HeldBack {
     }
   }
 
+  /** Lets a gap that was announced after its time hold back the violations from then on, too. */
+  void alsoHoldFor(Cause lateNews) {
+    for (Held held : take(each -> each.timeNs >= lateNews.fromNs())) {
+      add(new Held(held.binding, held.id, held.timeNs, held.cause.join(lateNews), held.verdict));
+    }
+  }
+
   /** Call this before a dismissal, so that it releases only those that are still waiting. */
   void expire(long nowNs) {
     take(held -> hasExpired(held, nowNs));

@@ -59,7 +59,9 @@ final class Judge implements Case.TimerListener {
       awaited.put(occasion.id(VIOLATION, doubt.binding), decision);
     } else if (!isSilent && (isReader || owns(doubt.binding))) {
       VerdictId id = occasion.id(VIOLATION, doubt.binding);
-      List<Evidence> evidence = List.of(occasion.evidence(ruling.move()));
+      List<Evidence> evidence = new ArrayList<>();
+      doubt.drops.forEach(drop -> evidence.add(Drops.evidence(drop)));
+      evidence.add(occasion.evidence(ruling.move()));
       carryOut(decision, doubt.binding, draft(id, doubt.binding, occasion.timeNs(), evidence));
     }
     doubt.reported |= ruling.kind() == Ruling.Kind.DOUBTFUL;

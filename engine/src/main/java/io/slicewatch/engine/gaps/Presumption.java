@@ -181,16 +181,35 @@ final class Presumption {
     Case presumed = new Case(shape, binding, rows.clone(), rows.clone(), timeNs);
     if (isBlurred()) {
       blur(presumed, lastBlurNs(timeNs), causeAt(timeNs));
-    } else if (!isExact()) {
-      long enteredNs = enteredNs(presumed);
-      presumed.nextNs = Math.max(sinceNs, enteredNs);
-      if (enteredNs >= sinceNs) {
-        int own = rows.length - 1;
-        presumed.possible = of(shape, binding, Case.nothing(shape), enteredNs).possible;
-        presumed.possible[own] = rows[own].join(presumed.possible[own].hidden());
+      for (int level = 0; level < rows.length; level++) {
+        if (mayOutliveDoubt(shape, rows[level].only())) {
+          presumed.possible[level] = presumed.possible[level].withoutAbsence();
+        }
       }
-      presumed.reach(timeline, timeNs, Case.TimerListener.NOBODY);
+    } else if (!isExact()) {
+      presumed = undisturbed(shape, binding, rows, timeNs).extendedTo(binding);
     }
+    return presumed;
+  }
+
+  /**
+   * Carries forward the case of the longest part of the binding that has a row. The whole binding
+   * will not do, as stray events that matched no row may have moved an instance that nobody saw.
+   */
+  private Case undisturbed(RuleShape shape, Binding binding, Belief[] rows, long timeNs) {
+    int seen = 0;
+    for (int level = 0; level < rows.length; level++) {
+      seen = rows[level].only().state() == World.ABSENT ? seen : shape.levels[level];
+    }
+    Case presumed = new Case(shape, binding.project(seen), rows.clone(), rows.clone(), sinceNs);
+    long enteredNs = enteredNs(presumed);
+    if (enteredNs >= sinceNs) {
+      int own = rows.length - 1;
+      presumed.nextNs = enteredNs;
+      presumed.possible = undisturbed(shape, binding, Case.nothing(shape), enteredNs).possible;
+      presumed.possible[own] = rows[own].join(presumed.possible[own].hidden());
+    }
+    presumed.reach(timeline, timeNs, Case.TimerListener.NOBODY);
     return presumed;
   }
 
@@ -211,6 +230,15 @@ final class Presumption {
   static long enteredNs(RuleShape shape, int state, long deadlineNs) {
     long durationNs = shape.version.timer(state).durationNs();
     return durationNs == 0 || deadlineNs == Timer.NEVER ? Long.MIN_VALUE : deadlineNs - durationNs;
+  }
+
+  /**
+   * Such a row is not presumed to be missing in any world. If it may be, it must get a case, or
+   * that would be forgotten when the presumption ends.
+   */
+  private boolean mayOutliveDoubt(RuleShape shape, World row) {
+    return row.isLive()
+        && Value.later(row.deadlineNs().high(), shape.lifeAfterNs(row.state())) > endNs;
   }
 
   /** Adds to a case all that the rule allowed at some moment, at every level. */

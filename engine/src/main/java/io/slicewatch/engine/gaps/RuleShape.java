@@ -11,8 +11,10 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What reasoning about gaps needs to know of a rule's text. */
@@ -59,12 +61,18 @@ final class RuleShape {
     this.timerEdges = new Graph(_ -> false);
   }
 
-  /** Extends the levels to a longer chain, with masks along the rule's positions first. */
+  /**
+   * Extends the levels to a longer chain. Events that can do more than end an instance come first,
+   * since an instance that nobody saw may be absent anyway.
+   */
   private void chooseScopes() {
     Arrays.stream(levels).forEach(scopes::add);
-    Comparator<Integer> byPrefix =
-        Comparator.comparingInt(mask -> -version.layout().prefixLength(mask));
-    for (int mask : Arrays.stream(masks).boxed().sorted(byPrefix).toList()) {
+    Set<Integer> moving =
+        triggersWith(Line::keepsCopy).mapToObj(this::mask).collect(Collectors.toSet());
+    Comparator<Integer> byWorth =
+        Comparator.<Integer, Boolean>comparing(mask -> !moving.contains(mask))
+            .thenComparingInt(mask -> -version.layout().prefixLength(mask));
+    for (int mask : Arrays.stream(masks).boxed().sorted(byWorth).toList()) {
       if (scopes.stream()
           .allMatch(other -> other != mask && (inside(mask, other) || inside(other, mask)))) {
         scopes.add(mask);
@@ -136,6 +144,12 @@ final class RuleShape {
 
   boolean loopsByTimers(int state) {
     return timerEdges.loops(state);
+  }
+
+  /** Returns the longest that an instance lives after it leaves a state. */
+  long lifeAfterNs(int state) {
+    long lifeNs = allEdges.lifeNs(state);
+    return lifeNs == Timer.NEVER ? lifeNs : lifeNs - version.timer(state).durationNs();
   }
 
   /** Returns the longest fixed duration of any state. */

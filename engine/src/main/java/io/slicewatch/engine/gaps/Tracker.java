@@ -282,6 +282,7 @@ final class Tracker {
             types, historyFromNs < atNs ? Math.max(fromNs, atNs) : fromNs, stretch.untilNs()));
     if (isTooLate) {
       presumption.blurAt(atNs);
+      judge.heldBack.alsoHoldFor(judged);
       cases.sweep(atNs, judge, doubt -> presumption.blur(doubt, atNs, judged));
     }
     presumption.reconsider(cases.shape(), atNs);

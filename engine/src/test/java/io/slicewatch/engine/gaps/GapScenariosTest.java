@@ -43,6 +43,18 @@ class GapScenariosTest {
       }
       """;
 
+  private static final String EXEMPT =
+      """
+      event hold(account: key, hold: key, amount: int)
+      event release(hold: key)
+      event close(account: key)
+      rule r per account, hold {
+        state start { on hold -> open }
+        state open  { on release -> exempt  on close fail "closed"  after 10s -> done }
+        state exempt { }
+      }
+      """;
+
   private final Tallyfin trace = new Tallyfin(0);
   private Program program = Tallyfin.PROGRAM;
 
@@ -105,6 +117,60 @@ class GapScenariosTest {
         .containsExactlyInAnyOrder(
             "unsettled 30 neither captured nor released", "slow 30 neither captured nor released");
     assertThat(run()).filteredOn(Verdict::isViolation).allMatch(v -> v.decidedNs() == at(90));
+  }
+
+  @Test
+  void aLateEventThatLacksAKeyReachesInstancesThatTheRowsHaveForgotten() {
+    program = Program.of(RuleSet.compile(EXEMPT));
+    trace.hold(0, "a", "h").release(5, "h").arrivingAt(20);
+    trace.hold(30, "a", "h").hold(30, "a", "other").close(31, "a");
+
+    assertThat(verdicts("r"))
+        .containsExactlyInAnyOrder("* 5 inconclusive", "a,h 31 inconclusive", "a,other 31 closed");
+  }
+
+  @Test
+  void anEventThatLacksAKeyMayHaveMovedAnInstanceThatWasNeverSeen() {
+    program = Program.of(RuleSet.compile(EXEMPT));
+    retire(0, 2, "hold");
+    trace.release(5, "h").hold(30, "a", "h").close(31, "a");
+
+    assertThat(verdicts("r")).containsExactly("* 0 inconclusive", "a,h 31 inconclusive");
+  }
+
+  @Test
+  void aRunningTotalIsInDoubtFromALostAmountUntilThatIsDismissed() {
+    String rule =
+        """
+        event hold(account: key, hold: key, amount: int)
+        rule total per account {
+          var sum: int = 0
+          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    trace.hold(0, "a", "h").hold(1, "a", "h").lost().hold(2, "a", "h").hold(3, "a", "h");
+    trace.notice(new Dismissed(at(4), Gap.ALL)).hold(5, "a", "h");
+
+    assertThat(verdicts("total"))
+        .containsExactlyInAnyOrder(
+            "* 1 inconclusive", "a 1 inconclusive", "a 3 inconclusive", "a 5 over");
+    assertThat(run()).anyMatch(verdict -> verdict.reason().contains("could have overflowed"));
+  }
+
+  @Test
+  void aRuleThatIsTooBusyToFollowStillReportsWhatItHeldBack() {
+    trace.notice(new Opened(at(0), silent(0, "capture")));
+    for (int i = 0; i < 30_000; i++) {
+      trace.hold(1, "a", "h" + i).release(1, "h" + i);
+    }
+    trace.hold(2, "a", "unsettled").notice(new Ended(at(50), GAP, at(50), true));
+
+    assertThat(verdicts(SETTLED))
+        .containsExactlyInAnyOrder(
+            "* 0 inconclusive",
+            "unsettled 32 inconclusive",
+            "unsettled 32 neither captured nor released");
   }
 
   @Test

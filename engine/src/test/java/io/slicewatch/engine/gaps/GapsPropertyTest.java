@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,10 +34,10 @@ class GapsPropertyTest {
   private static final int RULES = 3;
   private static final int EVENTS = 120;
   private static final int IMAGINED_TRACES = 6;
-  private static final int[] ONCE_FAILED = {374};
+  private static final int[] ONCE_FAILED = {96, 374, 2366, 5343, 6373, 6838, 11118, 11167};
 
   static IntStream seeds() {
-    return IntStream.concat(RandomCase.seeds(80), IntStream.of(ONCE_FAILED));
+    return IntStream.concat(RandomCase.seeds(100), IntStream.of(ONCE_FAILED));
   }
 
   @ParameterizedTest
@@ -64,7 +65,8 @@ class GapsPropertyTest {
             .collect(Collectors.toSet());
     assertThat(whole)
         .as("violations passed over in silence\n" + given.text)
-        .allMatch(f -> found.contains(f) || doubted.contains(slice(f)));
+        .allMatch(
+            f -> doubted.contains(slice(f)) || found.stream().anyMatch(told -> says(told, f)));
     given.rules.rules().forEach(rule -> assertDropsReported(given, rule, gaps, found));
   }
 
@@ -104,6 +106,55 @@ class GapsPropertyTest {
                   .map(GapsPropertyTest::step)
                   .toList());
     }
+  }
+
+  /** Random rules seldom have events whose keys are not one inside the other, so these all do. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andDoesWhenEventsNameDifferentKeys(int seed) {
+    RandomCase given =
+        new RandomCase(seed, EVENTS / 2, _ -> crossedRule(new SplittableRandom(seed)));
+    RandomGaps gaps = someGaps(given);
+
+    assertSound(given, gaps, runWithAnyCuts(given, given.program, gaps.inputs()));
+  }
+
+  private static String crossedRule(SplittableRandom random) {
+    String unit = random.nextBoolean() ? "ms" : "0s";
+    StringBuilder text =
+        new StringBuilder(
+            """
+            event both(a: key, b: key) event left(a: key) event right(b: key) event poke(a: key, b: key)
+            rule crossed per a, b { state s0 { on both -> s1 }
+            """);
+    for (int state = 1; state <= 3; state++) {
+      text.append("state s").append(state).append(" {");
+      for (String event :
+          List.of(
+              "on both",
+              "on left",
+              "on right",
+              "on poke",
+              "after " + random.nextInt(1, 9) + unit)) {
+        String fail = random.nextInt(3) == 0 ? " fail \"" + event + state + '"' : "";
+        String arrow = random.nextInt(4) == 0 ? " -> done " : " -> s" + random.nextInt(1, 4) + " ";
+        text.append(random.nextInt(3) == 0 ? " " : " " + event + fail + arrow);
+      }
+      text.append("}\n");
+    }
+    return text.append("}").toString();
+  }
+
+  /** Here every binding is first seen after hidden events may have created its instance. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andDoesForBindingsFirstSeenAfterTheGap(int seed) {
+    RandomCase given =
+        new RandomCase(seed, EVENTS / 4, _ -> crossedRule(new SplittableRandom(seed)));
+    RandomGaps gaps = new RandomGaps(given);
+    gaps.addBeforeTheTrace();
+
+    assertSound(given, gaps, runWithAnyCuts(given, given.program, gaps.inputs()));
   }
 
   @ParameterizedTest
@@ -202,19 +253,22 @@ class GapsPropertyTest {
     }
   }
 
-  /**
-   * Returns the violations that are not in the truth. A {@code ?} in a message matches anything.
-   */
+  /** Returns the violations that are not in the truth. */
   private static List<Finding> unfounded(List<Verdict> verdicts, List<Finding> truth) {
     List<Finding> left = new ArrayList<>(findings(verdicts, Verdict::isViolation));
     left.removeAll(Set.copyOf(truth));
-    left.removeIf(f ->
-        f.message().endsWith("?")
-            && truth.stream()
-                .anyMatch(t ->
-                    step(t).equals(step(f))
-                        && t.message().startsWith(f.message().replace("?", ""))));
+    left.removeIf(told -> truth.stream().anyMatch(real -> says(told, real)));
     return left;
+  }
+
+  /**
+   * Whether a verdict is a true one, perhaps with {@code ?} for the value that ends its message.
+   */
+  private static boolean says(Finding told, Finding real) {
+    return told.equals(real)
+        || (told.message().endsWith("?")
+            && step(told).equals(step(real))
+            && real.message().startsWith(told.message().replace("?", "")));
   }
 
   private static List<Finding> interpret(RuleSet rules, List<TraceEvent> ordered, long untilNs) {

@@ -92,6 +92,14 @@ final class RandomGaps {
     }
   }
 
+  /** Adds a gap of the first event type, which ends just before the first event. */
+  void addBeforeTheTrace() {
+    long untilNs = RandomCase.START_NS - 1;
+    List<String> types = List.copyOf(given.rules.events().keySet());
+    Gap gap = new Gap(1, "gone", types.subList(0, 1), untilNs - given.tickNs, Gap.Reason.DIED);
+    hide(gap, untilNs, new Stretch(gap.fromNs(), gap, untilNs));
+  }
+
   /** Returns a silent source's gap, of some of the types. */
   Gap gap(long fromNs) {
     List<String> types = new ArrayList<>(given.rules.events().keySet());
