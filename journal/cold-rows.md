@@ -38,10 +38,16 @@ the open holds. Now a page goes only after 3 s of event time untouched, and busy
 
 The same run passed its memory limit by a fifth, because 256 MiB was too little for the JVM, its buffers and RocksDB.
 
+After both changes, `bench --rate 200000 --sources 300 --warmup 220 --seconds 60 --profile pile-up` on three nodes
+started with `--memory 1700m`, which leaves the rows about as much as before, reached 32 million instances at 29.5 bytes
+of memory each. Every verdict was right and alert p99 was 1.0 s. The node that we watched peaked at 1,380 MiB. That is
+one run, on a busy machine.
+
 ## What it costs
 
 - The index stays in memory, as the filter that spares new keys a read. With the page table that is about 14 bytes of an
-  instance's 62, so memory can be cut to about a quarter and no further. Past that the node refuses events. A store of
+  instance's 62, so memory can be cut to about a quarter and no further, and the busy rows come on top. At
+  Tallyfin's full size and rate that comes to about 45%, so the aim of a quarter is missed. Past that the node refuses events. A store of
   rows behind a Bloom filter would go down to about 2 bytes, at 30 times the CPU.
 - A new key whose 32-bit hash is taken reads a page: one in 400 at 10 million rows in a table.
 - One event for an idle row brings back 84 neighbours, which must be written again. Traffic that is spread evenly over

@@ -27,6 +27,7 @@ cache could be counted on, and any miss that is not overlapped costs as much as 
 |---|---|---|
 | No fetching ahead at all | 1.90 | no |
 | Fetching for 16, 32 or 128 events instead of 64 | 1.09, 0.98, 0.98 | no |
+| Reading the index's list of blocks in a loop of its own | 1.02 | no |
 | `sun.misc.Unsafe` instead of memory segments | 0.92 | no: it is about to be removed from Java |
 
 **Wrong guess: that it was all cache misses.** With only 5,000 instances an event still cost two thirds as much. The
