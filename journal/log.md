@@ -67,6 +67,10 @@ apart, and reports the longest wait for an acknowledgement among sixteen sources
 | Run | Pauses, ms | Kills, ms |
 |---|---|---|
 | The first version, with the 32-core machine's load rising from 30 to 75 | 1,271, 1,207, 1,342, 1,087 | 1,116, 1,098, 6,537, 2,271 |
+| With the changes above, at a load of 55 to 70 | 12,326, 4,053, 1,248, 1,313 | 1,273, 1,212, 1,199, 6,732 |
 
-Every verdict was right. The logs had moved within 0.8 s of each fault. The two long waits began
-seconds after that, while a restarted node was replaying its shards.
+Neither run raised a false alert or missed one. During the second run's first two pauses, other work
+filled the machine's disk, and emitters overflowed. In the long waits after kills, the logs had moved
+in about 0.8 s and sources were accepted again within 1.5 s. The waits began some 4 s after the kill,
+which is when a lane pushes back for a shard that has stopped. The likely cause, not confirmed, is that
+13 s is too short for these to be single faults: the dead copy's twin had itself just restarted.

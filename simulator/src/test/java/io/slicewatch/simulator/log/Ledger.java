@@ -25,6 +25,12 @@ final class Ledger {
   private final List<Long> hashes = new ArrayList<>(List.of(0L));
   private @Nullable Log leading;
   private int terms;
+  private int headBytes = Long.BYTES;
+
+  /** Large heads are saved less often. */
+  void growHeads(int bytes) {
+    headBytes = bytes;
+  }
 
   /** How many owners have led. */
   int terms() {
@@ -92,7 +98,7 @@ final class Ledger {
 
     @Override
     public byte[] head() {
-      return ByteBuffer.allocate(Long.BYTES).putLong(hash).array();
+      return ByteBuffer.allocate(headBytes).putLong(hash).array();
     }
 
     @Override

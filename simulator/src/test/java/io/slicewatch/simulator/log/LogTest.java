@@ -203,6 +203,17 @@ class LogTest {
     assertCommits();
   }
 
+  @Test
+  void trimmingSparesWhatAFailoverMustReplay() {
+    ledger.growHeads(2 << 20);
+    rig.run(15_000);
+    rig.change(chain -> chain.trimmedTo(ledger.size()));
+    rig.run(2_000);
+    rig.primary().losePower();
+    rig.run(2_000);
+    assertCommits();
+  }
+
   private void assertRoutesAround(Host host, Fault fault) {
     Network network = rig.world.network();
     switch (fault) {
