@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.slicewatch.emitter.sender.Sender;
+import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.WireException;
 import java.io.IOException;
@@ -15,10 +16,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,11 +33,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A process is dead when it is not seen to run <em>and</em> its lock is free. Neither is enough:
  * a process in another container cannot be seen, and one that opens and closes its own lock file,
  * as a backup tool in it might, silently loses the lock. The adopter then holds the lock, so that
- * there is only one.
+ * there is only one. If the cluster does not answer it, it lets go again, since another process may
+ * be able to get through.
  */
 final class Adopter {
   /** A dead process's spool that no adopter recognizes belongs to a cluster that is gone. */
   private static final Duration KEEP_ORPHANS = Duration.ofDays(7);
+
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(8);
+
+  /** Long enough for every other adopter to have looked. */
+  private static final Duration STAND_BACK = Duration.ofSeconds(3);
 
   private static final int PEEK_BYTES = 64;
 
@@ -52,6 +62,8 @@ final class Adopter {
   /** Folders that have nothing for the cluster with the given ID. */
   private final Map<Path, String> passedOver = new HashMap<>();
 
+  private Duration patience = FIRST_PATIENCE;
+  private long standsBackUntilScan;
   private long scans;
   private volatile boolean stopped;
 
@@ -86,7 +98,7 @@ final class Adopter {
     boolean lookAgain = ++scans % LOOK_AGAIN.dividedBy(interval) == 0;
     passedOver.keySet().retainAll(lookAgain ? Set.of() : folders);
     folders.removeAll(HELD);
-    for (Path folder : folders) {
+    for (Path folder : scans < standsBackUntilScan ? Set.<Path>of() : folders) {
       ProcessIdentity.ofFolder(String.valueOf(folder.getFileName()))
           .filter(owner -> !sender.clusterId().equals(passedOver.get(folder)) && !owner.isRunning())
           .ifPresent(owner -> attempt(folder, () -> adoptIfUnlocked(folder, owner)));
@@ -137,9 +149,27 @@ final class Adopter {
         spool.discardRecords();
       }
       String closed = "closed \"" + spool.source().name() + "\" of process " + owner.pid();
-      closing.add(sender.adopt(spool).ended().thenRun(() -> report.accept(closed)));
+      Session session = sender.adopt(spool);
+      closing.add(session.ended().thenRun(() -> report.accept(closed)));
+      letGoIfUnanswered(session, Objects.requireNonNull(file.getParent()), patience);
     } else if (expired && Files.deleteIfExists(file)) {
       Warnings.warn("deleted spools in " + file.getParent() + " that no cluster has claimed", null);
+    }
+  }
+
+  private void letGoIfUnanswered(Session session, Path folder, Duration limit) {
+    if (session.ended().isDone()) {
+      patience = FIRST_PATIENCE;
+    } else if (session.unansweredNs() < limit.toNanos()) {
+      sender
+          .platform()
+          .schedule(limit.toNanos() / 4, () -> letGoIfUnanswered(session, folder, limit));
+    } else {
+      // The next try is more patient, in case the cluster is only slow.
+      patience = Collections.min(List.of(limit.multipliedBy(2), LONGEST_PATIENCE));
+      standsBackUntilScan = scans + 1 + STAND_BACK.dividedBy(interval);
+      passedOver.remove(folder);
+      session.abandon();
     }
   }
 

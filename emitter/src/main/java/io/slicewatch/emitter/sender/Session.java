@@ -56,6 +56,7 @@ public final class Session {
   private int handle;
   private boolean wantsToClose;
   private long pausedUntilNs;
+  private long answeredNs;
   private long ackAskedNs;
   private long ackAskedSequence;
   private int windowBytes = MAX_WINDOW_BYTES / 4;
@@ -72,6 +73,7 @@ public final class Session {
     this.sharesConnection = shares;
     this.wantsToClose = ring == null;
     this.pausedUntilNs = sender.nowNs();
+    this.answeredNs = sender.nowNs();
   }
 
   public SourceClock clock() {
@@ -141,6 +143,21 @@ public final class Session {
 
   boolean sharesConnection() {
     return sharesConnection;
+  }
+
+  /** Returns how long it is since its lane last answered, on the sender's thread. */
+  public long unansweredNs() {
+    return state == State.ENDED ? 0 : sender.nowNs() - answeredNs;
+  }
+
+  /** Stops sending an adopted spool, and leaves it whole for another adopter. */
+  public void abandon() {
+    if (state != State.ENDED) {
+      state = State.ENDED;
+      detach();
+      sender.forget(this);
+      ended.cancel(false);
+    }
   }
 
   void attach(LaneConnection newConnection, int newHandle) {
@@ -318,6 +335,7 @@ public final class Session {
   }
 
   private void acknowledge(long nextSequence, long refusedCount) {
+    answeredNs = sender.nowNs();
     outbox.acknowledge(nextSequence);
     long refused = Math.max(refusedCount, totals.refused());
     long accepted = Math.max(0, outbox.acknowledgedEvents() - refused);
