@@ -15,6 +15,7 @@ import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.http.HttpService;
 import io.slicewatch.server.net.Port;
 import io.slicewatch.server.process.Fatal;
+import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.runtime.NodeRuntime;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
@@ -68,7 +69,7 @@ public final class Node {
     this.folder = folder;
     this.settings = settings;
     this.guard = key == null ? null : new Guard(key);
-    this.port = new Port(address, settings.asMember(0).cores());
+    this.port = new Port(address, settings.asMember(0).cores(), Machine.openFileLimit());
   }
 
   /** Records the settings and membership in the folder, and starts the agent and the services. */

@@ -17,7 +17,6 @@ import io.slicewatch.server.security.Role;
 import io.slicewatch.server.security.Token;
 import io.slicewatch.wire.Protocol;
 import java.util.concurrent.Future;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   private final Port.Services services;
   private final IoLoop httpLoop;
   private final @Nullable Handshakes handshakes;
-  private final BooleanSupplier roomForClient;
+  private final Seats seats;
   private final ByteBuf received = Unpooled.buffer(64);
   private @Nullable Future<?> timeout;
   private @Nullable SslHandler tls;
@@ -45,14 +44,11 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   private boolean decided;
 
   FirstBytes(
-      Port.Services services,
-      IoLoop httpLoop,
-      @Nullable Handshakes handshakes,
-      BooleanSupplier roomForClient) {
+      Port.Services services, IoLoop httpLoop, @Nullable Handshakes handshakes, Seats seats) {
     this.httpLoop = httpLoop;
     this.handshakes = handshakes;
     this.services = services;
-    this.roomForClient = roomForClient;
+    this.seats = seats;
   }
 
   @Override
@@ -86,7 +82,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       requireTls(channel, guard, magic);
     } else if (magic == PeerHello.MAGIC) {
       takePeer(channel, guard);
-    } else if (!roomForClient.getAsBoolean()) {
+    } else if (!seats.hasRoomForClient()) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (magic == Protocol.MAGIC) {
       takeEmitter(channel, guard);
@@ -151,6 +147,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     }
     PeerHello hello = PeerHello.read(received);
     if (hello != null) {
+      seats.reserve(channel);
       IoLoop loop = services.peers().admit(hello);
       if (loop == null) {
         refuse(channel, Unpooled.EMPTY_BUFFER);
@@ -185,6 +182,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     }
     Listening listening = services.listeners().find(received.getInt(Integer.BYTES));
     received.skipBytes(openingBytes);
+    seats.reserve(channel);
     if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (tls == null && channel instanceof EpollSocketChannel epoll) {

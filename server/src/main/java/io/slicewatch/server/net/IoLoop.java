@@ -14,12 +14,14 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.slicewatch.server.process.Threads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,8 @@ public final class IoLoop extends SingleThreadIoEventLoop {
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         MAX_TASKS_BETWEEN_READS_MS);
+    terminationFuture()
+        .addListener(_ -> Stream.of(readBuffer, writeBuffer).forEach(ReferenceCountUtil::release));
   }
 
   public static IoLoop of(Channel channel) {

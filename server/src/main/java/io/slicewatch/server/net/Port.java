@@ -9,7 +9,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.process.Predecessor;
 import io.slicewatch.server.security.Guard;
 import java.io.IOException;
@@ -17,15 +16,12 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's one port, for HTTP, emitters and peers. Its own loop accepts connections and serves
  * HTTP, so none of that delays an actor.
- *
- * <p>Clients may not use the last of the process's file descriptors, which logs and peers need.
  */
 public final class Port implements AutoCloseable {
   /** Who takes the connections. {@code guard} is null on a node that is not secured. */
@@ -36,18 +32,14 @@ public final class Port implements AutoCloseable {
 
   private final IoLoop loop = new IoLoop("port");
   private final int cores;
-  private final AtomicInteger open = new AtomicInteger();
-  private final long maxConnections;
-  private final long maxClients;
+  private final Seats seats;
   private final Channel server;
   private volatile @Nullable Services services;
   private volatile @Nullable Handshakes handshakes;
 
   /** Binds the port. Connections wait until {@link #serve}. */
-  public Port(InetSocketAddress address, int cores) throws IOException {
-    long files = Machine.openFileLimit();
-    maxConnections = files - Math.min(files / 8, 1000);
-    maxClients = files - Math.min(files / 4, 2000);
+  public Port(InetSocketAddress address, int cores, long openFileLimit) throws IOException {
+    seats = new Seats(openFileLimit);
     this.cores = cores;
     server = IoLoop.newServerChannel();
     server.config().setAutoRead(false);
@@ -90,7 +82,7 @@ public final class Port implements AutoCloseable {
 
   /** The connections that others have open to this node. */
   public int connections() {
-    return open.get();
+    return seats.taken();
   }
 
   @Override
@@ -104,19 +96,15 @@ public final class Port implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel channel = (Channel) message;
-      if (open.get() >= maxConnections) {
+      if (seats.isFull()) {
         channel.unsafe().closeForcibly();
         return;
       }
-      open.incrementAndGet();
+
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-      channel
-          .pipeline()
-          .addLast(
-              new FirstBytes(
-                  requireNonNull(services), loop, handshakes, () -> open.get() <= maxClients));
+      channel.pipeline().addLast(new FirstBytes(requireNonNull(services), loop, handshakes, seats));
       var _ = loop.register(channel);
-      Sockets.when(channel.closeFuture(), _ -> open.decrementAndGet());
+      seats.take(channel);
     }
 
     /** Accepting fails when descriptors run out all the same. Pause, or the loop would spin. */

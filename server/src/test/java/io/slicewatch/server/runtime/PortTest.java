@@ -163,6 +163,25 @@ class PortTest {
   }
 
   @Test
+  void connectionsThatSayNothingKeepNobodyOut() throws IOException {
+    List<Socket> silent = new ArrayList<>();
+    try (Socket early = openLane(LANE)) {
+      for (int i = 0; i < 2 * TestNode.OPEN_FILES; i++) {
+        silent.add(node.connect());
+      }
+
+      openLane(LANE).close();
+      assertThat(http("/echo", "", "let in")).endsWith("let in");
+      assertEchoes(early);
+      assertThat(node.port.connections()).isLessThan(TestNode.OPEN_FILES);
+    } finally {
+      for (Socket socket : silent) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void httpRefusesOtherSitesAndLargeBodies() throws IOException {
     String own = "Host: " + node.endpoint() + "\r\n";
 

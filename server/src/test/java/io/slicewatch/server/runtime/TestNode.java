@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class TestNode implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  static final int OPEN_FILES = 400;
+
   final NodeRuntime runtime;
   final Port port;
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
@@ -42,7 +44,9 @@ final class TestNode implements AutoCloseable {
       @Nullable Guard guard,
       List<Route> routes)
       throws IOException {
-    port = new Port(new InetSocketAddress(InetAddress.getLoopbackAddress(), portNumber), 1);
+    port =
+        new Port(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), portNumber), 1, OPEN_FILES);
     disk = new FileDisk(folder.resolve("node-" + id), (_, cause) -> failures.add(cause));
     runtime =
         new NodeRuntime(

@@ -1,0 +1,65 @@
+package io.slicewatch.server.net;
+
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Shares out the file descriptors that connections may use.
+ *
+ * <p>Clients cannot have the last of them, which logs and peers need. When clients' run short, the
+ * oldest connection that is neither an emitter's nor a peer's is closed. So connections that say
+ * nothing, however many, keep nobody else out.
+ */
+final class Seats {
+  private final AtomicInteger taken = new AtomicInteger();
+  private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
+  private final long maxConnections;
+  private final long maxClients;
+  private final long crowded;
+
+  Seats(long openFileLimit) {
+    maxConnections = openFileLimit - Math.min(openFileLimit / 8, 1000);
+    maxClients = openFileLimit - Math.min(openFileLimit / 4, 2000);
+    // Closing takes a moment, so it starts a little early.
+    crowded = maxClients - Math.min(openFileLimit / 8, 100);
+  }
+
+  boolean isFull() {
+    return taken.get() >= maxConnections;
+  }
+
+  /** Counts a new connection until it closes. */
+  void take(Channel channel) {
+    Channel oldest = null;
+    synchronized (this) {
+      if (taken.incrementAndGet() > crowded && !unreserved.isEmpty()) {
+        oldest = unreserved.removeFirst();
+      }
+      unreserved.add(channel);
+    }
+    Sockets.when(
+        channel.closeFuture(),
+        _ -> {
+          taken.decrementAndGet();
+          reserve(channel);
+        });
+    if (oldest != null) {
+      Sockets.abort(oldest);
+    }
+  }
+
+  boolean hasRoomForClient() {
+    return taken.get() <= maxClients;
+  }
+
+  /** This connection is never closed to make room. */
+  synchronized void reserve(Channel channel) {
+    unreserved.remove(channel);
+  }
+
+  int taken() {
+    return taken.get();
+  }
+}
