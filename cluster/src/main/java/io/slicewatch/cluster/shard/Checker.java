@@ -182,7 +182,8 @@ final class Checker {
             home.change(),
             intake.offsets(),
             leastCutNs,
-            verdicts.size());
+            verdicts.size(),
+            intake.busyBytes());
     return new StateWriter(header, verdicts, parts.whole().snapshot(range));
   }
 

@@ -94,6 +94,11 @@ final class CheckpointFile {
     return (int) crc.getValue();
   }
 
+  /** The length of the whole file. */
+  long totalBytes() {
+    return file.size();
+  }
+
   /** How much has been written or read. */
   long sizeBytes() {
     return position;

@@ -50,6 +50,7 @@ final class Donations {
     Donation donation = byTransfer.get(request.transfer());
     if (donation == null) {
       if (request.page() > 0
+          || (request.onlyIfCaughtUp() && !checker.isCaughtUp())
           || byTransfer.values().stream().filter(Donation::isOpen).count() >= MAX_OPEN
           || !checker.parts().isWhole()
           || !home.range.contains(range)) {

@@ -140,7 +140,7 @@ final class Intake {
   }
 
   /** A busy copy gets more than its share: a second of its input, which is what it must hold. */
-  private long busyBytes() {
+  long busyBytes() {
     long bytes = 0;
     for (LaneInput lane : lanes.values()) {
       bytes += lane.recent.get();

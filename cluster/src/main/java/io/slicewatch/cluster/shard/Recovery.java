@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * comes through:
  *
  * <ol>
- *   <li>its own newest checkpoint that is whole and that the lanes still reach back to;
+ *   <li>its own newest checkpoint that is whole and that the lanes still reach back to, unless it
+ *       is so old that a running twin's state is cheaper than the replay;
  *   <li>snapshots of running copies that cover its range, a part from each;
  *   <li>nothing at all, while no lane has been trimmed.
  * </ol>
@@ -39,6 +40,9 @@ final class Recovery {
 
   /** Reading the whole log is slow, so a copy that is not a founder first fails this often. */
   private static final int FAILURES_BEFORE_REPLAY = 8;
+
+  /** A replay of less than this part of the node's memory is over in a moment. */
+  private static final int SHORT_REPLAY_MEMORY_PARTS = 1024;
 
   private static final class Transfer {
     final long id;
@@ -61,6 +65,11 @@ final class Recovery {
   private final List<Part> parts = new ArrayList<>();
   private final Map<Long, Integer> failuresByDonor = new HashMap<>();
   private int failures;
+  private boolean triedTwin;
+
+  /** The checkpoints to go back to if the twin does not come through. */
+  private List<Long> fallback = List.of();
+
   private @Nullable StateReader loading;
   private @Nullable Transfer transfer;
   private Context.@Nullable Timer timer;
@@ -99,7 +108,9 @@ final class Recovery {
           throw new IllegalArgumentException("it is damaged or unfinished");
         } else if (chunk.length > 0) {
           reader.add(chunk);
-          loadRest(file, reader, numbers);
+          if (!switchToTwin(file, reader, numbers)) {
+            loadRest(file, reader, numbers);
+          }
           return;
         }
         parts.add(reader.finish());
@@ -120,6 +131,29 @@ final class Recovery {
     });
   }
 
+  /**
+   * Replaying an event costs about twice what copying a row does, and makes every lane work too.
+   */
+  private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long> numbers) {
+    if (triedTwin) {
+      return false;
+    }
+    triedTwin = true;
+    long shortBytes = home.services.memoryBytes() / SHORT_REPLAY_MEMORY_PARTS;
+    ShardCopy twin =
+        home.twins().stream().filter(each -> each.live() && isUp(each)).findFirst().orElse(null);
+    if (twin == null
+        || reader.bytesToReplay() < (double) Math.max(shortBytes, file.totalBytes() / 2)) {
+      return false;
+    }
+    reader.close();
+    file.close();
+    loading = null;
+    fallback = numbers;
+    fetch(twin, home.range);
+    return true;
+  }
+
   private void fetch() {
     long position =
         parts.isEmpty() ? home.range.first() : parts.getLast().engine().range().last() + 1;
@@ -135,12 +169,15 @@ final class Recovery {
     } else {
       long last =
           home.range.contains(donor.lastPosition()) ? donor.lastPosition() : home.range.last();
-      PositionRange range = new PositionRange(position, last);
-      phase = "fetching its state from copy %d on node %d".formatted(donor.id(), donor.node());
-      long id = home.context.random().nextLong();
-      transfer = new Transfer(id, donor, range, new StateReader(home, range));
-      ask(transfer);
+      fetch(donor, new PositionRange(position, last));
     }
+  }
+
+  private void fetch(ShardCopy donor, PositionRange range) {
+    phase = "fetching its state from copy %d on node %d".formatted(donor.id(), donor.node());
+    long id = home.context.random().nextLong();
+    transfer = new Transfer(id, donor, range, new StateReader(home, range));
+    ask(transfer);
   }
 
   /**
@@ -175,7 +212,12 @@ final class Recovery {
   private void request(Transfer current) {
     home.context.send(
         Address.shard(current.donor.node(), current.donor.id()),
-        new FetchState(current.id, current.range.first(), current.range.last(), current.page));
+        new FetchState(
+            current.id,
+            current.range.first(),
+            current.range.last(),
+            current.page,
+            !fallback.isEmpty()));
     after(RETRY_NS, () -> ask(current));
   }
 
@@ -223,7 +265,9 @@ final class Recovery {
     transfer = null;
     failures++;
     failuresByDonor.merge(current.donor.id(), 1, Integer::sum);
-    after(PAUSE_NS, this::fetch);
+    List<Long> numbers = fallback;
+    fallback = List.of();
+    after(PAUSE_NS, () -> load(numbers));
   }
 
   private void after(long delayNs, Runnable task) {

@@ -22,8 +22,11 @@ public interface ShardMessage extends Message {
   /**
    * Asks a running copy for a page of its state in a range of positions. Page 0 starts a snapshot,
    * and only the next page or the last one again may be asked for.
+   *
+   * @param onlyIfCaughtUp the asker has an older state of its own, and wants only a better one
    */
-  record FetchState(long transfer, long firstPosition, long lastPosition, int page)
+  record FetchState(
+      long transfer, long firstPosition, long lastPosition, int page, boolean onlyIfCaughtUp)
       implements ShardMessage {}
 
   /** Some chunks of a {@link StateWriter}. */

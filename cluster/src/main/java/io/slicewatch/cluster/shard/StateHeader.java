@@ -8,6 +8,7 @@ import java.util.Map;
  *
  * @param change the newest change that the copy knew to be in force
  * @param offsets by lane, the first entry with something that some rule had not applied
+ * @param inputBytesPerSecond what the copy was receiving, which says how long a replay would take
  */
 public record StateHeader(
     int version,
@@ -16,6 +17,7 @@ public record StateHeader(
     int change,
     Map<Integer, Long> offsets,
     long leastCutNs,
-    int verdictBatches) {
+    int verdictBatches,
+    long inputBytesPerSecond) {
   static final int VERSION = 1;
 }

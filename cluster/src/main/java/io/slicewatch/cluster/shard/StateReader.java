@@ -65,6 +65,15 @@ final class StateReader {
     return read;
   }
 
+  /** About how much input the copy has had since this state was saved; 0 before the first chunk. */
+  double bytesToReplay() {
+    return header == null
+        ? 0
+        : (home.services.clock().nowNs() - header.leastCutNs())
+            / 1e9
+            * header.inputBytesPerSecond();
+  }
+
   Part finish() {
     if (header == null) {
       throw new IllegalArgumentException("it is empty");

@@ -201,6 +201,39 @@ class ShardTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyFarBehindTakesItsTwinsStateAndReplaysOnlyIfItCannot(boolean twinAnswers) {
+    try (ShardRig rig =
+        new ShardRig(RULES, new Shape(3, 3, 1, 1, 4 << 20, Duration.ofSeconds(30)))) {
+      Application source = rig.source("till", "pay", "audit");
+      rig.play(20_000, 10, i -> pay(source, i));
+      ShardCopy copy = rig.copies().getFirst();
+      List<Address> takers = new ArrayList<>();
+      rig.world
+          .network()
+          .addObserver((_, to, message) -> {
+            if (message instanceof ShardMessage.StatePage) {
+              takers.add(to);
+            }
+          });
+      rig.world
+          .network()
+          .setFilter((_, _, message) -> !twinAnswers && message instanceof ShardMessage.FetchState);
+
+      rig.world.host(copy.node()).kill();
+      rig.play(6000, 3, i -> pay(source, i));
+      rig.cluster.boot(rig.world.host(copy.node()));
+      rig.play(4000, 20, i -> pay(source, i));
+
+      assertThat(takers.contains(ShardRig.address(copy))).isEqualTo(twinAnswers);
+      assertThat(rig.status(copy).events() < 6000).isEqualTo(twinAnswers);
+      assertThat(rig.status(copy).digestsCompared()).isPositive();
+      assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+      assertEachAccountPaid(rig, source, 1500);
+    }
+  }
+
   @Test
   void aTwinThatDiffersIsCounted() {
     try (ShardRig rig = new ShardRig(RULES)) {
