@@ -1,0 +1,82 @@
+package io.slicewatch.faultcheck;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.faultcheck.check.Checker;
+import io.slicewatch.faultcheck.check.Findings;
+import io.slicewatch.faultcheck.check.Promise;
+import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.load.Recorder;
+import io.slicewatch.faultcheck.load.Workload;
+import io.slicewatch.faultcheck.local.Harm;
+import io.slicewatch.faultcheck.local.LocalCluster;
+import io.slicewatch.faultcheck.local.Nemesis;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One short run of the fault check, on processes that the checkout's launcher starts. */
+class LocalFaultsTest {
+  private static final Path COMMAND = Path.of("../slicewatch").toAbsolutePath();
+  private static final int NODES = 3;
+
+  @Test
+  @Timeout(600)
+  void promisesSurviveAnEmptyDiskAndTheLossOfEveryNode(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    Path file = folder.resolve("history.jsonl");
+    Workload workload =
+        new Workload(
+            1,
+            Duration.ofSeconds(10),
+            4000,
+            8,
+            LocalCluster.SOURCE_WAIT,
+            Duration.ofMinutes(2),
+            COMMAND);
+    try (History history = new History(file);
+        LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(), false)) {
+      cluster.found(NODES);
+      Nemesis nemesis = new Nemesis(cluster, history, 1);
+      new Recorder(cluster.api(), history, workload)
+          .record(() -> {
+            Thread.sleep(3000);
+            for (Harm harm : List.of(Harm.EMPTY_DISK, Harm.KILL_ALL)) {
+              nemesis.inflict(harm);
+            }
+          });
+    }
+
+    Findings findings = Checker.check(History.read(file));
+    assertThat(findings.broken()).as("%s%n%s", folder, findings).isEmpty();
+    assertThat(findings.tested())
+        .contains(
+            Promise.EXACTLY_ONCE_IN_ORDER,
+            Promise.CAUSAL_ORDER,
+            Promise.NO_FALSE_ALERT,
+            Promise.NO_LOST_ALERT,
+            Promise.RULES_CHANGE_AT_ONE_TIME,
+            Promise.TWO_NODES_TO_ACCEPT);
+  }
+
+  /** Ports in a row, below those that the kernel gives to connections while a node is down. */
+  private static int freePorts() throws IOException {
+    int first = 13_500;
+    for (int port = first; port < first + NODES; port++) {
+      try {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      } catch (BindException taken) {
+        first = port + 1;
+      }
+    }
+    return first;
+  }
+}
