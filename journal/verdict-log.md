@@ -47,3 +47,6 @@ it stands in front of other rules' alerts, so it was left.
 
 Followers are served from memory. At first they read from the log, and on a disk with syncs of 80 ms
 a simulated storm held another rule's alert for 3 s, though it had been stored after 1.5.
+
+Fetching the next page while the last is printed was tried too. A listing took 3.4 to 3.7 s with it
+and 3.4 to 4.4 s without, at a load of 60 to 100, which shows no gain. It was dropped.

@@ -83,6 +83,16 @@ class VerdictLogTest {
   }
 
   @Test
+  void aReplayOfMoreIdsThanTheCacheHoldsAddsNothing() {
+    publish(shard, "r", 0, 800_000);
+    awaitPublished();
+    long end = ask(new FindEnd(), End.class).end();
+    publish(twin, "r", 0, 800_000);
+    awaitPublished();
+    assertThat(ask(new Read(end, 1 << 20, 0), Page.class).batches()).isEmpty();
+  }
+
+  @Test
   void anotherRulesVerdictOvertakesAStorm() {
     publish(shard, "storm", 0, 500_000);
     publish(shard, "quiet", 500_000, 1);
