@@ -25,10 +25,10 @@ final class Room {
   }
 
   private static final int MAX_STEPS_PER_SECOND = 50_000;
+  private static final int HARMLESS_STEPS_PER_SECOND = 2_000;
   private static final int SECOND_BITS = 30;
 
-  private long second;
-  private int steps;
+  private final Rate allSteps = new Rate();
   private long maxBytes;
   private long usedBytes;
   private int accounts;
@@ -45,19 +45,23 @@ final class Room {
     return usedBytes;
   }
 
-  /**
-   * Counts a step that is reasoned about because of a gap with unknown keys, and tells whether
-   * there are more of those than the engine's thread can afford.
-   */
-  boolean isOverworked(long timeNs) {
-    long now = timeNs >> SECOND_BITS;
-    steps = now == second ? steps + 1 : 1;
-    second = now;
-    return steps > MAX_STEPS_PER_SECOND;
+  /** Counts within about one second of event time. Rules take turns, so time may step back. */
+  private static final class Rate {
+    private long second = Long.MIN_VALUE;
+    private int count;
+
+    int add(long timeNs) {
+      if (timeNs >> SECOND_BITS > second) {
+        second = timeNs >> SECOND_BITS;
+        count = 0;
+      }
+      return timeNs >> SECOND_BITS == second ? ++count : count;
+    }
   }
 
   /** What one table takes. */
   final class Account {
+    private final Rate steps = new Rate();
     private long bytes;
 
     void add(long moreBytes) {
@@ -69,6 +73,16 @@ final class Room {
     /** A table far under an equal share never suffers for the others. */
     boolean is(Pressure pressure) {
       return usedBytes >= maxBytes / pressure.parts && bytes * accounts >= maxBytes / 8;
+    }
+
+    /**
+     * Counts a step that is reasoned about because of a gap with unknown keys, and tells whether
+     * the engine's thread cannot afford them and this table is among the causes.
+     */
+    boolean isOverworked(long timeNs) {
+      int own = steps.add(timeNs);
+      return Math.max(own, allSteps.add(timeNs)) > MAX_STEPS_PER_SECOND
+          && own > HARMLESS_STEPS_PER_SECOND;
     }
 
     void close() {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Tracker {
   final Judge judge;
   final Cases cases;
-  private final Room room;
+
   private final Room.Account forCases;
   private final Room.Account forHeldBack;
   private final Timeline timeline;
@@ -37,7 +37,7 @@ final class Tracker {
   private Occasion.@Nullable Event unjudged;
 
   Tracker(RuleVersion rule, Instances rows, VerdictSink sink, Room room) {
-    this.room = room;
+
     this.forCases = room.new Account();
     this.forHeldBack = room.new Account();
     this.cases = new Cases(new RuleShape(rule), rows, forCases);
@@ -115,7 +115,7 @@ final class Tracker {
     }
     if (followsAll
         && !presumption.hasGivenUp()
-        && (room.isOverworked(timeNs) || forCases.is(Room.Pressure.CROWDED))) {
+        && (forCases.isOverworked(timeNs) || forCases.is(Room.Pressure.CROWDED))) {
       giveUp(timeNs);
     }
     Step step = event.step(cases.shape());

@@ -174,6 +174,17 @@ class GapScenariosTest {
   }
 
   @Test
+  void aQuietRuleIsNotGivenUpWithItsBusyNeighbours() {
+    retire(0, 0, "hold", "reopen");
+    for (int i = 0; i < 60_000; i++) {
+      trace.hold(1, "a", "h" + i);
+    }
+    trace.close(1, "shut").hold(2, "shut", "h");
+
+    assertThat(verdicts(CLOSED)).contains("shut 2 new hold on a closed account");
+  }
+
+  @Test
   void anInconclusiveVerdictSaysWhoWhenWhyAndWhatWouldSettleIt() {
     trace.hold(0, "a", "h").notice(new Opened(at(5), silent(5, "capture")));
 
