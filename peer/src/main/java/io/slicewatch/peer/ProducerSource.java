@@ -20,6 +20,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class ProducerSource implements Source {
   static final int LINGER_MS = 250;
 
+  // The offset between the two clocks is meant to be fixed once.
+  @SuppressWarnings("TimeInStaticInitializer")
   private static final long EPOCH_NS =
       Duration.between(Instant.EPOCH, Instant.now()).toNanos() - System.nanoTime();
 
