@@ -38,6 +38,7 @@ public sealed interface ControlMessage extends Message {
    * A node is alive, with what its actors have reported since the last one.
    *
    * @param sentNs on the sender's monotonic clock
+   * @param roomBytes what its logs may still write
    * @param echo null if the node has had no pulse yet
    */
   record Heartbeat(
@@ -46,6 +47,7 @@ public sealed interface ControlMessage extends Message {
       long sentNs,
       ClockVote clock,
       @Nullable Echo echo,
+      long roomBytes,
       List<CopyCheckpointed> checkpoints,
       List<ShardLoad> shards,
       List<LaneLoad> lanes)
@@ -72,6 +74,7 @@ public sealed interface ControlMessage extends Message {
       long sentNs,
       long leaderNs,
       long clusterNs,
+      boolean disksAreLow,
       List<MapDelta> deltas,
       @Nullable PackedMap whole)
       implements ControlMessage {}

@@ -136,9 +136,11 @@ final class Leader {
       }
       heartbeat.shards().forEach(load -> history.record(draft.map(), load));
       heartbeat.lanes().forEach(history::record);
+      history.recordRoom(member.id(), heartbeat.roomBytes());
     }
     long clusterNs = clock.isSet() ? clock.nowNs() : 0;
-    context.send(from, feed.pulse(leadership(), heartbeat, clusterNs));
+    context.send(
+        from, feed.pulse(leadership(), heartbeat, clusterNs, !history.lowDisks().isEmpty()));
   }
 
   private void admit(Member known, Member now) {

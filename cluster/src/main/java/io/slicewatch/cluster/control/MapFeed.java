@@ -62,14 +62,21 @@ final class MapFeed {
     }
   }
 
-  Pulse pulse(Leadership leadership, Heartbeat heartbeat, long clusterNs) {
+  Pulse pulse(Leadership leadership, Heartbeat heartbeat, long clusterNs, boolean disksAreLow) {
     long theirVersion = heartbeat.mapVersion();
     long bootId = heartbeat.node().bootId();
     List<MapDelta> missed =
         recent.stream().dropWhile(d -> d.fromVersion() != theirVersion).toList();
     if (theirVersion >= map.version() || !missed.isEmpty()) {
       return new Pulse(
-          leadership, bootId, heartbeat.sentNs(), context.monotonicNs(), clusterNs, missed, null);
+          leadership,
+          bootId,
+          heartbeat.sentNs(),
+          context.monotonicNs(),
+          clusterNs,
+          disksAreLow,
+          missed,
+          null);
     }
     if (packed == null) {
       packed = PackedMap.of(map);
@@ -80,6 +87,7 @@ final class MapFeed {
         heartbeat.sentNs(),
         context.monotonicNs(),
         clusterNs,
+        disksAreLow,
         List.of(),
         packed);
   }

@@ -236,7 +236,7 @@ final class Requests {
     return new ControllerStatus(
         context.self().node(),
         term,
-        Waits.of(map, changes.awaited(map)),
+        Waits.of(map, changes.awaited(map), List.copyOf(history.lowDisks())),
         List.copyOf(nodes.values()),
         upkeep.notes(),
         0);

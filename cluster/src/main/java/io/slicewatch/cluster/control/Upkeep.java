@@ -118,7 +118,8 @@ final class Upkeep {
     Plan plan = new Plan(map, history.loads());
     Repair.finishMoves(plan, checkpoints::isProven);
     boolean repairsLeft = Repair.replaceCopies(plan, node -> liveness.isLost(map, node));
-    if (!repairsLeft && knowsLoads()) {
+    // A new copy pins the log and needs a checkpoint of its own, so low disks allow only repairs.
+    if (!repairsLeft && history.lowDisks().isEmpty() && knowsLoads()) {
       Balancer.balance(plan);
     }
     return accept(plan);

@@ -42,7 +42,7 @@ final class Waits {
             .collect(Collectors.joining("; ")));
   }
 
-  static List<Wait> of(ClusterMap map, List<Integer> lanesAwaited) {
+  static List<Wait> of(ClusterMap map, List<Integer> lanesAwaited, List<Integer> lowDisks) {
     List<Wait> waits = new ArrayList<>();
     List<Integer> available =
         map.members().stream().filter(Member::available).map(Member::id).toList();
@@ -60,6 +60,9 @@ final class Waits {
       }
     }
     addShards(map, waits);
+    if (!lowDisks.isEmpty()) {
+      waits.add(new Wait(lowDisks, "balancing waits for disk space on " + nodes(lowDisks), ""));
+    }
     long thin = map.logs().stream().filter(log -> lacksACopy(map, log)).count();
     if (thin > 0) {
       waits.add(new Wait(List.of(), thin + " logs have a part with fewer than two copies", ""));

@@ -84,7 +84,7 @@ final class Backup implements Replica {
   }
 
   private void report() {
-    long freeBytes = site.context().disk().freeBytes();
+    long freeBytes = site.roomBytes();
     site.send(
         primary, new Synced(epoch, copy.synced(), copy.syncTicks(), freeBytes, watch.hearsPeer()));
   }

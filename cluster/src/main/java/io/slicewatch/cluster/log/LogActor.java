@@ -82,7 +82,7 @@ public final class LogActor implements Actor {
       int logId,
       Function<ClusterMap, LogOwner> owners) {
     this.context = context;
-    this.site = new LogSite(context, map, logId, owners);
+    this.site = new LogSite(context, services.diskBudget(), map, logId, owners);
     this.reader = new LogReader(site);
     this.auditor = new Auditor(site, reader, this::committedEnd);
   }
@@ -339,7 +339,7 @@ public final class LogActor implements Actor {
     if (waitingProbes.size() == MAX_WAITING_PROBES) {
       waitingProbes.removeFirst();
     }
-    waitingProbes.add(() -> site.send(node, new Able(probe.round(), context.disk().freeBytes())));
+    waitingProbes.add(() -> site.send(node, new Able(probe.round(), site.roomBytes())));
     if (waitingProbes.size() == 1) {
       site.folder()
           .probe(() -> {

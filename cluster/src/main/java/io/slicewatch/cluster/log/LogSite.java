@@ -5,6 +5,7 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.node.DiskBudget;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import java.util.List;
@@ -13,13 +14,20 @@ import java.util.function.Function;
 /** What the parts of one log actor share: the newest map, the files, and the way to other nodes. */
 final class LogSite {
   private final Context context;
+  private final DiskBudget budget;
   private final LogFolder folder;
   private final Function<ClusterMap, LogOwner> owners;
   private final Unrest unrest;
   private ClusterMap map;
   private LogChain chain;
 
-  LogSite(Context context, ClusterMap map, int log, Function<ClusterMap, LogOwner> owners) {
+  LogSite(
+      Context context,
+      DiskBudget budget,
+      ClusterMap map,
+      int log,
+      Function<ClusterMap, LogOwner> owners) {
+    this.budget = budget;
     this.context = context;
     this.folder = new LogFolder(context.disk(), log);
     this.owners = owners;
@@ -30,6 +38,11 @@ final class LogSite {
 
   Context context() {
     return context;
+  }
+
+  /** The free space on this node, less what its checkpoints need. */
+  long roomBytes() {
+    return budget.roomForLogs(context.disk().freeBytes());
   }
 
   LogFolder folder() {

@@ -110,7 +110,7 @@ final class Primary implements Replica, Log {
 
   @Override
   public long freeBytes() {
-    return Math.min(site.context().disk().freeBytes(), backupFreeBytes);
+    return Math.min(site.roomBytes(), backupFreeBytes);
   }
 
   @Override

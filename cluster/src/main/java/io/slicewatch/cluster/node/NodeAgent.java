@@ -151,6 +151,7 @@ public final class NodeAgent implements Actor {
             context.monotonicNs(),
             memory.vote(),
             echo(),
+            services.diskBudget().roomForLogs(context.disk().freeBytes()),
             List.copyOf(checkpoints.values()),
             List.copyOf(shardLoads.values()),
             List.copyOf(laneLoads.values()));
@@ -183,6 +184,7 @@ public final class NodeAgent implements Actor {
     heardOf(pulse.leadership());
     if (pulse.leadership().equals(link.leadership())) {
       link.answered();
+      services.diskBudget().setClusterIsLow(pulse.disksAreLow());
       lastPulse = pulse;
       lastPulseNs = context.monotonicNs();
       if (pulse.leadership().node() == self.id()) {

@@ -20,7 +20,8 @@ public record NodeServices(
     long memoryBytes,
     Programs programs,
     InputSources sources,
-    MemoryBudget rowBudget) {
+    MemoryBudget rowBudget,
+    DiskBudget diskBudget) {
   /** What a node needs whatever its size: the JVM itself, network buffers and the cold store. */
   private static final long FIXED_BYTES = 512 << 20;
 
@@ -33,7 +34,8 @@ public record NodeServices(
         memoryBytes,
         programs,
         new InputSources(new Sources()),
-        rowBudget(memoryBytes));
+        rowBudget(memoryBytes),
+        new DiskBudget());
   }
 
   /**

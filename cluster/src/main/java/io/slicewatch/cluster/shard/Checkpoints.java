@@ -21,6 +21,7 @@ final class Checkpoints {
   /** Bounds the time that a restart takes, and how long one large copy can pin the log. */
   private static final long BUSY_PERIOD_NS = 120 * SECOND_NS;
 
+  private static final long LOW_DISK_PERIOD_NS = 15 * SECOND_NS;
   private static final long IDLE_PERIOD_NS = 900 * SECOND_NS;
   private static final int IDLE_RATIO = 16;
 
@@ -50,7 +51,7 @@ final class Checkpoints {
 
   /** Starts a checkpoint if one is due. */
   void poll() {
-    if (writing == null && checker.parts().isWhole() && isDue()) {
+    if (writing == null && checker.parts().isWhole() && isDue() && hasRoom()) {
       startedNs = home.context.monotonicNs();
       entryBytesAtStart = checker.intake().entryBytes();
       stretch = home.context.random().nextDouble(0.8, 1.2);
@@ -58,6 +59,16 @@ final class Checkpoints {
       writing = new Writing(checker.save(home.range), file, checker.isCaughtUp());
       writeSome(writing);
     }
+  }
+
+  private boolean hasRoom() {
+    expectSize();
+    return home.services.diskBudget().claim(home.copy.id(), home.context.disk().freeBytes());
+  }
+
+  /** A checkpoint is no larger than the state that it is made of. */
+  private void expectSize() {
+    home.services.diskBudget().expect(home.copy.id(), checker.parts().stateBytes());
   }
 
   private boolean isDue() {
@@ -73,7 +84,8 @@ final class Checkpoints {
     boolean due =
         (ageNs >= MIN_PERIOD_NS && grownBytes >= stateBytes)
             || (ageNs >= BUSY_PERIOD_NS && grownBytes * IDLE_RATIO >= stateBytes)
-            || ageNs >= IDLE_PERIOD_NS;
+            || ageNs >= IDLE_PERIOD_NS
+            || (ageNs >= LOW_DISK_PERIOD_NS && home.services.diskBudget().clusterIsLow());
     if (!due) {
       return false;
     }
@@ -105,6 +117,7 @@ final class Checkpoints {
     writing = null;
     done.file.close();
     done.file.removeOthers(home);
+    home.services.diskBudget().finished(home.copy.id());
     sizeBytes = done.file.sizeBytes();
     StateHeader header = done.state.header;
     boolean caughtUp = done.caughtUp || (synced != null && synced.caughtUp());
@@ -114,6 +127,7 @@ final class Checkpoints {
 
   /** Tells the controller of the newest synced checkpoint, again. */
   void report() {
+    expectSize();
     if (synced != null) {
       home.context.send(Address.agent(home.copy.node()), synced);
     }
@@ -130,6 +144,7 @@ final class Checkpoints {
 
   void close() {
     closed = true;
+    home.services.diskBudget().forget(home.copy.id());
     if (writing != null) {
       writing.state.close();
       writing.file.close();

@@ -62,14 +62,19 @@ public final class Balancer {
     }
     LogSpreader.spread(plan);
     Balancer balancer = new Balancer(plan);
+    if (plan.loads.behind()) {
+      // Moves add work, and the loads of copies that lag mislead. Only a hot shard cannot wait.
+      if (balancer.ranges.stream().allMatch(range -> range.leaving().isEmpty())) {
+        balancer.splitHot();
+      }
+      return;
+    }
     balancer.splitHot();
     balancer.splitLarge();
     balancer.splitToFillNodes();
     List<Member> stuck = new Leveller(plan, balancer.ranges).level();
     stuck.forEach(balancer::splitToRelieve);
-    if (!plan.loads.behind()) {
-      balancer.mergeCold();
-    }
+    balancer.mergeCold();
   }
 
   /** If splits do not share the work out, this bound on busy threads is what stops them. */
@@ -98,7 +103,7 @@ public final class Balancer {
               && load.rowsPerSecond() * SECONDS_OF_GROWTH_FORESEEN > (double) mostRows;
       // Each new copy has the lanes route their recent log again, so these go a few at a time.
       boolean canWait = load.rows() < 2 * mostRows;
-      if (canWait && (plan.loads.behind() || underWay > plan.nodes.size() / NODES_FOR_A_SPLIT)) {
+      if (canWait && underWay > plan.nodes.size() / NODES_FOR_A_SPLIT) {
         return;
       }
       if ((full || filling) && split(range, load.rowSplit())) {

@@ -9,6 +9,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.engine.PositionRange;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,18 +32,21 @@ import org.jspecify.annotations.Nullable;
 public final class LoadHistory {
   private static final double NEWEST_WEIGHT = 0.3;
   private static final long LAGGING_NS = Duration.ofSeconds(1).toNanos();
+  private static final long LOW_DISK_BYTES = 2L << 30;
+  private static final int SECONDS_TO_RECOVER = 6;
   private static final int BEHIND_ONE_IN = 10;
   private static final double COLD_CORES = 0.04;
 
   private final Map<Long, ShardLoad> reports = new HashMap<>();
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
+  private final Set<Integer> lowDisks = new TreeSet<>();
   private final Speeds speeds = new Speeds();
   private Map<PositionRange, RangeLoad> ranges = Map.of();
   private List<Long> lastEpochs = List.of();
   private List<Member> lastMembers = List.of();
   private Map<Integer, Double> unusualSpeeds = Map.of();
   private int calmSeconds;
-  private boolean behind;
+  private int secondsToRecover;
 
   public void record(ClusterMap map, ShardLoad report) {
     ShardCopy copy = map.shard(report.copy());
@@ -64,16 +68,34 @@ public final class LoadHistory {
                 Math.max(now.connections(), old.connections() * 9 / 10)));
   }
 
+  /** Takes what a node's logs may still write. */
+  public void recordRoom(int node, long bytes) {
+    if (bytes < LOW_DISK_BYTES) {
+      lowDisks.add(node);
+    } else {
+      lowDisks.remove(node);
+    }
+  }
+
+  /** The nodes whose logs are short of room. */
+  public Set<Integer> lowDisks() {
+    return Collections.unmodifiableSet(lowDisks);
+  }
+
   /** Moves on by a second. */
   public void advance(ClusterMap map) {
     reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
+    lowDisks.removeIf(node -> !map.isUp(node));
     List<Range> current = Range.of(map);
     current.forEach(this::compareTwins);
     speeds.conclude(map);
     unusualSpeeds = speeds.unusual();
     long lagging = reports.values().stream().filter(LoadHistory::lags).count();
     boolean fewLag = 2 * lagging < reports.size();
-    behind = lagging * BEHIND_ONE_IN > reports.size();
+    secondsToRecover =
+        lagging * BEHIND_ONE_IN > reports.size()
+            ? SECONDS_TO_RECOVER
+            : Math.max(0, secondsToRecover - 1);
     Map<PositionRange, RangeLoad> next = new LinkedHashMap<>();
     for (Range range : current) {
       RangeLoad old = ranges.get(range.positions());
@@ -97,7 +119,7 @@ public final class LoadHistory {
   }
 
   public Loads loads() {
-    return new Loads(ranges, lanes, unusualSpeeds, calmSeconds, behind);
+    return new Loads(ranges, lanes, unusualSpeeds, calmSeconds, secondsToRecover > 0);
   }
 
   /** The latest report of a copy that runs. */

@@ -10,7 +10,8 @@ import java.util.Map;
  * What shards and lanes cost, as far as it has been measured.
  *
  * @param speeds by node, what one of its cores is worth beside a usual one
- * @param behind whether more than a few copies lag, so that nothing should be started that can wait
+ * @param behind whether more than a few copies lag or just did, so that nothing should be started
+ *     that can wait
  * @param calmSeconds for how long sources have been connected, with no node or log coming or going
  */
 public record Loads(
