@@ -67,3 +67,21 @@ others' and queue at the feed, and passes over the log get a bounded share of th
 The same overload showed that backpressure leaked. A copy that waited for another lane told this lane not to hold back for
 it. Under load the lanes take turns at being slowest, so each was excused in turn: shards fell 80 s behind and filled the
 disk with waiting input. Now only a lane that has stood still for 2 s, with the copy idle, is an excuse.
+
+## Where an event's time goes
+
+CPU samples of three local nodes at 1M events/s from 4,000 sources, in ns an event, on the shared VM while it was fully
+loaded by other work. The first column is the first profile at this rate, and the second is `f380ee0` with up to 58M
+instances. The nodes' own counters gave 10.5 and 5.8 CPU-s a million, so about a fifth is missing from the samples.
+
+| Stage | First | Later | What changed |
+|---|---|---|---|
+| Steps, in both twins | 4,240 | 2,540 | The engine fetches its cache misses together |
+| Splitting shards | 1,230 | 0 | Larger shards |
+| Routing | 640 | 250 | Deliveries that fit the cache |
+| Garbage collection | 520 | 160 | Less log kept in memory, and fewer moves |
+| Sockets and encoding | 470 | 360 | |
+| Ordering | 360 | 290 | Rows touched a block at a time; packing took some back |
+| Disk and checkpoints | 560 | 370 | Cheaper snapshots |
+| Lanes and logs | 110 | 160 | |
+| The compiler, still warming up | 310 | 170 | |
