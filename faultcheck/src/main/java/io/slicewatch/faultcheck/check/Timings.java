@@ -15,13 +15,12 @@ import java.util.Set;
  * judged, because they depend on the machine.
  */
 public final class Timings {
-  /** A wait that began this long before a fault can have been caught by it. */
-  private static final long LEAD_MS = 1000;
 
   /** These rules wait for sources that are slow on purpose. */
   private static final Set<String> SLOW_RULES = Set.of("answered", "counts_restarts");
 
-  private record Wait(long fromMs, long lengthMs) {}
+  /** A wait counts against the last fault that began before it ended. */
+  private record Wait(long endMs, long lengthMs) {}
 
   private Timings() {}
 
@@ -39,7 +38,7 @@ public final class Timings {
   public static String report(List<Entry> history) {
     List<Wait> acceptance =
         only(Entry.Acknowledged.class, history).stream()
-            .map(ack -> new Wait(ack.sentMs(), ack.atMs() - ack.sentMs()))
+            .map(ack -> new Wait(ack.atMs(), ack.atMs() - ack.sentMs()))
             .toList();
     List<Wait> alerts = alerts(history);
     long beganMs = only(Entry.Began.class, history).getFirst().atMs();
@@ -50,9 +49,8 @@ public final class Timings {
         new StringBuilder("    AT   LASTED  LONGEST WAIT TO ACCEPT  ALERT P99  LATEST ALERT\n");
     for (int i = 0; i < stretches.size(); i++) {
       Entry.Fault fault = stretches.get(i);
-      long fromMs = fault.fromMs() - LEAD_MS;
-      long untilMs =
-          i + 1 < stretches.size() ? stretches.get(i + 1).fromMs() - LEAD_MS : Long.MAX_VALUE;
+      long fromMs = fault.fromMs();
+      long untilMs = i + 1 < stretches.size() ? stretches.get(i + 1).fromMs() : Long.MAX_VALUE;
       text.append(
           "%5.0fs  %6.1fs  %22s  %9s  %12s  %s%n"
               .formatted(
@@ -76,7 +74,7 @@ public final class Timings {
       Verdict verdict = Verdict.parse(seen.json());
       if (verdict.violation() && !SLOW_RULES.contains(verdict.rule()) && ids.add(verdict.id())) {
         long lateMs = (seen.timeNs() - verdict.timeNs()) / MILLISECOND;
-        waits.add(new Wait(seen.atMs() - lateMs, lateMs));
+        waits.add(new Wait(seen.atMs(), lateMs));
       }
     }
     return waits;
@@ -85,7 +83,7 @@ public final class Timings {
   private static String quantile(List<Wait> waits, long fromMs, long untilMs, double share) {
     long[] lengths =
         waits.stream()
-            .filter(wait -> wait.fromMs() >= fromMs && wait.fromMs() < untilMs)
+            .filter(wait -> wait.endMs() >= fromMs && wait.endMs() < untilMs)
             .mapToLong(Wait::lengthMs)
             .sorted()
             .toArray();

@@ -42,7 +42,7 @@ final class Network implements AutoCloseable {
   }
 
   static String host(int node) {
-    return "10.77.0." + (node + 10);
+    return "10.213.0." + (node + 10);
   }
 
   /** The words that make a command run in a node's namespace. */

@@ -137,7 +137,7 @@ class CheckerTest {
   @Test
   void waitsCountAgainstTheFaultThatCaughtThem() {
     assertThat(Timings.report(new Story().history()).lines())
-        .anySatisfy(line -> assertThat(line).contains("2300 ms", "3900 ms", "pause"));
+        .anySatisfy(line -> assertThat(line).contains("2300 ms", "9800 ms", "pause"));
   }
 
   @ParameterizedTest(name = "{0}")
