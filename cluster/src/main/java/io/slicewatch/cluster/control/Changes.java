@@ -30,6 +30,18 @@ final class Changes {
     return !map.changes().getLast().inForce();
   }
 
+  /** The change that brought the files in force, and not a later one of lanes or retirements. */
+  static Change lastOfRules(ClusterMap map) {
+    Change change = map.inForce();
+    for (Change earlier : map.changes().subList(0, change.number()).reversed()) {
+      if (!RuleEdit.NONE.equals(change.edit()) || !earlier.ruleFiles().equals(change.ruleFiles())) {
+        break;
+      }
+      change = earlier;
+    }
+    return change;
+  }
+
   /** Starts a change of rules. No other change may be pending. */
   static ClusterMap changeRules(ClusterMap map, Request.ChangeRules request) {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));

@@ -134,7 +134,7 @@ final class Requests {
     if (Changes.isPending(map)) {
       return null;
     }
-    Change change = map.inForce();
+    Change change = Changes.lastOfRules(map);
     if (change.ruleFiles().equals(rules.ruleFiles())) {
       Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
       return new Reply.InForce(change.number(), change.effectiveNs(), past);

@@ -67,6 +67,6 @@ final class PeerWatch {
     return troubledTicks > SUSPECT_TICKS
         && (troubledTicks > BUSY_TICKS * site.unrest().patienceWithLoad()
             || Math.min(troubledTicks, ticksSinceAgent)
-                > SUSPECT_TICKS * site.unrest().patienceWithSilence());
+                >= SUSPECT_TICKS * site.unrest().patienceWithSilence());
   }
 }

@@ -48,8 +48,8 @@ class ConsensusTest {
   /** Logs wait twice as long for a partner in their first seconds, when a process may be cold. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
-  void justAfterTheStartTheyStillReopenWithinTwoSeconds(int seed) {
-    assertThat(failoverAfter(seed, 3)).isLessThan(Duration.ofSeconds(2));
+  void justAfterTheStartTheyStillReopenWithinASecondAndAHalf(int seed) {
+    assertThat(failoverAfter(seed, 3)).isLessThan(Duration.ofMillis(1_500));
   }
 
   private static Duration failoverAfter(int seed, int seconds) {

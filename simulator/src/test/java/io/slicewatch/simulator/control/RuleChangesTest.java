@@ -70,11 +70,14 @@ class RuleChangesTest {
   }
 
   @Test
-  void aReplacedVersionWithNoInstancesIsRetired() {
+  void aReplacedVersionWithNoInstancesIsRetiredAndARepeatedApplyStillNamesTheEdit() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       apply(rig, EVENTS + rule("r", "a", 1), false);
-      apply(rig, EVENTS + rule("r", "a", 2), false);
+      Reply.Applied first = (Reply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
       rig.run(40);
+      Reply.Applied repeat = (Reply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
+      assertThat(repeat.change()).isEqualTo(first.change());
+      assertThat(repeat.effectiveNs()).isEqualTo(first.effectiveNs());
       List<RuleVersion> versions = new Programs().latest(rig.map(0)).rulesNamed("r");
       assertThat(versions.get(0).untilNs()).isEqualTo(rig.map(0).inForce().effectiveNs());
       assertThat(versions.get(1).untilNs()).isEqualTo(Long.MAX_VALUE);
