@@ -47,16 +47,4 @@ public record Instance(
     }
     return values;
   }
-
-  /** Puts the variables in a frame, so that it can try a step. */
-  public void loadInto(Frame frame) {
-    Variables variables = rule.variables();
-    for (int i = 0; i < numbers.length; i++) {
-      frame.setNumber(i, numbers[i]);
-      if (variables.isText(i)) {
-        byte[] utf8 = texts.get(i).getBytes(StandardCharsets.UTF_8);
-        frame.setText(i, utf8, 0, utf8.length);
-      }
-    }
-  }
 }

@@ -143,10 +143,6 @@ public final class Interpreter {
     return Collections.unmodifiableList(findings);
   }
 
-  public int instanceCount() {
-    return instances.size();
-  }
-
   private List<Map<String, String>> matching(Map<String, String> binding) {
     if (binding.size() == rule.parameters().size()) {
       return instances.containsKey(binding) ? List.of(binding) : List.of();

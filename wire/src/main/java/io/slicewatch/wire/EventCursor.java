@@ -204,18 +204,4 @@ public final class EventCursor {
   public int recordEnd() {
     return offset;
   }
-
-  /**
-   * Returns the rest of the block, from this record on, as a new block. Since times are relative, a
-   * suffix does not stand alone until its first time is written in full.
-   */
-  public byte[] copyRest() {
-    int time = recordOffset + Varints.length(bytes, recordOffset);
-    int body = time + Varints.length(bytes, time);
-    int headLength = time - recordOffset;
-    byte[] rest = new byte[headLength + Varints.size(timeNs) + limit - body];
-    System.arraycopy(bytes, recordOffset, rest, 0, headLength);
-    System.arraycopy(bytes, body, rest, Varints.write(timeNs, rest, headLength), limit - body);
-    return rest;
-  }
 }

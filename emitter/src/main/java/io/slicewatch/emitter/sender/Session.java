@@ -17,16 +17,11 @@ import org.jspecify.annotations.Nullable;
  * One source's conversation with its lane, over however many connections it takes: hello, then a
  * frame each tick, then close. The public methods are for any thread, and the rest run on the
  * sender's.
- *
- * <p>Unacknowledged bytes are limited by a window, which backpressure shrinks and acknowledgements
- * grow, so that an overloaded lane is not sent the same megabytes again and again.
  */
 public final class Session {
   private static final long ACK_INTERVAL_NS = 900_000_000;
   private static final long MAX_PAUSE_NS = 2_000_000_000;
   private static final long HELLO_RETRY_NS = 500_000_000;
-  private static final int MIN_WINDOW_BYTES = 2 << 10;
-  private static final int MAX_WINDOW_BYTES = 16 << 20;
 
   private enum State {
     APART,
@@ -43,6 +38,7 @@ public final class Session {
   private final SourceClock clock;
   private final @Nullable Ring ring;
   private final Outbox outbox;
+  private final Window window = new Window();
   private final boolean sharesConnection;
   private final Deque<Flush> flushes = new ArrayDeque<>(1);
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();
@@ -59,7 +55,6 @@ public final class Session {
   private long answeredNs;
   private long ackAskedNs;
   private long ackAskedSequence;
-  private int windowBytes = MAX_WINDOW_BYTES / 4;
 
   /** For an adopted spool that has lost records which the lane has: how many the lane has. */
   private long lostUpToSequence = -1;
@@ -249,7 +244,7 @@ public final class Session {
   private int budgetBytes() {
     return isPaused()
         ? 0
-        : (int) Math.min(Outbox.BLOCK_BYTES, windowBytes - outbox.bytesInFlight());
+        : window.nextBlockBytes(outbox.bytesInFlight());
   }
 
   private void sendFrame(LaneConnection lane) {
@@ -261,7 +256,7 @@ public final class Session {
     boolean urgent =
         wantsToClose
             || !flushes.isEmpty()
-            || outbox.bytesInFlight() >= windowBytes / 2
+            || window.isHalfUsed(outbox.bytesInFlight())
             || (ring != null && ring.isFilling());
     boolean wantsAck =
         (urgent && outbox.nextSequence() > ackAskedSequence)
@@ -322,13 +317,13 @@ public final class Session {
       return;
     }
     if (ack.nextSequence() > outbox.acknowledgedSequence() && !isPaused()) {
-      windowBytes = Math.min(MAX_WINDOW_BYTES, 2 * windowBytes);
+      window.grow();
       problem = "";
     }
     acknowledge(ack.nextSequence(), ack.refusedCount());
     if (wantsToClose
         || !flushes.isEmpty()
-        || windowBytes < MAX_WINDOW_BYTES
+        || window.canGrow()
         || (ring != null && ring.isFilling())) {
       send(false);
     }
@@ -348,10 +343,9 @@ public final class Session {
       return;
     }
     problem = "the cluster is applying backpressure";
-    long sentBytes = Math.min(windowBytes, outbox.bytesInFlight());
+    window.shrink(outbox.bytesInFlight());
     outbox.rewind(backpressure.fromSequence());
     ackAskedSequence = outbox.acknowledgedSequence();
-    windowBytes = (int) Math.max(MIN_WINDOW_BYTES, sentBytes / 4);
     long delayNs = Math.min(backpressure.delayNs(), MAX_PAUSE_NS);
     pausedUntilNs = sender.nowNs() + delayNs;
     sender.schedule(delayNs, () -> send(false));

@@ -36,7 +36,6 @@ public final class Frame {
   private int[] fieldOffsets = new int[16];
   private int locatedFields;
   private int nextFieldOffset;
-  private boolean keysOnly;
   private long timeNs;
   private long deadlineNs;
   private String message = "";
@@ -53,14 +52,7 @@ public final class Frame {
     this.bytes = bytes;
     this.nextFieldOffset = offset;
     this.locatedFields = 0;
-    this.keysOnly = false;
     this.timeNs = timeNs;
-  }
-
-  /** Sets a lost event. Only lines that read nothing but its keys may be run. */
-  public void lostEvent(EventType type, byte[] keys, int offset, long timeNs) {
-    event(type, keys, offset, timeNs);
-    this.keysOnly = true;
   }
 
   /** Sets the deadline that is firing, for the steps that follow. */
@@ -203,9 +195,7 @@ public final class Frame {
       }
       FieldType type = fieldTypes[locatedFields];
       fieldOffsets[locatedFields++] = nextFieldOffset;
-      if (!keysOnly || type == FieldType.KEY) {
-        nextFieldOffset += Values.length(type, bytes, nextFieldOffset);
-      }
+      nextFieldOffset += Values.length(type, bytes, nextFieldOffset);
     }
     return fieldOffsets[field];
   }

@@ -88,11 +88,6 @@ public final class Layout {
     return position;
   }
 
-  /** Whether the rule has a reader, so that even a full binding covers a range. */
-  public boolean hasReaders() {
-    return !readers.isEmpty();
-  }
-
   boolean isReader(Trigger trigger) {
     return readers.contains(trigger);
   }

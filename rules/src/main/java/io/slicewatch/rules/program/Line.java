@@ -84,10 +84,6 @@ public final class Line {
     return target;
   }
 
-  public boolean hasGuard() {
-    return guard != null;
-  }
-
   public boolean sets() {
     return assignedVariables.length > 0;
   }
