@@ -1,11 +1,8 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.rules.RuleText;
-import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
-import io.slicewatch.rules.program.Variables;
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

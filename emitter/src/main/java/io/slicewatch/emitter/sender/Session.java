@@ -242,9 +242,7 @@ public final class Session {
   }
 
   private int budgetBytes() {
-    return isPaused()
-        ? 0
-        : window.nextBlockBytes(outbox.bytesInFlight());
+    return isPaused() ? 0 : window.nextBlockBytes(outbox.bytesInFlight());
   }
 
   private void sendFrame(LaneConnection lane) {
