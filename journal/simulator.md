@@ -73,14 +73,16 @@ files end. `LogTest.trimmingSparesWhatAFailoverMustReplay` uses large ones, and 
 | `SYNCED_ON_TWO_DISKS` | A copy that was only in the page cache was reported as made | 1 of 2,000 |
 | `PROGRESS` | A source that was retired while still connected was ignored for ever | 2 of 10,000 |
 | `PROGRESS` | A log waited for a lost node without saying so | 1 of 10,000 |
+| `SYNCED_ON_TWO_DISKS` | Waiting for an absent holder counted as work, and put off the next scrub for minutes | 1 of 10,000 |
+| `BOUNDED` | A tiny shard pinned an idle lane for 15 minutes | 2 of 10,000 |
 
 ## Where the simulator was wrong
 
 - It ordered ties between two incarnations of a source by emission. The engine orders them by
   incarnation, since they are two sources. One seed in 10,000 had such a tie.
-- It gave the subscriber two seconds to finish. When most clocks are a day ahead during a total
-  outage, cluster time jumps a day, and a random rule with a looping timer raises 900,000 alerts. It
-  now reads to the end of the log.
+- Its subscriber paused for 20 ms after every page. When most clocks are a day ahead during a total
+  outage, cluster time jumps a day, a random rule with a looping timer raises 900,000 alerts, and the
+  two seconds allowed were not enough. It now pauses only when it has caught up.
 - `LogFaultsTest` read back through the owner that had begun to lead last, which can be a deposed one
   that has just woken. It now uses the one that committed last.
 

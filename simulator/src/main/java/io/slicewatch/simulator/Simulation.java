@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final Duration READY_WITHIN = Duration.ofSeconds(5);
   private static final Duration RECOVERY_WITHIN = Duration.ofMinutes(3);
+  private static final Duration DELIVERY_WITHIN = Duration.ofSeconds(2);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
   /** Most deadlines of the last events fall within this. */
@@ -155,7 +156,7 @@ public final class Simulation {
             .orElseThrow();
     long untilNs = lastNs + AFTERMATH.toNanos();
     await(Invariant.PROGRESS, () -> recovery.shortfalls(untilNs + 1));
-    await(Invariant.PROGRESS, () -> recovery.unread(subscriber));
+    world.runFor(DELIVERY_WITHIN);
     history.accept("all is judged up to " + untilNs);
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
@@ -164,6 +165,7 @@ public final class Simulation {
     }
 
     await(Invariant.SYNCED_ON_TWO_DISKS, recovery::damage);
+    await(Invariant.PROGRESS, () -> recovery.unread(subscriber));
     Map<Integer, Long> trimTo = new TreeMap<>();
     if (random.nextInt(TRIM_ONE_IN) == 0) {
       cluster.map().lanes().forEach(lane -> trimTo.put(lane.id(), lane.open().firstOffset() + 1));

@@ -199,11 +199,12 @@ final class Auditor {
     if (range.next == offset) {
       range.next += entries.size();
     }
-    pause(NS_PER_BYTE * entries.stream().mapToLong(entry -> entry.length + 64L).sum());
+    long paceNs = NS_PER_BYTE * entries.stream().mapToLong(entry -> entry.length + 64L).sum();
+    busyNs += paceNs;
+    pause(paceNs);
   }
 
   private void pause(long ns) {
-    busyNs += ns;
     site.context().schedule(ns, this::step);
   }
 }

@@ -25,6 +25,9 @@ final class Checkpoints {
   private static final long IDLE_PERIOD_NS = 900 * SECOND_NS;
   private static final int IDLE_RATIO = 16;
 
+  /** A checkpoint this small is not worth putting off, however idle the lanes are. */
+  private static final long CHEAP_BYTES = 1 << 20;
+
   private record Writing(StateWriter state, CheckpointFile file, boolean caughtUp) {}
 
   private final Home home;
@@ -83,7 +86,8 @@ final class Checkpoints {
             / 2;
     boolean due =
         (ageNs >= MIN_PERIOD_NS && grownBytes >= stateBytes)
-            || (ageNs >= BUSY_PERIOD_NS && grownBytes * IDLE_RATIO >= stateBytes)
+            || (ageNs >= BUSY_PERIOD_NS
+                && (sizeBytes <= CHEAP_BYTES || grownBytes * IDLE_RATIO >= stateBytes))
             || ageNs >= IDLE_PERIOD_NS
             || (ageNs >= LOW_DISK_PERIOD_NS && home.services.diskBudget().clusterIsLow());
     if (!due) {

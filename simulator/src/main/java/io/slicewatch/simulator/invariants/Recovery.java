@@ -143,7 +143,6 @@ public final class Recovery {
         status.digestMismatches() == 0, () -> "the state of " + copy + " differs from its twin's");
     if (!copy.live()
         || copy.leaving()
-        || status.unpublishedVerdicts() > 0
         || status.rules().isEmpty()
         || status.rules().stream().anyMatch(rule -> rule.cutNs() < judgedUpToNs)) {
       String cuts =

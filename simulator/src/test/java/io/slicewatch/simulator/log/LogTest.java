@@ -77,6 +77,17 @@ class LogTest {
   }
 
   @Test
+  void inTheFirstMinuteSuchACopyGetsTwiceAsLong() {
+    Address busy = Address.log(rig.backup().id(), 0);
+    rig.world.network().setFilter((from, _, _) -> from.equals(busy));
+    rig.run(5_500);
+    assertThat(rig.generation()).isEqualTo(1);
+    rig.run(1_000);
+    assertThat(rig.chain().open().holders()).doesNotContain(busy.node());
+    assertCommits();
+  }
+
+  @Test
   void theOwnerOutlastsItsBackup() {
     int terms = ledger.terms();
     rig.backup().losePower();
