@@ -5,7 +5,8 @@ package io.slicewatch.cluster.log;
  * alone, since moving would not help.
  *
  * <p>Each copy times its syncs in its own ticks, so a busy thread is not taken for a slow disk. A
- * backup that is far behind for any other reason, such as a slow link, is left after a longer time.
+ * backup that answers and is far behind for any other reason, such as a slow link, is left after a
+ * longer time.
  */
 final class DiskWatch {
   private static final int SLOW_SYNC_TICKS = 3;
@@ -25,12 +26,12 @@ final class DiskWatch {
     backupSyncTicks = syncTicks;
   }
 
-  void tick(OpenCopy primary, long backupSynced, int patience) {
+  void tick(OpenCopy primary, long backupSynced, boolean hearsBackup, int patience) {
     limit = SCORE_LIMIT * patience;
     long endThen = ends[oldest];
     ends[oldest] = primary.tail().end();
     oldest = (oldest + 1) % ends.length;
-    boolean farBehind = backupSynced < endThen && primary.synced() >= endThen;
+    boolean farBehind = hearsBackup && backupSynced < endThen && primary.synced() >= endThen;
     primaryScore = score(primaryScore, isSlow(primary.syncTicks(), backupSyncTicks));
     backupScore = score(backupScore, farBehind || isSlow(backupSyncTicks, primary.syncTicks()));
   }

@@ -156,7 +156,7 @@ final class Primary implements Replica, Log {
     ticksSinceResend = Math.min(ticksSinceResend + 1, RESEND_EVERY_TICKS);
     watch.tick();
     copy.tick();
-    disks.tick(copy, backupSynced, site.unrest().patienceWithDisks());
+    disks.tick(copy, backupSynced, watch.hearsPeer(), site.unrest().patienceWithDisks());
     site.send(backup, new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
   }
 
