@@ -36,20 +36,20 @@ them in turn to a scratch copy, and runs seeds from 0 until ten fail.
 | Lanes are trimmed to the newest checkpoint of any copy | 1 | 13 of 15 | `TRIMMED_BELOW_CHECKPOINTS` |
 | The primary commits what it alone has synced | 1 | 13 of 19 | `SYNCED_ON_TWO_DISKS` |
 | A new primary of the verdict log does not look for repeats in older runs | 5 | 13 of 24 | `SAME_VERDICT_EVERYWHERE` |
-| A backup seals at the last entry that it knows to be committed | 7 | 10 of 51 | `CONTRACT_ORDER` |
+| A backup seals at the last entry that it knows to be committed | 7 | 10 of 51 | `TRACE_ORDER` |
 | A checkpoint is reported, and the old one removed, with no sync | 11 | 12 of 74 | `PROGRESS` |
 | Two restarted copies wait for each other, but either may then seal | 11 | 10 of 179 | `RESTARTED_NODE_VOUCHES_FOR_NOTHING` |
-| A lane answers an emitter before the entry is committed | 16 | 11 of 89 | `CONTRACT_ORDER` |
+| A lane answers an emitter before the entry is committed | 16 | 11 of 89 | `TRACE_ORDER` |
 | The backup reports entries as synced as soon as it has them | 24 | 10 of 86 | `SYNCED_ON_TWO_DISKS` |
 | The controller takes a seal whichever segment is open | 37 | 12 of 229 | `RESTARTED_NODE_VOUCHES_FOR_NOTHING` |
 | A restarted copy seals the segment without asking the other | 40 | 10 of 136 | `RESTARTED_NODE_VOUCHES_FOR_NOTHING` |
-| A lane takes again the part of a frame that it already has | 42 | 10 of 181 | `CONTRACT_ORDER` |
-| The verdict log confirms a batch before it is committed | 62 | 11 of 274 | `CONTRACT_ORDER` |
+| A lane takes again the part of a frame that it already has | 42 | 10 of 181 | `TRACE_ORDER` |
+| The verdict log confirms a batch before it is committed | 62 | 11 of 274 | `TRACE_ORDER` |
 | Entries are read without their checksum | 97 | 10 of 667 | `NO_CRASH` |
 | A node that is asked for a copy of a segment says that it has one | 132 | 10 of 362 | `PROGRESS` |
 | A backup that is failing over goes on syncing for the old primary | 176 | 10 of 495 | `RESTARTED_NODE_VOUCHES_FOR_NOTHING` |
 | Any majority of voters restarts the controller, whatever their disks | 209 | 4 of 1,500 | `NO_CRASH` |
-| A checkpoint leaves out the verdicts that are not yet published | 760 | 10 of 1,466 | `CONTRACT_ORDER` |
+| A checkpoint leaves out the verdicts that are not yet published | 760 | 10 of 1,466 | `TRACE_ORDER` |
 | The open segment is trimmed past the head that a failover replays from | not found | 0 of 1,500 |  |
 
 Planting them changed the simulator twice. The lane that repeats part of a frame was at first not

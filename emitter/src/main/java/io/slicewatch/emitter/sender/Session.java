@@ -38,7 +38,7 @@ public final class Session {
   private final SourceClock clock;
   private final @Nullable Ring ring;
   private final Outbox outbox;
-  private final Window window = new Window();
+  private final SendWindow window = new SendWindow();
   private final boolean sharesConnection;
   private final Deque<Flush> flushes = new ArrayDeque<>(1);
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();

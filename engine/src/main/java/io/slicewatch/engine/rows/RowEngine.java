@@ -50,7 +50,7 @@ public final class RowEngine implements Engine {
   private final Watchers watchers;
   private final Stepper stepper;
   private final Timers timers;
-  private final Batch batch;
+  private final MatchedBlock matched;
   private Program program;
   private @Nullable RuleRun[] runs = {};
   private long[] cutsNs = {};
@@ -67,7 +67,7 @@ public final class RowEngine implements Engine {
     this.watchers = new Watchers(new Doubts(this, range, sink));
     this.stepper = new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller);
     this.timers = new Timers(store, stepper, spiller);
-    this.batch = new Batch(this, store.prefetch);
+    this.matched = new MatchedBlock(this, store.prefetch);
     setProgram(program);
   }
 
@@ -76,10 +76,10 @@ public final class RowEngine implements Engine {
     requireOpen();
     try {
       stepper.startBlock();
-      batch.fill(block, rules);
-      for (int match = 0; match < batch.matches(); ) {
+      matched.fill(block, rules);
+      for (int match = 0; match < matched.matches(); ) {
         int first = match;
-        for (int end = batch.prefetch(block, first); match < end; match++) {
+        for (int end = matched.prefetch(block, first); match < end; match++) {
           apply(block, match);
         }
         tidier.afterSteps(match - first);
@@ -95,8 +95,8 @@ public final class RowEngine implements Engine {
    * timers wait for the next block, and then fire together in one tight loop.
    */
   private void apply(EventBlock block, int match) {
-    int event = batch.event(match);
-    Plan plan = batch.plan(match);
+    int event = matched.event(match);
+    Plan plan = matched.plan(match);
     RuleRun run = plan.run;
     long timeNs = block.timeNs(event);
     if (timeNs <= cutsNs[run.index]) {
@@ -111,7 +111,7 @@ public final class RowEngine implements Engine {
     if (watched && !tellHooks(block, event, plan.route)) {
       return;
     }
-    batch.bind(block, match, keys);
+    matched.bind(block, match, keys);
     while (!stepper.applyEvent(plan, keys, block, event)) {
       timers.fire(run, timeNs - 1);
     }
@@ -178,7 +178,7 @@ public final class RowEngine implements Engine {
       }
       started.remove(run);
       runs[rule] = null;
-      batch.forgetPlans();
+      matched.forgetPlans();
     }
   }
 
@@ -200,7 +200,7 @@ public final class RowEngine implements Engine {
     runs = Arrays.copyOf(runs, rules);
     growCuts(rules);
     watchers.reset(rules);
-    batch.forgetPlans();
+    matched.forgetPlans();
   }
 
   @Override

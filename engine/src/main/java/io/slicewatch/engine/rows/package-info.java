@@ -1,7 +1,7 @@
 /**
- * The engine's insides. {@link io.slicewatch.engine.rows.RowEngine} takes blocks, {@code Batch}
- * finds their rows ahead of time, {@code Stepper} says what an event or a timer means, and {@code
- * Table} keeps the rows of one level of one rule.
+ * The engine's insides. {@link io.slicewatch.engine.rows.RowEngine} takes blocks, {@code
+ * MatchedBlock} finds their rows ahead of time, {@code Stepper} says what an event or a timer
+ * means, and {@code Table} keeps the rows of one level of one rule.
  */
 @NullMarked
 package io.slicewatch.engine.rows;

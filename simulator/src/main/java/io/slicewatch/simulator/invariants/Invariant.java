@@ -6,8 +6,8 @@ import java.util.function.Supplier;
 public enum Invariant {
   /** An entry is synced on two machines before it is committed, and again after any damage. */
   SYNCED_ON_TWO_DISKS,
-  /** Each rule sees its events once and in the contract's order: verdicts equal the reference's. */
-  CONTRACT_ORDER,
+  /** Each rule sees its events once and in the trace's order: verdicts equal the reference's. */
+  TRACE_ORDER,
   /** An ID means one verdict, whichever copy or replay reaches it, and is stored once. */
   SAME_VERDICT_EVERYWHERE,
   /** A lane is trimmed only below what every live copy of a shard has checkpointed. */

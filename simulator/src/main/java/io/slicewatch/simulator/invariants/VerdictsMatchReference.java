@@ -69,7 +69,7 @@ public final class VerdictsMatchReference {
       if (!tenant.mayHaveGaps()
           && rule.getValue().stream().allMatch(version -> version.knowsItsPast)) {
         exact += checkExact(expected, own);
-      } else if (!tenant.gapsDismissed()) {
+      } else {
         checkSound(expected, own);
       }
     }
@@ -81,7 +81,7 @@ public final class VerdictsMatchReference {
       Invariant.NO_NEEDLESS_DOUBT.require(verdict.gaps().isEmpty(), verdict::toJson);
     }
     List<Finding> actual = judged(verdicts).sorted().toList();
-    Invariant.CONTRACT_ORDER.require(
+    Invariant.TRACE_ORDER.require(
         actual.equals(expected),
         () -> "missing " + firstOf(expected, actual) + "\nunexpected " + firstOf(actual, expected));
     return expected.size();

@@ -44,7 +44,6 @@ public final class Tenant {
   private final List<Application> applications = new ArrayList<>();
   private boolean stopped;
   private boolean mayHaveGaps;
-  private boolean gapsDismissed;
 
   public Tenant(Fate fate, RandomGenerator random) {
     this.fate = fate;
@@ -105,7 +104,7 @@ public final class Tenant {
     }
   }
 
-  /** Everything that was emitted, whether or not it was accepted, in the contract's order. */
+  /** Everything that was emitted, whether or not it was accepted, in the trace's order. */
   public List<TraceEvent> trace() {
     return applications.stream()
         .flatMap(application -> application.emitted().stream())
@@ -113,22 +112,13 @@ public final class Tenant {
         .toList();
   }
 
-  /** Notes a fault that the contract allows to make a gap. */
+  /** Notes a fault that is allowed to make a gap. */
   public void allowGaps() {
     mayHaveGaps = true;
   }
 
   public boolean mayHaveGaps() {
     return mayHaveGaps || applications.stream().anyMatch(application -> application.dropped() > 0);
-  }
-
-  /** Notes that an operator has declared, perhaps wrongly, that nothing was lost. */
-  public void dismissGaps() {
-    gapsDismissed = true;
-  }
-
-  public boolean gapsDismissed() {
-    return gapsDismissed;
   }
 
   private Object valueOf(EventSchema type, EventSchema.Field field) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * their own tables and compiled lines do not fit the cache, and taking events in order costs
  * several times as much. With a few rules it makes no difference.
  */
-final class Batch {
+final class MatchedBlock {
   /** How many events are fetched together. */
   private static final int EVENTS = 64;
 
@@ -29,7 +29,7 @@ final class Batch {
   private int[] startByRule = {};
   private long[] hashByField = {};
 
-  Batch(RowEngine engine, Prefetch prefetch) {
+  MatchedBlock(RowEngine engine, Prefetch prefetch) {
     this.engine = engine;
     this.prefetch = prefetch;
   }

@@ -4,7 +4,7 @@ package io.slicewatch.emitter.sender;
  * How many unacknowledged bytes a source may have in flight. Backpressure shrinks it and
  * acknowledgements grow it, so an overloaded lane is not sent the same megabytes again and again.
  */
-final class Window {
+final class SendWindow {
   private static final int MIN_BYTES = 2 << 10;
   private static final int MAX_BYTES = 16 << 20;
 
