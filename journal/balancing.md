@@ -55,10 +55,14 @@ A shard has one thread, so anything over 1.0 cores is a cluster that falls behin
 - **A core is not a core.** On real machines one node sat at 86% beside one at 50%, since a range was costed by
   its faster twin. Twins do the same work, so their ratio now gives each node a speed. Learning it quickly and
   trusting every figure raised late decisions on 32 one-core nodes from 2 to 11, so differences under 12% are ignored.
+- **Moving a shard that no thread can carry.** On 128 one-core machines the hot account's range ran at 100% of a
+  core, 90 s behind, and was never split. Our reading is that it was moved first: a new copy that is as slow as the
+  old never catches up, and a range in mid-move was left alone. The model hid this, since its copies always caught up.
+  Now lag that does not shrink marks such a range, it is cut up to eight ways even in mid-move, and no shard over 0.7
+  of a core is moved.
 - **One noisy report split a shard** that sat just under the limit. It now takes four seconds over it.
 
 ## Known limits
 
 With 128 one-core nodes and two or three copies on each, noise alone carries nodes over 1.2 times the mean. The
-model then still makes some 15 to 30 decisions in the five minutes after the first two. A hot account is halved
-about every 9 s, so one that needs 32 shards takes most of a minute to get them.
+model then still makes some 15 to 30 decisions in the five minutes after the first two. A hot account that still keeps up is only halved, about every 9 s.

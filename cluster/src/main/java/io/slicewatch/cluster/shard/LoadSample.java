@@ -24,6 +24,7 @@ import java.util.Map;
  */
 final class LoadSample {
   private static final int MAX_EVENTS = 256;
+  private static final int HALVINGS = 3;
   private static final int MIN_STEPS = 16;
   private static final double HOT_SHARE = 0.1;
   private static final long LOW_HALF = 0xFFFF_FFFFL;
@@ -34,7 +35,12 @@ final class LoadSample {
   private record Sampled(long[] positions, List<Key> keys) {}
 
   /** What the sample says. See {@link ShardLoad}. */
-  record Summary(long split, long hotPosition, double hotPositionShare, List<HotKey> hotKeys) {}
+  record Summary(
+      long split,
+      List<Long> cuts,
+      long hotPosition,
+      double hotPositionShare,
+      List<HotKey> hotKeys) {}
 
   private final Home home;
   private final List<Sampled> events = new ArrayList<>();
@@ -116,7 +122,12 @@ final class LoadSample {
     }
     double share = positions.length < MIN_STEPS ? 0 : (double) most / positions.length;
     Summary summary =
-        new Summary(split(positions, home.range), hotPosition, share, hotKeys(eventsPerSecond));
+        new Summary(
+            split(positions, home.range),
+            cuts(positions, home.range, HALVINGS),
+            hotPosition,
+            share,
+            hotKeys(eventsPerSecond));
     stride = Math.max(1, stride / 2) | 1;
     untilNext = Math.min(untilNext, stride);
     events.clear();
@@ -138,6 +149,21 @@ final class LoadSample {
                 .reversed()
                 .thenComparing(HotKey::key))
         .toList();
+  }
+
+  /** The splits that halve sorted positions, and then each half, a number of times. */
+  private static List<Long> cuts(long[] sorted, PositionRange range, int halvings) {
+    long cut = halvings == 0 ? range.last() : split(sorted, range);
+    if (cut == range.last()) {
+      return List.of();
+    }
+    int below = (int) Arrays.stream(sorted).filter(p -> Long.compareUnsigned(p, cut) <= 0).count();
+    List<Long> cuts =
+        new ArrayList<>(cuts(Arrays.copyOf(sorted, below), range.below(cut + 1), halvings - 1));
+    cuts.add(cut);
+    cuts.addAll(
+        cuts(Arrays.copyOfRange(sorted, below, sorted.length), range.from(cut + 1), halvings - 1));
+    return cuts;
   }
 
   /**

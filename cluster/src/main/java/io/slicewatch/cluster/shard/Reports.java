@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Describes a running copy: its load for the balancer, and its status for operators. */
 final class Reports {
   private static final int ROW_SAMPLE = 64;
+  private static final long USUAL_DELAY_NS = 700_000_000;
 
   private final Home home;
   private final Checker checker;
@@ -54,13 +55,20 @@ final class Reports {
         eventsPerSecond,
         parts.rows(),
         parts.stateBytes(),
-        checker.lagNs(),
+        lagNs(),
         steps.split(),
+        steps.cuts(),
         LoadSample.split(rows, home.range),
         steps.hotPosition(),
         steps.hotPositionShare(),
         hotKeys,
         parts.isWhole() ? drained(parts.whole()) : List.of());
+  }
+
+  /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */
+  private long lagNs() {
+    long takenNs = Math.max(0, checker.intake().frontiers().commonNs());
+    return checker.lagNs() + Math.max(0, home.services.clock().nowNs() - takenNs - USUAL_DELAY_NS);
   }
 
   private static List<Integer> drained(Engine engine) {

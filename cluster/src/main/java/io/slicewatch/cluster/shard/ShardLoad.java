@@ -12,6 +12,7 @@ import java.util.List;
  * @param bytes the size of its state, idle rows on disk included
  * @param lagNs how far the copy is behind the lanes, apart from waiting for sources
  * @param loadSplit the split that halves the steps, or the last position if none would help
+ * @param loadCuts up to seven splits, in order, that share the steps out evenly
  * @param rowSplit the split that about halves the rows, or the last position if none would help
  * @param hotPosition the one position with the most steps, which no split can spread
  * @param hotPositionShare its share of the steps, from 0 to 1
@@ -25,6 +26,7 @@ public record ShardLoad(
     long bytes,
     long lagNs,
     long loadSplit,
+    List<Long> loadCuts,
     long rowSplit,
     long hotPosition,
     double hotPositionShare,

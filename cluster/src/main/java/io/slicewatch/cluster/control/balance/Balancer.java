@@ -5,6 +5,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.engine.PositionRange;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Decides which shards to split and merge, and then has {@link Leveller} even out the nodes.
@@ -27,6 +28,9 @@ public final class Balancer {
 
   /** A node holds a dozen full shards, so that it has room to split or take in a few. */
   private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 1_024;
+
+  /** Each of its twins needs a whole core while it catches up. */
+  private static final int CORES_FOR_A_PIECE = 2;
 
   private static final int NODES_FOR_A_SPLIT = 3;
   private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
@@ -57,11 +61,14 @@ public final class Balancer {
 
   /** Adds to a plan what can be started now. */
   public static void balance(Plan plan) {
-    if (plan.nodes.size() < 2) {
+    if (!plan.hasAPair()) {
       return;
     }
     LogSpreader.spread(plan);
     Balancer balancer = new Balancer(plan);
+    if (balancer.scatterOverwhelmed()) {
+      return;
+    }
     if (plan.loads.behind()) {
       // Moves add work, and the loads of copies that lag mislead. Only a hot shard cannot wait.
       if (balancer.ranges.stream().allMatch(range -> range.leaving().isEmpty())) {
@@ -75,6 +82,41 @@ public final class Balancer {
     List<Member> stuck = new Leveller(plan, balancer.ranges).level();
     stuck.forEach(balancer::splitToRelieve);
     balancer.mergeCold();
+  }
+
+  /** Uses the cores that are idle: with none, more shards would only add to the work. */
+  private boolean scatterOverwhelmed() {
+    double idleCores =
+        plan.nodes.stream()
+            .mapToDouble(node -> Math.max(0, node.cores() - plan.pressure.on(node).cores()))
+            .sum();
+    // Copies that are still loading have not been measured, and take a core each.
+    idleCores -= (double) plan.map().shards().stream().filter(copy -> !copy.live()).count();
+    boolean any = false;
+    for (Range range : ranges) {
+      List<Long> cuts = plan.loads.overwhelmed().getOrDefault(range.positions(), List.of());
+      while (cuts.size() > 1 && CORES_FOR_A_PIECE * (cuts.size() + 1) > idleCores) {
+        cuts = everySecond(cuts);
+      }
+      if (!cuts.isEmpty()
+          && idleCores >= CORES_FOR_A_PIECE
+          && count < 8 * leastRanges
+          && cuts.stream().allMatch(range::canSplitAfter)
+          && range.runningCopies(plan.map()) > 0) {
+        plan.scatter(range, cuts);
+        plan.note(
+            "split shard %s in %d, because it cannot keep up"
+                .formatted(range.name(), cuts.size() + 1));
+        idleCores -= CORES_FOR_A_PIECE * (cuts.size() + 1);
+        count += cuts.size();
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private static List<Long> everySecond(List<Long> cuts) {
+    return IntStream.range(0, cuts.size() / 2).mapToObj(i -> cuts.get(2 * i + 1)).toList();
   }
 
   /** If splits do not share the work out, this bound on busy threads is what stops them. */

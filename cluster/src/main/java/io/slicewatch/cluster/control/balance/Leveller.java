@@ -28,6 +28,9 @@ final class Leveller {
   /** Nodes that are closer than this are even enough, however small the pieces that could move. */
   private static final double LEAST_DIFFERENCE = 0.25;
 
+  /** A new copy of a shard this busy might never catch up. It is split, or others move away. */
+  private static final double NO_ROOM_TO_CATCH_UP_CORES = 0.7;
+
   private static final int CALM_SECONDS = 60;
   private static final double BUSY_SHARE = 0.25;
   private static final int MANY_CONNECTIONS = 9_000;
@@ -87,6 +90,9 @@ final class Leveller {
     best = null;
     blocked = false;
     for (Range range : rangesByNode.getOrDefault(giver.id(), List.of())) {
+      if (plan.loads.of(range.positions()).cores() > NO_ROOM_TO_CATCH_UP_CORES) {
+        continue;
+      }
       if (plan.isFree(range)) {
         takers.forEach(taker -> tryCopy(range, giver, taker));
       } else {

@@ -8,7 +8,6 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.engine.PositionRange;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadHistory {
   private static final double NEWEST_WEIGHT = 0.3;
-  private static final long LAGGING_NS = Duration.ofSeconds(1).toNanos();
+
   private static final long LOW_DISK_BYTES = 2L << 30;
   private static final int SECONDS_TO_RECOVER = 6;
   private static final int BEHIND_ONE_IN = 10;
@@ -40,6 +39,8 @@ public final class LoadHistory {
   private final Map<Long, ShardLoad> reports = new HashMap<>();
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
   private final Set<Integer> lowDisks = new TreeSet<>();
+  private final Laggards laggards = new Laggards();
+  private Map<PositionRange, List<Long>> overwhelmed = Map.of();
   private final Speeds speeds = new Speeds();
   private Map<PositionRange, RangeLoad> ranges = Map.of();
   private List<Long> lastEpochs = List.of();
@@ -50,6 +51,7 @@ public final class LoadHistory {
 
   public void record(ClusterMap map, ShardLoad report) {
     ShardCopy copy = map.shard(report.copy());
+    laggards.record(report);
     if (copy != null && copy.live()) {
       reports.put(report.copy(), report);
     }
@@ -90,8 +92,8 @@ public final class LoadHistory {
     current.forEach(this::compareTwins);
     speeds.conclude(map);
     unusualSpeeds = speeds.unusual();
-    long lagging = reports.values().stream().filter(LoadHistory::lags).count();
-    boolean fewLag = 2 * lagging < reports.size();
+    long lagging = reports.values().stream().filter(Laggards::lags).count();
+    overwhelmed = laggards.overwhelmed(map, current);
     secondsToRecover =
         lagging * BEHIND_ONE_IN > reports.size()
             ? SECONDS_TO_RECOVER
@@ -102,9 +104,7 @@ public final class LoadHistory {
       RangeLoad known = old != null ? old : inherit(range.positions(), current);
       next.put(
           range.positions(),
-          cheapest(range)
-              .map(copy -> update(known, reportOf(copy), work(copy), fewLag))
-              .orElse(known));
+          cheapest(range).map(copy -> update(known, reportOf(copy), work(copy))).orElse(known));
     }
     ranges = next;
 
@@ -119,7 +119,7 @@ public final class LoadHistory {
   }
 
   public Loads loads() {
-    return new Loads(ranges, lanes, unusualSpeeds, calmSeconds, secondsToRecover > 0);
+    return new Loads(ranges, lanes, overwhelmed, unusualSpeeds, calmSeconds, secondsToRecover > 0);
   }
 
   /** The latest report of a copy that runs. */
@@ -151,8 +151,8 @@ public final class LoadHistory {
     if (first != null
         && second != null
         && range.leaving().isEmpty()
-        && !lags(first)
-        && !lags(second)) {
+        && !Laggards.lags(first)
+        && !Laggards.lags(second)) {
       speeds.compare(one.node(), first.cores(), other.node(), second.cores());
     }
   }
@@ -187,14 +187,7 @@ public final class LoadHistory {
     return RangeLoad.guess(cores, rows, bytes);
   }
 
-  private static boolean lags(ShardLoad report) {
-    return report.lagNs() > LAGGING_NS;
-  }
-
-  /**
-   * On a busy node a shard cannot get a whole core, so falling behind its neighbours counts too.
-   */
-  private static RangeLoad update(RangeLoad old, ShardLoad now, double work, boolean fewLag) {
+  private static RangeLoad update(RangeLoad old, ShardLoad now, double work) {
     // A guess is far worse than one report.
     double cores = old.measuredSeconds() == 0 ? work : smooth(old.cores(), work);
     return new RangeLoad(
@@ -209,7 +202,7 @@ public final class LoadHistory {
         now.hotPosition(),
         now.hotPositionShare(),
         old.measuredSeconds() + 1,
-        cores > Balancer.MOST_CORES / (fewLag && lags(now) ? 2 : 1) ? old.hotSeconds() + 1 : 0,
+        cores > Balancer.MOST_CORES && !Laggards.lags(now) ? old.hotSeconds() + 1 : 0,
         cores < COLD_CORES ? old.coldSeconds() + 1 : 0);
   }
 

@@ -4,11 +4,14 @@ import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.engine.PositionRange;
+import java.util.List;
 import java.util.Map;
 
 /**
  * What shards and lanes cost, as far as it has been measured.
  *
+ * @param overwhelmed the ranges whose copies all fall behind, each with cuts that share its work
+ *     out
  * @param speeds by node, what one of its cores is worth beside a usual one
  * @param behind whether more than a few copies lag or just did, so that nothing should be started
  *     that can wait
@@ -17,10 +20,11 @@ import java.util.Map;
 public record Loads(
     Map<PositionRange, RangeLoad> ranges,
     Map<Integer, LaneLoad> lanes,
+    Map<PositionRange, List<Long>> overwhelmed,
     Map<Integer, Double> speeds,
     int calmSeconds,
     boolean behind) {
-  public static final Loads NONE = new Loads(Map.of(), Map.of(), Map.of(), 0, false);
+  public static final Loads NONE = new Loads(Map.of(), Map.of(), Map.of(), Map.of(), 0, false);
 
   /**
    * What one copy of a range costs.

@@ -217,6 +217,41 @@ public final class Plan {
             new Part(whole.below(position + 1), half), new Part(whole.from(position + 1), half)));
   }
 
+  /**
+   * Cuts a range into several on the least pressed nodes, whatever else they are loading and even
+   * if a move of it is under way. Its true load is unknown, so each piece is taken to be busy.
+   */
+  void scatter(Range range, List<Long> cuts) {
+    range.copies().forEach(this::letGo);
+    Weight piece =
+        Weight.of(
+            RangeLoad.guess(
+                Balancer.MOST_CORES, 0, loads.of(range.positions()).bytes() / (cuts.size() + 1)));
+    // The old copies keep their threads busy until the pieces have caught up.
+    range.copies().stream()
+        .filter(ShardCopy::live)
+        .forEach(copy -> pressure.add(copy.node(), piece.times(2)));
+    long first = range.positions().first();
+    for (int i = 0; i <= cuts.size(); i++) {
+      PositionRange positions =
+          new PositionRange(first, i < cuts.size() ? cuts.get(i) : range.positions().last());
+      int one = Objects.requireNonNull(cheapest(piece, NOBODY, _ -> true)).id();
+      addCopy(positions, piece, one, NOBODY, false);
+      addCopy(
+          positions,
+          piece,
+          Objects.requireNonNull(cheapest(piece, one, _ -> true)).id(),
+          one,
+          false);
+      first = positions.last() + 1;
+    }
+  }
+
+  /** Whether two nodes that may be given work can hold twins. */
+  boolean hasAPair() {
+    return nodes.stream().anyMatch(node -> canPair(node.id(), nodes.getFirst().id()));
+  }
+
   /** Gives a range's hottest position a range of its own, if nodes have room. */
   boolean isolate(Range range) {
     PositionRange whole = range.positions();

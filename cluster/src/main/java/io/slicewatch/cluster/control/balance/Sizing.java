@@ -36,8 +36,7 @@ public final class Sizing {
   /** Gives a map its first logs and shards, if it has two members that can hold them. */
   public static ClusterMap layOut(ClusterMap map) {
     Plan plan = new Plan(map, Loads.NONE);
-    if (plan.nodes.stream()
-        .noneMatch(node -> plan.canPair(node.id(), plan.nodes.getFirst().id()))) {
+    if (!plan.hasAPair()) {
       return map;
     }
     int count = leastRanges(map);

@@ -115,6 +115,18 @@ class BalancerTest {
     assertThat(model.busiest()).isLessThan(1.25);
   }
 
+  @ParameterizedTest
+  @CsvSource({"128,1,5", "128,1,12", "4,4,2.5"})
+  void aRangeThatCannotKeepUpIsScatteredOverIdleNodes(int nodes, int cores, double hotCores) {
+    Model model = new Model(1, nodes, nodes, cores);
+    model.run(10);
+    model.threadsSaturate = true;
+    model.spread(ALL, 0.08 * nodes * cores, 1e6);
+    model.addHotAccount(hotCores, 1e6);
+    model.run(45);
+    assertThat(model.map.shards()).allMatch(copy -> model.cores(Range.positionsOf(copy)) < 1);
+  }
+
   @Test
   void slowMachinesAreGivenLess() {
     Model model = new Model(1, 6, 6, 4);
@@ -184,6 +196,6 @@ class BalancerTest {
 
   private static Loads lanesWith(int connections) {
     LaneLoad each = new LaneLoad(0, 0.1, 0, connections);
-    return new Loads(Map.of(), Map.of(0, each, 1, each, 2, each), Map.of(), 0, false);
+    return new Loads(Map.of(), Map.of(0, each, 1, each, 2, each), Map.of(), Map.of(), 0, false);
   }
 }

@@ -37,11 +37,23 @@ final class Model {
   private record Point(double cores, double rows) {}
 
   private record Truth(
-      double cores, long rows, long loadSplit, long rowSplit, long hotPosition, double hotCores) {}
+      double cores,
+      long rows,
+      long loadSplit,
+      List<Long> cuts,
+      long rowSplit,
+      long hotPosition,
+      double hotCores) {}
 
   final List<String> notes = new ArrayList<>();
   final Map<Integer, Double> laneCores = new HashMap<>();
   final Map<Integer, Double> slowness = new HashMap<>();
+
+  /**
+   * Whether a copy with more than a core of work falls ever further behind, and so never goes live.
+   */
+  boolean threadsSaturate;
+
   ClusterMap map;
 
   private final SplittableRandom random;
@@ -113,8 +125,9 @@ final class Model {
   private void step() {
     for (ShardCopy copy : map.shards()) {
       if (map.isUp(copy.node()) && ages.merge(copy.id(), 1, Integer::sum) >= SECONDS_TO_LOAD) {
-        map = map.with(copy.withState(true, copy.leaving()));
-        history.record(map, report(copy));
+        ShardLoad report = report(copy);
+        map = map.with(copy.withState(copy.live() || report.lagNs() == 0, copy.leaving()));
+        history.record(map, report);
       }
     }
     for (LogChain log : map.logs()) {
@@ -158,8 +171,9 @@ final class Model {
         0,
         truth.rows,
         truth.rows * BYTES_A_ROW,
-        0,
+        threadsSaturate && truth.cores >= 1 ? ages.getOrDefault(copy.id(), 0) * 1_000_000_000L : 0,
         truth.loadSplit,
+        truth.cuts,
         truth.rowSplit,
         truth.hotPosition,
         truth.hotCores / Math.max(1e-9, truth.cores),
@@ -176,9 +190,21 @@ final class Model {
         cores(range),
         rows(range),
         halve(range, Point::cores),
+        cuts(range, 3),
         halve(range, Point::rows),
         hottest.getKey(),
         hottest.getValue().cores);
+  }
+
+  private List<Long> cuts(PositionRange range, int halvings) {
+    long cut = halvings == 0 ? range.last() : halve(range, Point::cores);
+    if (cut == range.last()) {
+      return List.of();
+    }
+    List<Long> cuts = new ArrayList<>(cuts(range.below(cut + 1), halvings - 1));
+    cuts.add(cut);
+    cuts.addAll(cuts(range.from(cut + 1), halvings - 1));
+    return cuts;
   }
 
   private double noisy(double cores) {
