@@ -1,0 +1,148 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Processes.eventually;
+import static io.slicewatch.cli.Processes.verdicts;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Every version must open the data folders that earlier ones wrote. Never replace one of the
+ * archives. Add one for a release with:
+ *
+ * <pre>mvn -pl cli -am test -Dtest=OldDataFoldersTest -DwriteFolder=VERSION</pre>
+ */
+class OldDataFoldersTest {
+  private static final Path ARCHIVES = Path.of("src/test/data-folders");
+  private static final int NODES = 2;
+  private static final String RULES =
+      """
+      event deposit(account: key, amount: decimal, note: text)
+      event audit(account: key)
+      rule balance per account {
+        var total: decimal = 0
+        var last: text = ""
+        state start { on deposit set total = total + amount, last = note -> open }
+        state open  { on deposit set total = total + amount, last = note
+                      on audit fail f"{total} after {last}"
+                      after 36500d -> done }
+      }
+      """;
+
+  @TempDir Path folder;
+
+  static List<Path> archives() throws IOException {
+    try (Stream<Path> files = Files.list(ARCHIVES)) {
+      return files.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("archives")
+  void keepsItsRulesVerdictsInstancesAndSequenceNumbers(Path archive) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+      copy(zip.getPath("/"), folder);
+    }
+    JsonNode stored = JsonMapper.shared().readTree(folder.resolve("verdict.json"));
+
+    try (LocalCluster cluster = LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      assertThat(deposit(client, 2, "0.25", "in the log").path("repeated").asInt()).isEqualTo(1);
+      audit(client, 3);
+
+      List<JsonNode> all = eventually(() -> verdicts(client, "balance"), found -> found.size() > 1);
+      assertThat(all).hasSize(2);
+      for (String member : List.of("id", "time", "binding", "message", "evidence")) {
+        assertThat(all.getFirst().path(member)).isEqualTo(stored.path(member));
+      }
+      assertThat(all.getLast().path("message").asString()).isEqualTo("12.75 after in the log");
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "writeFolder", matches = ".+")
+  void writeThisVersionsFolder() throws IOException {
+    List<String> founding = List.of("--lanes=1", "--shards=1", "--keep-verdicts=36500d");
+    try (LocalCluster cluster =
+        new LocalCluster(
+            new LocalCluster.Plan(
+                folder, NODES, LocalCluster.freePorts(NODES), 1L << 30, null, founding))) {
+      cluster.start();
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      client.applyRules(Map.of("balance.rules", RULES), false, false);
+      deposit(client, 0, "12.50", "in a checkpoint");
+      audit(client, 1);
+      JsonNode verdict =
+          eventually(() -> verdicts(client, "balance"), found -> !found.isEmpty()).getFirst();
+      Files.writeString(folder.resolve("verdict.json"), verdict + "\n");
+      Instant applied = Instant.now();
+      eventually(
+          () -> List.of(0, 1).stream().allMatch(node -> hasCheckpointSince(node, applied)),
+          written -> written);
+      deposit(client, 2, "0.25", "in the log");
+    }
+    Files.createDirectories(ARCHIVES);
+    Path archive = ARCHIVES.resolve(System.getProperty("writeFolder") + ".zip");
+    assertThat(archive).doesNotExist();
+    try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
+      copy(folder, zip.getPath("/"));
+    }
+  }
+
+  private boolean hasCheckpointSince(int node, Instant time) {
+    File[] copies = folder.resolve("node-" + node + "/state/shard").toFile().listFiles();
+    return Stream.ofNullable(copies)
+        .flatMap(Stream::of)
+        .flatMap(copy -> Stream.ofNullable(copy.listFiles()))
+        .flatMap(Stream::of)
+        .anyMatch(file ->
+            file.lastModified() > time.toEpochMilli()
+                && file.lastModified() < Instant.now().minusSeconds(2).toEpochMilli());
+  }
+
+  private static JsonNode deposit(ClusterClient client, int sequence, String amount, String note) {
+    return post(
+        client,
+        sequence,
+        Map.of(
+            "event", "deposit", "account", "ä-1", "amount", new BigDecimal(amount), "note", note));
+  }
+
+  private static void audit(ClusterClient client, int sequence) {
+    post(client, sequence, Map.of("event", "audit", "account", "ä-1"));
+  }
+
+  private static JsonNode post(ClusterClient client, int sequence, Map<String, Object> event) {
+    return client.call("POST", "/v1/events?source=bank&incarnation=1&sequence=" + sequence, event);
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        String name = from.relativize(file).toString();
+        if (!name.startsWith("logs/")) {
+          Files.createDirectories(requireNonNull(to.resolve(name).getParent()));
+          Files.copy(file, to.resolve(name));
+        }
+      }
+    }
+  }
+}
