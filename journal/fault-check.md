@@ -33,3 +33,6 @@ count either way. The test of "exactly at the deadline is in time" moved to two 
 | The same, seed 7 | A rule change lost its answer in a one-way partition. The repeat was answered with the time of the controller's own later change, which retires old versions, 10 s after the edit. The verdicts were right. The answer now names the edit |
 
 Neither was a false alert or the loss of an accepted event. Both lay between parts that had each been tested alone.
+
+A third failure was the harness's own. Seed 42 drained all three nodes whose addresses new clients were given, so they
+could reach nothing. It now gives them three current members after each drain.

@@ -36,7 +36,7 @@ public final class Api {
     }
   }
 
-  private final String addresses;
+  private volatile String addresses;
   private final @Nullable Path credentialsFile;
   private final @Nullable Credentials credentials;
   private final CopyOnWriteArrayList<String> nodes;
@@ -65,6 +65,11 @@ public final class Api {
       process.environment().put(Credentials.VARIABLE, credentialsFile.toString());
     }
     return process;
+  }
+
+  /** Gives new clients these addresses from now on, as an operator does when a node has left. */
+  public void advertise(List<String> current) {
+    addresses = String.join(",", current);
   }
 
   String addresses() {

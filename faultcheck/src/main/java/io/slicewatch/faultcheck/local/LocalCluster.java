@@ -133,6 +133,7 @@ public final class LocalCluster implements AutoCloseable {
     Commands.run(api.asClient(new ProcessBuilder(command.toString(), "node", "drain", id)));
     process(node).destroyForcibly().waitFor();
     members.remove(node);
+    api.advertise(members.keySet().stream().limit(3).map(this::address).toList());
   }
 
   /** The member that leads the controller, or else the first. */
