@@ -64,5 +64,9 @@ A shard has one thread, so anything over 1.0 cores is a cluster that falls behin
 
 ## Known limits
 
+Scattering has run on real processes once: one shard at 1.2M events/s on a machine that was already overloaded. It was
+cut in four within 10 s and alerts began to catch up, but the cluster fell behind again and had not recovered after 90 s.
+
+
 With 128 one-core nodes and two or three copies on each, noise alone carries nodes over 1.2 times the mean. The
 model then still makes some 15 to 30 decisions in the five minutes after the first two. A hot account that still keeps up is only halved, about every 9 s.

@@ -32,6 +32,9 @@ public final class Balancer {
   /** Each of its twins needs a whole core while it catches up. */
   private static final int CORES_FOR_A_PIECE = 2;
 
+  /** Sockets, the compiler and the collector take CPU that no shard or lane reports. */
+  private static final double USABLE_SHARE = 0.75;
+
   private static final int NODES_FOR_A_SPLIT = 3;
   private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
   private static final double LEAST_CORES_TO_SPLIT = 0.15;
@@ -88,7 +91,8 @@ public final class Balancer {
   private boolean scatterOverwhelmed() {
     double idleCores =
         plan.nodes.stream()
-            .mapToDouble(node -> Math.max(0, node.cores() - plan.pressure.on(node).cores()))
+            .mapToDouble(
+                node -> Math.max(0, USABLE_SHARE * node.cores() - plan.pressure.on(node).cores()))
             .sum();
     // Copies that are still loading have not been measured, and take a core each.
     idleCores -= (double) plan.map().shards().stream().filter(copy -> !copy.live()).count();
