@@ -54,7 +54,16 @@ final class Intake {
 
   void take(
       Source source, DataFrame frame, byte[] bytes, long nowNs, long horizonNs, Refusals refusals) {
-    if (source.ended() || frame.firstSequence() > source.nextSequence) {
+    if (source.ended()) {
+      return;
+    }
+    if (frame.firstSequence() > source.nextSequence) {
+      // Frames under way at backpressure skip ahead. At any other time the emitter is waiting for
+      // an acknowledgement that can never come, so it is told where to go on from.
+      if (!watch.isHeldBack(source)) {
+        watch.heldBack(source);
+        refusals.heldBack(source.nextSequence);
+      }
       return;
     }
     long endSequence = frame.firstSequence() + frame.count();

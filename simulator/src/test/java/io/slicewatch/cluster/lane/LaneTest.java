@@ -109,6 +109,18 @@ class LaneTest {
   }
 
   @Test
+  void sourceThatHasSkippedRecordsIsToldWhereToGoOn() {
+    payments.send(0, "a", rig.nowNs());
+    payments.send(2, "c", rig.nowNs());
+    rig.run(300);
+
+    assertThat(rig.transcript).containsExactly("a");
+    assertThat(payments.got(Reply.Backpressure.class))
+        .extracting(Reply.Backpressure::fromSequence)
+        .containsExactly(1L);
+  }
+
+  @Test
   void eventFromTheFutureIsRefusedAndHarmsNoLaterOne() {
     payments.send(0, "wild", rig.nowNs() + 86_400_000 * MS);
     rig.run(100);
