@@ -56,6 +56,11 @@ At 60,000 holds a second for 150 s, which is past the limit on work:
 | `capture`, `release`: returns | 1.9 | 9 MB | All, those held back at 120 s |
 | `hold`: retired | 3.5 | 8 MB | None of the three rules that `hold` changes, by 150 s. All of the others |
 
+On three nodes pinned to three shared cores, `bench --rate 400000 --sources 100 --seconds 45 --profile overload --seed 12`
+made the emitters drop 2.2 million of 24 million events. No verdict was wrong, and 53% of the planted violations were
+conclusive. There were 1.7 million inconclusive verdicts, and alerts were up to 76 s late. Two thirds of the shards' time
+went to doubt, so an overload that reaches dropping takes much longer to work off than one that does not.
+
 ## What went wrong
 
 - **Exactness does not scale, and I expected it to.** With room for a million cases a rule, following every binding cost

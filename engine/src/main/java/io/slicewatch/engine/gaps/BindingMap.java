@@ -19,11 +19,13 @@ final class BindingMap<V> {
 
   private final int[] eventMasks;
   private final int widestMask;
+  private final int[] countByMask;
   private final Map<Binding, V> values = new HashMap<>();
   private final Map<Binding, Set<Binding>> extensions = new HashMap<>();
 
   BindingMap(int[] eventMasks) {
     this.eventMasks = eventMasks;
+    this.countByMask = new int[eventMasks.length];
     this.widestMask = Arrays.stream(eventMasks).max().orElse(0);
   }
 
@@ -34,6 +36,7 @@ final class BindingMap<V> {
   /** Returns the value that was there before. */
   @Nullable V put(Binding binding, V value) {
     V old = values.put(binding, value);
+    count(binding, old == null ? 1 : 0);
     for (int mask : eventMasks) {
       if (old == null && isPart(mask, binding)) {
         extensions.computeIfAbsent(binding.project(mask), _ -> HashSet.newHashSet(1)).add(binding);
@@ -44,6 +47,7 @@ final class BindingMap<V> {
 
   @Nullable V remove(Binding binding) {
     V old = values.remove(binding);
+    count(binding, old == null ? 0 : -1);
     for (int mask : eventMasks) {
       if (old != null && isPart(mask, binding)) {
         extensions.computeIfPresent(
@@ -51,6 +55,22 @@ final class BindingMap<V> {
       }
     }
     return old;
+  }
+
+  private void count(Binding binding, int more) {
+    for (int i = 0; i < eventMasks.length; i++) {
+      countByMask[i] += eventMasks[i] == binding.mask() ? more : 0;
+    }
+  }
+
+  /** Whether some part of a binding is here. Most masks have nothing, and then cost no look-up. */
+  boolean hasPart(Binding binding, int mask) {
+    for (int i = 0; i < eventMasks.length; i++) {
+      if (eventMasks[i] == mask && countByMask[i] > 0) {
+        return isPart(mask, binding) && values.containsKey(binding.project(mask));
+      }
+    }
+    return false;
   }
 
   /** Returns about how much of the heap this takes for a binding, without the value. */

@@ -105,6 +105,11 @@ final class CaseTable {
     }
   }
 
+  /** Whether a case is stored for the part of a binding in a smaller mask. */
+  boolean hasPart(Binding binding, int mask) {
+    return slots.hasPart(binding, mask);
+  }
+
   boolean hasContaining(Binding event) {
     return slots.hasContaining(event);
   }

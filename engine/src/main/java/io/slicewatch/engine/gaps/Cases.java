@@ -58,17 +58,11 @@ final class Cases {
 
   boolean isUnderCase(Binding binding) {
     for (int mask : shape.masks) {
-      if (isStoredInside(mask, binding)) {
+      if (table.hasPart(binding, mask)) {
         return true;
       }
     }
     return false;
-  }
-
-  private boolean isStoredInside(int mask, Binding binding) {
-    return mask != binding.mask()
-        && RuleShape.inside(mask, binding.mask())
-        && table.has(binding.project(mask));
   }
 
   /**
@@ -125,7 +119,7 @@ final class Cases {
   private Case infer(Binding binding, Belief[] base, boolean hasRow, long timeNs) {
     Case inferred = null;
     for (int scope : shape.scopes()) {
-      if (inferred == null && !hasRow && isStoredInside(scope, binding)) {
+      if (inferred == null && !hasRow && table.hasPart(binding, scope)) {
         inferred = peek(binding.project(scope), timeNs).extendedTo(binding);
       }
     }
@@ -133,7 +127,7 @@ final class Cases {
       inferred = presumption.of(shape, binding, base, timeNs);
     }
     for (int mask : shape.masks) {
-      if (!shape.isScope(mask) && isStoredInside(mask, binding)) {
+      if (!shape.isScope(mask) && table.hasPart(binding, mask)) {
         Case pin = peek(binding.project(mask), timeNs);
         pin.drops.forEach(inferred::blame);
         for (int level = 0; level < base.length; level++) {
