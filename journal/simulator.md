@@ -26,6 +26,13 @@ so the credit is shared.
 **Small, cheap runs.** A seed has 2 to 6 nodes, about 2,000 events and 30 faults, and takes about 0.1
 s of CPU. `--nodes 200` works, at about 4 s a seed, and has found nothing more.
 
+## The last long run
+
+`simulator/run --seeds 10000 --from 30000 --threads 6`, on seeds that had never been run, passed them
+all at commit ec87f92 in 171 s: 80 simulated hours, 317,390 faults tried, 21.7 million events, and 5.0
+million verdicts compared one for one. Of the three runs of 10,000 before it, the first had 4 failures,
+the second none, and the third, on fresh seeds, 3. So rarer bugs are likely to remain.
+
 ## Planted bugs
 
 Each is a patch in [simulator/planted](simulator/planted). `journal/simulator/plant 1500` applies
