@@ -33,6 +33,11 @@ all at commit ec87f92 in 171 s: 80 simulated hours, 317,390 faults tried, 21.7 m
 million verdicts compared one for one. Of the three runs of 10,000 before it, the first had 4 failures,
 the second none, and the third, on fresh seeds, 3. So rarer bugs are likely to remain.
 
+A later run, `--seeds 10000 --from 40000` at 5e35f0e, was stopped after about 8,500 seeds. None had
+failed, but its heap had filled 31 GB, and one thread was reading runs of the verdict log back. The
+seed was not identified. Cluster time jumping a day, under a rule with a looping timer, has caused
+such growth before, but that is not confirmed here.
+
 ## Planted bugs
 
 Each is a patch in [simulator/planted](simulator/planted). `journal/simulator/plant 1500` applies
