@@ -1,0 +1,27 @@
+# The baseline
+
+The tag `baseline` is commit `234df6a`: the first that ran the main job from `emit` to alert with its manual written.
+It already had failover, gaps and moving shards, because the parts were built side by side and in their final shape.
+
+Three nodes and the load on one machine of 32 cores, alternately with commit `6a35e65`, each from a cold start:
+
+```sh
+./slicewatch bench --rate 1000000 --sources 10000 --seconds 300 --seed K
+taskset -c 0-3 ./slicewatch check examples/tallyfin.rules --events trace.jsonl --json    # 10M events
+```
+
+| Commit | Seed | Wrong or missing | Alert p99 | Longest | CPU-s per million | Bytes an instance | `check` |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 101 | 0 | **47,317 ms** | 60,916 ms | 14.4 | 72 | 10.5 s |
+| `baseline` | 102 | 0 | 599 ms | 1,851 ms | 8.0 | 68 | 9.3 s |
+| `baseline` | 103 | 0 | 604 ms | 2,016 ms | 8.0 | 67 | 9.9 s |
+| `6a35e65` | 101 | 0 | 543 ms | 716 ms | 7.1 | 69 | 8.3 s |
+| `6a35e65` | 102 | 0 | 538 ms | 1,312 ms | 6.8 | 70 | 7.7 s |
+| `6a35e65` | 103 | 0 | 575 ms | 1,971 ms | 7.3 | 67 | 8.7 s |
+
+The baseline's first run fell a minute behind and recovered. We did not profile it. It looks like the routing loop in
+[feedback-loops.md](feedback-loops.md), which `6a35e65` no longer has. But it was also the first run on a fresh machine,
+which the later commit never was, so these runs do not prove that.
+
+The very first commit that ran end to end, `31fb8dd`, took 9.5 CPU-s per million with p99 3.5 s, on a machine that was
+busy with other work.
