@@ -11,7 +11,7 @@ simulator cannot show these, since its CPU is free.
 | A cold node starves its log thread; the other copy takes it for dead; 3,300 sources shake hands again; more starvation | Over 25 failovers in a minute on 6 × 4 at 2M/s, with 22% of a node in TLS set-up on the lane's thread. Sources got gaps by our fault | Ask the node's agent before suspecting its log; double the patience after each handover; handshakes on low-priority threads; emitters keep slow connections; silence does not count during a wave of reconnections. The next run had one needless failover |
 | Each held-back source sends its whole backlog again, seven times a second | About 0.55M/s got through on nodes that were 35% idle | The delay grows with the lane's sources, and the window falls to a quarter of what was sent. Not measured alone |
 | Each lagging copy makes the lane route the log again | Lanes took 61% of a node in routing; p50 0.8 s but p99 20 to 30 s. A node that returned after 8 s caused 40 s of backpressure | One routing pass with a queue for each copy; re-reads get a third of the thread. The same fault then cost 2.6 s |
-| Lagging copies pin the log; the disk fills; checkpoints wait for room; nothing is ever trimmed | Six of eight 8 GB disks at 100%, for good | The log stops while there is still room for checkpoints. Tested only in the simulator, at a size too small to show the old deadlock |
+| Lagging copies pin the log; the disk fills; checkpoints wait for room; nothing is ever trimmed | Six of eight 8 GB disks at 100%, for good | The log stops while there is still room for checkpoints. Real nodes recover from disks that another file fills and frees. The deadlock itself has not been tried again |
 | A range too hot for one core is too far behind to be split | On 128 × 1, one split in three minutes while 100 machines idled | **Not broken.** An eight-way split now fires, but 40 s after the load began, when emitters had overflowed |
 
 A sixth is open too: a dropped event costs several times an accepted one, so once emitters overflow, overload feeds itself.

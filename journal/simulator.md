@@ -87,6 +87,7 @@ files end. `LogTest.trimmingSparesWhatAFailoverMustReplay` uses large ones, and 
 | `PROGRESS` | A log waited for a lost node without saying so | 1 of 10,000 |
 | `SYNCED_ON_TWO_DISKS` | Waiting for an absent holder counted as work, and put off the next scrub for minutes | 1 of 10,000 |
 | `BOUNDED` | A tiny shard pinned an idle lane for 15 minutes | 2 of 10,000 |
+| `NO_FALSE_VIOLATION` | After a total outage left cluster time 5 s behind an emitter's, the lane cut that emitter's stretch of drops short at 1 s ahead | 1 of 10,000 |
 
 ## Where the simulator was wrong
 

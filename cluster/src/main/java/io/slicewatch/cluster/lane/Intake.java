@@ -108,7 +108,7 @@ final class Intake {
       }
       if (cursor.kind() == EventCursor.Kind.UNKNOWN) {
         logRun(source, frame);
-        takeStretch(source, aheadNs);
+        takeStretch(source, wildNs);
         continue;
       }
       int schema = cursor.schemaIndex();
@@ -197,7 +197,11 @@ final class Intake {
     }
   }
 
-  private void takeStretch(Source source, long aheadNs) {
+  /**
+   * A stretch keeps its whole length unless it reaches past {@code wildNs}. Its emitter's clock may
+   * be seconds ahead of a cluster that has restarted, and the events that it covers are real.
+   */
+  private void takeStretch(Source source, long wildNs) {
     List<String> names = source.declarations.names;
     int schema = cursor.schemaIndex();
     Gap.Reason reason =
@@ -207,12 +211,12 @@ final class Intake {
           case FUTURE -> Gap.Reason.FUTURE;
           case LATE -> Gap.Reason.LATE;
         };
-    long fromNs = cursor.timeNs() > aheadNs ? source.promiseNs + 1 : cursor.timeNs();
+    long fromNs = cursor.timeNs() > wildNs ? source.promiseNs + 1 : cursor.timeNs();
     stretch(
         source,
         schema < 0 ? names : List.of(names.get(schema)),
         fromNs,
-        Math.min(cursor.untilNs(), aheadNs),
+        Math.min(cursor.untilNs(), wildNs),
         reason);
     draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0));
   }

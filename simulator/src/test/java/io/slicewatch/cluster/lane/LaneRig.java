@@ -21,6 +21,7 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventCursor;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -102,7 +103,12 @@ final class LaneRig implements Log {
   }
 
   Sender sender(String name, String type, long earliestNs) {
-    return new Sender(name, type, earliestNs);
+    return new Sender(name, type, earliestNs, true);
+  }
+
+  /** A source that stamps its events with what it takes for the cluster's time. */
+  Sender clockedSender(String name, String type) {
+    return new Sender(name, type, nowNs(), false);
   }
 
   private Lane newLane() {
@@ -202,9 +208,9 @@ final class LaneRig implements Log {
     private final SourceInfo info;
     private FakeConnection connection;
 
-    private Sender(String name, String type, long earliestNs) {
+    private Sender(String name, String type, long earliestNs, boolean ownTimes) {
       EventSchema schema = EventSchema.of(type, new EventSchema.Field("id", FieldType.KEY));
-      info = new SourceInfo(name, 1, name + "-host", 1, true, List.of(schema));
+      info = new SourceInfo(name, 1, name + "-host", 1, ownTimes, List.of(schema));
       connection = open(earliestNs);
     }
 
@@ -231,6 +237,16 @@ final class LaneRig implements Log {
       }
       connection.send(
           Arrays.copyOf(bytes, frame.finish(end, keysAndTimes.length / 2, promiseNs, true)));
+    }
+
+    /** Sends a stretch of drops of which nothing is known. */
+    void sendStretch(long sequence, long fromNs, long untilNs) {
+      byte[] bytes = new byte[100];
+      DataFrame frame = new DataFrame().begin(bytes, 0, 0, 0, sequence);
+      int end =
+          new BlockWriter()
+              .unknown(bytes, frame.blockOffset(), -1, fromNs, untilNs, 1, DropReason.OVERFLOW);
+      connection.send(Arrays.copyOf(bytes, frame.finish(end, 1, fromNs, true)));
     }
 
     /** Sends only promises, for a time. */

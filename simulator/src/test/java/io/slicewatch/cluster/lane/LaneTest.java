@@ -121,6 +121,15 @@ class LaneTest {
   }
 
   @Test
+  void stretchOfDropsIsKeptWholeWhenTheClustersClockIsBehind() {
+    long untilNs = rig.nowNs() + 5000 * MS;
+    rig.clockedSender("shop", "hold").sendStretch(0, rig.nowNs(), untilNs);
+    rig.run(300);
+
+    assertThat(((GapNotice.Stretch) rig.notices.getFirst()).untilNs()).isEqualTo(untilNs);
+  }
+
+  @Test
   void eventFromTheFutureIsRefusedAndHarmsNoLaterOne() {
     payments.send(0, "wild", rig.nowNs() + 86_400_000 * MS);
     rig.run(100);
