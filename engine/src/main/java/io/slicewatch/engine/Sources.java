@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All engines of a process can share one table: look-ups take no lock and allocate nothing. The
  * numbers mean nothing outside the table, so they appear in no verdict, ID or digest, and snapshots
- * spell out the sources that they mention.
+ * spell out the sources that they mention. A table only grows: to forget sources, restore a
+ * snapshot into an engine with a new one.
  */
 public final class Sources {
-  /** A row has 24 bits for a source, and keeps one value for timers. */
-  public static final int MAX_SOURCES = (1 << 24) - 1;
+  /** A row has 28 bits for a source, and keeps one value for timers. */
+  public static final int MAX_SOURCES = (1 << 28) - 1;
 
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Entry[].class);
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -26,7 +27,7 @@ public final class Sources {
 
   private volatile @Nullable Entry[] slots = new Entry[16];
   private volatile Entry[] byId = new Entry[8];
-  private int size;
+  private volatile int size;
 
   /** Returns the number of the source with this name and incarnation, adding it if it is new. */
   public int intern(String name, long incarnation) {
@@ -43,6 +44,10 @@ public final class Sources {
     long hash = HASHER.hashBytesToLong(name, offset, length) + incarnation * 0x9E37_79B9_7F4A_7C15L;
     Entry entry = find(hash, name, offset, length, incarnation);
     return entry != null ? entry.id : add(hash, name, offset, length, incarnation);
+  }
+
+  public int size() {
+    return size;
   }
 
   public String name(int source) {
@@ -105,9 +110,10 @@ public final class Sources {
     }
     byte[] utf8 = Arrays.copyOfRange(name, offset, offset + length);
     Entry entry =
-        new Entry(size++, hash, incarnation, utf8, new String(utf8, StandardCharsets.UTF_8));
+        new Entry(size, hash, incarnation, utf8, new String(utf8, StandardCharsets.UTF_8));
     SLOT.setRelease(byId, entry.id, entry);
     place(slots, entry);
+    size = entry.id + 1;
     return entry.id;
   }
 

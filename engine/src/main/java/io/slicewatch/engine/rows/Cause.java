@@ -2,7 +2,7 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Sources;
 
-/** What made a row change, in 48 bits: a source, one of the rule's triggers, and a state. */
+/** What made a row change, in 48 bits: a source (28), a trigger (10) and a state (10). */
 final class Cause {
   /** The source of a change that a timer made. */
   static final int TIMER = Sources.MAX_SOURCES;
@@ -12,7 +12,7 @@ final class Cause {
   private Cause() {}
 
   static long of(int source, int trigger, int state) {
-    return (long) source << 24 | (long) trigger << 12 | state;
+    return (long) source << 20 | (long) trigger << 10 | state;
   }
 
   /** Adds a state to a cause whose state is 0. */
@@ -21,14 +21,14 @@ final class Cause {
   }
 
   static int source(long cause) {
-    return (int) (cause >>> 24);
+    return (int) (cause >>> 20);
   }
 
   static int trigger(long cause) {
-    return (int) (cause >>> 12) & 0xFFF;
+    return (int) (cause >>> 10) & 0x3FF;
   }
 
   static int state(long cause) {
-    return (int) cause & 0xFFF;
+    return (int) cause & 0x3FF;
   }
 }

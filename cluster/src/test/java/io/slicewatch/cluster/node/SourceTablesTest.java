@@ -1,0 +1,48 @@
+package io.slicewatch.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Sources;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class SourceTablesTest {
+  private static final long CHECKPOINT_PERIOD_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Room for 128 sources that are not needed. */
+  private final SourceTables tables = new SourceTables(1 << 20);
+
+  private final Sources[] byCopy = {tables.join(0).sources(), tables.join(1).sources()};
+  private int moves;
+
+  private void checkpoint(int round, int liveSources) {
+    int copy = round % 2;
+    if (tables.shouldMove(copy, round * CHECKPOINT_PERIOD_NS)) {
+      moves++;
+      byCopy[copy] = tables.join(copy).sources();
+    }
+    for (int i = 0; i < liveSources; i++) {
+      byCopy[copy].intern("live", i);
+    }
+  }
+
+  @Test
+  void sourcesThatComeAndGoLeaveTheTablesLevel() {
+    for (int round = 0; round < 5000; round++) {
+      checkpoint(round, 100);
+      for (Sources sources : byCopy) {
+        sources.intern("passing", round);
+        assertThat(sources.size()).isLessThan(400);
+      }
+    }
+    assertThat(moves).isBetween(2, 50);
+  }
+
+  @Test
+  void manySourcesThatAreAllNeededMoveEachCopyOnce() {
+    for (int round = 0; round < 100; round++) {
+      checkpoint(round, 1000);
+    }
+    assertThat(moves).isEqualTo(2);
+  }
+}
