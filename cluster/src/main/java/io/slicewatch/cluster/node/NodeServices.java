@@ -2,8 +2,6 @@ package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.MemoryBudget;
-import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.order.InputSources;
 
 /**
  * What the agent gives to each actor that it starts, beside the current map.
@@ -19,7 +17,7 @@ public record NodeServices(
     int cores,
     long memoryBytes,
     Programs programs,
-    InputSources sources,
+    SourceTables sources,
     MemoryBudget rowBudget,
     DiskBudget diskBudget) {
   /** What a node needs whatever its size: the JVM itself, network buffers and the cold store. */
@@ -33,7 +31,7 @@ public record NodeServices(
         cores,
         memoryBytes,
         programs,
-        new InputSources(new Sources()),
+        new SourceTables(memoryBytes),
         rowBudget(memoryBytes),
         new DiskBudget());
   }

@@ -32,6 +32,7 @@ final class Checkpoints {
 
   private final Home home;
   private final Checker checker;
+  private final Runnable afterEach;
   private long nextNumber;
   private @Nullable Writing writing;
   private @Nullable CopyCheckpointed synced;
@@ -44,9 +45,10 @@ final class Checkpoints {
 
   private boolean closed;
 
-  Checkpoints(Home home, Checker checker) {
+  Checkpoints(Home home, Checker checker, Runnable afterEach) {
     this.home = home;
     this.checker = checker;
+    this.afterEach = afterEach;
     List<Long> numbers = CheckpointFile.list(home);
     this.nextNumber = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
     this.startedNs = home.context.monotonicNs();
@@ -127,6 +129,7 @@ final class Checkpoints {
     boolean caughtUp = done.caughtUp || (synced != null && synced.caughtUp());
     synced = new CopyCheckpointed(home.copy.id(), header.offsets(), header.leastCutNs(), caughtUp);
     report();
+    afterEach.run();
   }
 
   /** Tells the controller of the newest synced checkpoint, again. */

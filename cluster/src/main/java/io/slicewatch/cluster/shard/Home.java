@@ -9,6 +9,7 @@ import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.order.InputSources;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +25,9 @@ final class Home {
   final NodeServices services;
   final ShardCopy copy;
   final PositionRange range;
-  final Sources sources;
   final VerdictPublisher publisher;
+  Sources sources;
+  private InputSources inputSources;
   private ClusterMap map;
   private Program program;
   private long cpuNs;
@@ -37,12 +39,23 @@ final class Home {
     this.program = services.programs().of(map, map.inForce().number());
     this.copy = copy;
     this.range = rangeOf(copy);
-    this.sources = services.sources().sources();
+    this.inputSources = services.sources().join(copy.id());
+    this.sources = inputSources.sources();
     this.publisher = new VerdictPublisher(context, map);
   }
 
   static PositionRange rangeOf(ShardCopy copy) {
     return new PositionRange(copy.firstPosition(), copy.lastPosition());
+  }
+
+  InputSources inputSources() {
+    return inputSources;
+  }
+
+  /** Moves to the node's newest table of sources. Call it only while the copy has no state. */
+  void renewSources() {
+    inputSources = services.sources().join(copy.id());
+    sources = inputSources.sources();
   }
 
   ClusterMap map() {

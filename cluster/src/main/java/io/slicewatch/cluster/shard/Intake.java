@@ -54,7 +54,7 @@ final class Intake {
   }
 
   private Inbox newInbox() {
-    Inbox empty = new Inbox(program, home.services.sources(), spill);
+    Inbox empty = new Inbox(program, home.inputSources(), spill);
     empty.onNotice(notices);
     return empty;
   }

@@ -58,7 +58,7 @@ public final class Shard implements Actor {
     running =
         new Running(
             checker,
-            new Checkpoints(home, checker),
+            new Checkpoints(home, checker, this::shedOldSources),
             new Donations(home, checker),
             new Reports(home, checker, sample));
     recoverIfTrimmed(running);
@@ -115,11 +115,23 @@ public final class Shard implements Actor {
   private void recoverIfTrimmed(Running now) {
     if (now.checker.intake().isTrimmed()) {
       LOG.warn("{} is older than the lanes' logs, and takes its state from another copy", home);
-      stop();
-      running = null;
-      recovery = new Recovery(home, this::run);
-      recovery.start();
+      recover();
     }
+  }
+
+  private void shedOldSources() {
+    if (home.services.sources().shouldMove(home.copy.id(), home.context.monotonicNs())) {
+      LOG.info("{} loads its checkpoint, to forget the sources that it no longer needs", home);
+      recover();
+    }
+  }
+
+  private void recover() {
+    stop();
+    running = null;
+    home.renewSources();
+    recovery = new Recovery(home, this::run);
+    recovery.start();
   }
 
   private void report() {
@@ -132,6 +144,7 @@ public final class Shard implements Actor {
 
   @Override
   public void stop() {
+    home.services.sources().leave(home.copy.id());
     if (running == null) {
       recovery.close();
     } else {
