@@ -169,11 +169,9 @@ public final class Part {
       return;
     }
     try {
-      double cpuSeconds = server.read();
+      String reading = server.read();
       if (show) {
-        log.accept(
-            "%4d s  servers used %.1f CPU s; up to %,d instances"
-                .formatted(nowNs() / SECOND_NS, cpuSeconds, server.instances()));
+        log.accept("%4d s  %s".formatted(nowNs() / SECOND_NS, reading));
       }
     } catch (RuntimeException unreachable) {
       log.accept("cannot read the cluster's status: " + unreachable.getMessage());

@@ -60,6 +60,9 @@ public record Result(Workload workload, Tally tally) {
         "events_per_s_per_server_core",
         Math.round(ratio(measured * 1000, tally.get(Count.SERVER_CPU_MS))));
     json.put("busiest_node_over_mean", tally.get(Count.MAX_BUSIEST_NODE_PERMILLE) / 1e3);
+    putHalves(json, "lag_ms_by_half", Count.EARLY_LAG_MS, Count.LATE_LAG_MS);
+    putHalves(json, "memory_bytes_by_half", Count.EARLY_RESIDENT_BYTES, Count.LATE_RESIDENT_BYTES);
+    putHalves(json, "disk_bytes_by_half", Count.EARLY_DISK_BYTES, Count.LATE_DISK_BYTES);
     json.put(
         "load_cpu_s_per_million", rounded(ratio(tally.get(Count.EMITTER_CPU_MS) * 1000, measured)));
     json.put("load_memory_bytes", tally.get(Count.EMITTER_MEMORY_BYTES));
@@ -79,6 +82,10 @@ public record Result(Workload workload, Tally tally) {
       json.put("fanout_holds", Crowds.fanoutHolds(workload));
     }
     return json.toString();
+  }
+
+  private void putHalves(ObjectNode json, String name, Count early, Count late) {
+    json.putArray(name).add(tally.get(early)).add(tally.get(late));
   }
 
   private void putLatencies(ObjectNode json) {

@@ -1,17 +1,22 @@
 package io.slicewatch.bench;
 
 import io.slicewatch.bench.Tally.Count;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Adds up the nodes' CPU time from their status, also across nodes that die or start again. */
+/** Follows the cluster's status. It adds up CPU time also across nodes that die or start again. */
 final class ServerMeter {
   private final Target target;
   private final Map<Integer, Double> lastSeconds = new HashMap<>();
   private final Map<Integer, Double> usedSeconds = new HashMap<>();
+  private final List<Long> lag = new ArrayList<>();
+  private final List<Long> resident = new ArrayList<>();
+  private final List<Long> disk = new ArrayList<>();
   private @Nullable JsonNode fullest;
   private boolean counting;
 
@@ -19,11 +24,15 @@ final class ServerMeter {
     this.target = target;
   }
 
-  /** Reads the status, and returns the CPU seconds used since the last reading. */
-  double read() {
+  /** Reads the status, and describes the cluster, with its CPU time since the last reading. */
+  String read() {
     JsonNode status = target.status();
     double sum = 0;
+    long residentBytes = 0;
+    long diskBytes = 0;
     for (JsonNode node : status.path("nodes")) {
+      residentBytes += node.path("resident_bytes").asLong(0);
+      diskBytes += node.path("disk_used_bytes").asLong(0);
       if (node.hasNonNull("cpu_seconds")) {
         int id = node.required("id").asInt();
         double seconds = node.required("cpu_seconds").asDouble();
@@ -38,7 +47,15 @@ final class ServerMeter {
     if (fullest == null || status.path("instances").asLong(0) >= instances()) {
       fullest = status;
     }
-    return sum;
+    long lagMs = status.path("lag_ms").asLong(0);
+    if (counting) {
+      lag.add(lagMs);
+      resident.add(residentBytes);
+      disk.add(diskBytes);
+    }
+    return "servers used %.1f CPU s; %,d instances, lag %d ms, memory %,d MiB, disk %,d MiB"
+        .formatted(
+            sum, status.path("instances").asLong(0), lagMs, residentBytes >> 20, diskBytes >> 20);
   }
 
   /** Counts the CPU time after the last reading. */
@@ -47,7 +64,7 @@ final class ServerMeter {
   }
 
   /** The most instances seen. */
-  long instances() {
+  private long instances() {
     return fullest == null ? 0 : fullest.path("instances").asLong(0);
   }
 
@@ -57,9 +74,19 @@ final class ServerMeter {
     tally.add(Count.SERVER_CPU_MS, Math.round(sum * 1e3));
     tally.add(Count.MAX_BUSIEST_NODE_PERMILLE, Math.round(1e3 * most * usedSeconds.size() / sum));
     tally.add(Count.LIVE_INSTANCES, instances());
+    addPeaks(lag, Count.EARLY_LAG_MS, Count.LATE_LAG_MS, tally);
+    addPeaks(resident, Count.EARLY_RESIDENT_BYTES, Count.LATE_RESIDENT_BYTES, tally);
+    addPeaks(disk, Count.EARLY_DISK_BYTES, Count.LATE_DISK_BYTES, tally);
     if (fullest != null) {
       tally.add(Count.INSTANCE_COPIES, fullest.path("instance_copies").asLong(0));
       tally.add(Count.INSTANCE_BYTES, fullest.path("instance_bytes").asLong(0));
     }
+  }
+
+  /** Disk rises and falls with checkpoints, so each half of the run is known by its peak. */
+  private static void addPeaks(List<Long> readings, Count early, Count late, Tally tally) {
+    int middle = readings.size() / 2;
+    tally.add(early, readings.stream().limit(middle).reduce(0L, Math::max));
+    tally.add(late, readings.stream().skip(middle).reduce(0L, Math::max));
   }
 }
