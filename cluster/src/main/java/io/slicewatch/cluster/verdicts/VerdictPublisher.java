@@ -7,6 +7,8 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -72,6 +74,12 @@ public final class VerdictPublisher {
       enqueue(queue, queue.open.take());
       flush();
     }
+  }
+
+  /** Queues a verdict in the same way. */
+  public void publish(Verdict verdict) {
+    VerdictId id = verdict.id();
+    publish(verdict.rule().name(), id.high(), id.low(), verdict.timeNs(), verdict.toBytes());
   }
 
   /** Sends what the window allows. The rest follows by itself. */
