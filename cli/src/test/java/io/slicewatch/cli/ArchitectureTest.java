@@ -2,6 +2,7 @@ package io.slicewatch.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -75,6 +76,11 @@ class ArchitectureTest {
                     used -> isOutside(used, module, allowed)))
             .allowEmptyShould(true)
             .check(CLASSES));
+  }
+
+  @Test
+  void theServersPackagesFormNoCycle() {
+    slices().matching("io.slicewatch.server.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

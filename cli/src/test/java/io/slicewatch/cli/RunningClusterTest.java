@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.server.api.Api;
+import io.slicewatch.server.Node;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.runtime.NodeRuntime;
@@ -238,7 +238,7 @@ class RunningClusterTest {
     try (FileDisk disk = new FileDisk(scratch.folder().resolve("unused"), (_, _) -> {});
         NodeRuntime runtime =
             new NodeRuntime(1, Member.of(0, "unused:1", "m", 1, 1), disk, null, (_, _) -> {})) {
-      assertThat(Api.routes(new ClusterAccess(runtime, () -> null)))
+      assertThat(Node.routes(new ClusterAccess(runtime, () -> null)))
           .map(route ->
               route.method()
                   + " "

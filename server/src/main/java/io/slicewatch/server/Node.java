@@ -10,9 +10,11 @@ import io.slicewatch.server.api.Api;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.console.Console;
 import io.slicewatch.server.delivery.Couriers;
+import io.slicewatch.server.delivery.DestinationRoutes;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.http.HttpService;
+import io.slicewatch.server.http.Route;
 import io.slicewatch.server.net.Port;
 import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.process.Machine;
@@ -21,6 +23,7 @@ import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +75,13 @@ public final class Node {
     this.port = new Port(address, settings.asMember(0).cores(), Machine.openFileLimit());
   }
 
+  /** A node's routes, less the console's. A test compares them with {@code openapi.json}. */
+  public static List<Route> routes(ClusterAccess cluster) {
+    return Stream.concat(
+            Api.routes(cluster).stream(), new DestinationRoutes(cluster).routes().stream())
+        .toList();
+  }
+
   /** Records the settings and membership in the folder, and starts the agent and the services. */
   public void start(Entry entry) throws IOException {
     Membership membership = entry.membership();
@@ -101,7 +111,7 @@ public final class Node {
         context -> new ProcessKeeper(context, runtime, folder, port, guard, membership, follow));
     HttpService http =
         new HttpService(
-            Stream.concat(Api.routes(cluster).stream(), Console.routes().stream()).toList(), guard);
+            Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(), guard);
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",

@@ -10,9 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
 
-/**
- * Every route of a node. {@code openapi.json} describes the same ones, and a test compares them.
- */
+/** The routes that report on the cluster and steer it. */
 public final class Api {
   private Api() {}
 
@@ -28,7 +26,6 @@ public final class Api {
             List.of(Route.open("/v1/openapi.json", _ -> description())),
             new SourceRoutes(cluster).routes(),
             new NodeRoutes(cluster).routes(),
-            new DestinationRoutes(cluster).routes(),
             new TokenRoutes(cluster).routes())
         .flatMap(List::stream)
         .toList();

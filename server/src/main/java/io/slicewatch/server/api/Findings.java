@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.server.delivery.Trouble;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package io.slicewatch.server.delivery;
 
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.Answer;
 import java.io.IOException;
 import java.net.URI;

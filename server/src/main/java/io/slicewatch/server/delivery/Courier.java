@@ -6,6 +6,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictCodec;
 import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.HttpFailure;
 import java.io.IOException;
 import java.time.Duration;

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param cursor where a new courier starts: nothing before it needs to be sent again
  * @param problem why the last attempt failed, or null if it did not
  */
-public record Progress(long cursor, @Nullable String problem) {
-  public static Progress load(ClusterAccess cluster, Destination destination) {
+record Progress(long cursor, @Nullable String problem) {
+  static Progress load(ClusterAccess cluster, Destination destination) {
     Message get = new VerdictMessage.Get(Destination.key(destination.name()));
     byte[] stored =
         cluster.askPrimary(LogChain.VERDICTS, get, 0, VerdictMessage.Value.class).value();
@@ -23,7 +23,7 @@ public record Progress(long cursor, @Nullable String problem) {
     return new Progress(Math.max(found.cursor, destination.from()), found.problem);
   }
 
-  public static void remove(ClusterAccess cluster, String name) {
+  static void remove(ClusterAccess cluster, String name) {
     put(cluster, name, null);
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.server.api.Trouble;
 import java.io.IOException;
 import java.util.List;
 

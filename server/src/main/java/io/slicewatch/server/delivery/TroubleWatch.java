@@ -2,6 +2,7 @@ package io.slicewatch.server.delivery;
 
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.Findings;
+import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package io.slicewatch.server.delivery;
 
 import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.Answer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

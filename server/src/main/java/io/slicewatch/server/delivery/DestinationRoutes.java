@@ -1,11 +1,10 @@
-package io.slicewatch.server.api;
+package io.slicewatch.server.delivery;
 
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
-import io.slicewatch.server.delivery.Destination;
-import io.slicewatch.server.delivery.Progress;
+import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
@@ -20,7 +19,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Adds, lists and removes the places that notifications go to. No answer holds a secret. */
-final class DestinationRoutes {
+public final class DestinationRoutes {
   record Add(
       @Nullable String name,
       Destination.@Nullable Kind kind,
@@ -49,11 +48,11 @@ final class DestinationRoutes {
 
   private final ClusterAccess cluster;
 
-  DestinationRoutes(ClusterAccess cluster) {
+  public DestinationRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return List.of(
         Route.read("/v1/destinations", _ -> list()),
         Route.admin("/v1/destinations/add", call -> add(call.json(Add.class))),

@@ -1,4 +1,4 @@
-package io.slicewatch.server.delivery;
+package io.slicewatch.server.api;
 
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
