@@ -42,6 +42,12 @@ public interface Engine extends Instances, AutoCloseable {
 
   long cutNs(int rule);
 
+  /** Reads the instance with exactly this binding, or its absence, and allocates nothing. */
+  void glimpse(int rule, Binding binding, Glimpse into);
+
+  /** Brings into the cache the rows that a few hundred events match. It changes none. */
+  void warm(EventBlock block, BitSet rules);
+
   /** Returns the engine's reasoning about gaps. */
   GapHooks gaps();
 

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdicts;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Inspector {
   private final RowStore store;
   private final Sources sources;
+  private final BoundKeys glimpsedKeys = new BoundKeys();
+  private final Row glimpsedRow = new Row();
   private @Nullable Frame scratch;
 
   Inspector(RowStore store, Sources sources) {
@@ -38,6 +41,25 @@ final class Inspector {
       }
     }
     return null;
+  }
+
+  void glimpse(@Nullable RuleRun run, Binding binding, Glimpse into) {
+    into.state = Glimpse.ABSENT;
+    if (run == null) {
+      return;
+    }
+    for (Table table : run.tables) {
+      if (table.mask == binding.mask()) {
+        glimpsedKeys.view(binding.keys(), 0, table.mask, run.program);
+        int ref = table.find(glimpsedKeys);
+        if (ref != RowStore.NONE && isLive(table, ref)) {
+          table.read(store.address(ref), glimpsedRow);
+          table.layout.readVariables(store.address(ref), into.frame);
+          into.state = glimpsedRow.overflowed ? Glimpse.FROZEN : glimpsedRow.state;
+          into.deadlineNs = glimpsedRow.deadlineNs;
+        }
+      }
+    }
   }
 
   void forEachContaining(RuleRun run, Binding binding, Consumer<Instance> visitor) {

@@ -7,6 +7,7 @@ import io.slicewatch.engine.ColdStore;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
+import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
@@ -292,6 +293,21 @@ public final class RowEngine implements Engine {
     requireOpen();
     RuleRun run = runs[rule];
     return run == null ? null : inspector.find(run, binding);
+  }
+
+  @Override
+  public void glimpse(int rule, Binding binding, Glimpse into) {
+    requireOpen();
+    inspector.glimpse(runs[rule], binding, into);
+  }
+
+  @Override
+  public void warm(EventBlock block, BitSet rules) {
+    requireOpen();
+    matched.fill(block, rules);
+    for (int match = 0; match < matched.matches(); ) {
+      match = matched.prefetch(block, match);
+    }
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.program.Frame;
-import io.slicewatch.rules.program.Layout;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -118,9 +117,12 @@ final class Table {
 
   /** Tells whether an engine with this range keeps the instance with these keys. */
   boolean overlaps(PositionRange range, BoundKeys keys) {
-    Layout positions = run.rule.layout();
-    long first = positions.firstPosition(mask, keys.hashes);
-    return range.overlaps(first, first | positions.openBits(mask));
+    long first = firstPosition(keys);
+    return range.overlaps(first, first | run.rule.layout().openBits(mask));
+  }
+
+  long firstPosition(BoundKeys keys) {
+    return run.rule.layout().firstPosition(mask, keys.hashes);
   }
 
   /** Adds an instance whose keys have no row. */
