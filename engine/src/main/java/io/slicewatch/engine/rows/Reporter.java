@@ -73,8 +73,7 @@ final class Reporter {
       Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs, Outcome outcome) {
     RuleVersion rule = table.run.rule;
     boolean owned =
-        (route != null && route.isReader())
-            || engine.range().contains(rule.layout().firstPosition(table.mask, keys.hashes));
+        (route != null && route.isReader()) || engine.range().contains(table.firstPosition(keys));
     boolean watched = watchers.interest(rule.index()) != GapHooks.IDLE;
     if (!owned && !watched) {
       return;
