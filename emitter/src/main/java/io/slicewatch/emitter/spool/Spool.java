@@ -81,7 +81,8 @@ public final class Spool {
     out.putInt(layout.chunkBytes()).putInt(layout.eventChunks()).putInt(layout.totalChunks());
     out.putInt(layout.knownDrops()).put(description).put(addresses);
     out.putInt(CHECKSUM, checksum(out, constantsBytes));
-    spool.buffer.putInt(LANE, NO_LANE).putLong(TAIL, Tail.movedTo(0, 0, FIRST_RECORD));
+    spool.setVisits(Visits.first(NO_LANE));
+    spool.buffer.putLong(TAIL, Tail.movedTo(0, 0, FIRST_RECORD));
     Words.publishInt(spool.buffer, 0, MAGIC);
     return spool;
   }
@@ -137,7 +138,16 @@ public final class Spool {
   }
 
   public int lane() {
-    return Words.getInt(buffer, LANE);
+    return visits().lane();
+  }
+
+  public Visits visits() {
+    return Visits.of(Words.getLong(buffer, LANE));
+  }
+
+  /** Records a step of a move, which must happen before a lane hears of it. */
+  public void setVisits(Visits visits) {
+    Words.publishLong(buffer, LANE, visits.word());
   }
 
   /** Returns whether the source has picked a lane in this cluster. */
@@ -151,17 +161,17 @@ public final class Spool {
    */
   public static boolean isOfAnotherCluster(byte[] start, String clusterId) {
     ByteBuffer header = ByteBuffer.wrap(start).order(ByteOrder.nativeOrder());
-    return start.length >= LANE + Integer.BYTES
+    return start.length >= LANE + Long.BYTES
         && header.getInt(0) == MAGIC
-        && header.getInt(LANE) != NO_LANE
+        && Visits.of(header.getLong(LANE)).lane() != NO_LANE
         && header.getLong(CLUSTER) != fingerprint(clusterId);
   }
 
   /** Records the lane, which must happen before anything is sent to it. */
   public void bind(String clusterId, int lane) {
-    Words.publishInt(buffer, LANE, NO_LANE);
+    setVisits(Visits.first(NO_LANE));
     Words.publishLong(buffer, CLUSTER, fingerprint(clusterId));
-    Words.publishInt(buffer, LANE, lane);
+    setVisits(Visits.first(lane));
   }
 
   private static long fingerprint(String clusterId) {
