@@ -26,7 +26,13 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     DIED("died with events unsent"),
     LATE("sent an event that was refused as late"),
     PAST("emitted events before this version of the rule took effect"),
-    DROPPED("dropped an event, or had it refused");
+    DROPPED("dropped an event, or had it refused"),
+
+    /**
+     * Accepted events in the gap may have happened at any earlier moment of it. So no order is
+     * certain, even where the types only read.
+     */
+    DELAYED("posted events without times while the cluster could not take them promptly");
 
     private final String phrase;
 

@@ -120,6 +120,11 @@ final class RuleShape {
     return bits;
   }
 
+  /** The bits of the types that must be allowed for inside a gap. */
+  long hiddenBy(Gap gap) {
+    return gap.reason() == Gap.Reason.DELAYED ? Cause.ALL_TYPES : writerBits(gap.types());
+  }
+
   boolean isWriter(int trigger) {
     return Arrays.binarySearch(writers, trigger) >= 0;
   }

@@ -48,6 +48,16 @@ final class Timeline {
     return open.containsKey(gapId) || closed.stream().anyMatch(entry -> entry.id() == gapId);
   }
 
+  /** Returns the reach of a gap that leaves the order of the events at a time unknown. */
+  @Nullable Cause delayAt(long timeNs) {
+    for (Entry entry : closed) {
+      if (entry.stretch.gap().reason() == Gap.Reason.DELAYED && timeNs <= entry.reach.untilNs()) {
+        return entry.reach;
+      }
+    }
+    return null;
+  }
+
   boolean hasOpenGap() {
     return !open.isEmpty();
   }
@@ -247,7 +257,7 @@ final class Timeline {
   /** Adds what {@link #write} wrote to what is here. */
   void read(ByteReader in, RuleShape shape) {
     for (Stretch stretch : DoubtCodec.readAll(in, DoubtCodec::readStretch)) {
-      addIfNew(stretch, shape.writerBits(stretch.gap().types()));
+      addIfNew(stretch, shape.hiddenBy(stretch.gap()));
     }
     DoubtCodec.readAll(in, DoubtCodec::readCause).stream()
         .filter(window -> !windows.contains(window))

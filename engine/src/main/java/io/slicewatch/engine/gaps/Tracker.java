@@ -119,8 +119,12 @@ final class Tracker {
       giveUp(timeNs);
     }
     Step step = event.step(cases.shape());
+    Cause delay = timeline.delayAt(timeNs);
     for (Case doubt : cases.matching(binding, timeNs, followsAll, judge)) {
       judge.stepped(doubt, doubt.take(step, true), event);
+      if (delay != null) {
+        presumption.blur(doubt, timeNs, delay);
+      }
       cases.keep(doubt, timeNs);
     }
   }
@@ -267,7 +271,7 @@ final class Tracker {
     if (timeline.has(stretch.gapId())) {
       return false;
     }
-    long types = cases.shape().writerBits(stretch.gap().types());
+    long types = cases.shape().hiddenBy(stretch.gap());
     long fromNs = stretch.gap().fromNs();
     if (types == 0) {
       return true;
@@ -281,9 +285,12 @@ final class Tracker {
         new Cause(
             types, historyFromNs < atNs ? Math.max(fromNs, atNs) : fromNs, stretch.untilNs()));
     if (isTooLate) {
-      presumption.blurAt(atNs);
       judge.heldBack.alsoHoldFor(judged);
-      cases.sweep(atNs, judge, doubt -> presumption.blur(doubt, atNs, judged));
+    }
+    if (isTooLate || stretch.gap().reason() == Gap.Reason.DELAYED) {
+      Cause cause = isTooLate ? judged : new Cause(types, fromNs, stretch.untilNs());
+      presumption.blurAt(atNs);
+      cases.sweep(atNs, judge, doubt -> presumption.blur(doubt, atNs, cause));
     }
     presumption.reconsider(cases.shape(), atNs);
     return true;

@@ -105,6 +105,21 @@ class GapScenariosTest {
   }
 
   @Test
+  void delayedEventsMayHaveHappenedAnywhereInTheirGap() {
+    trace.hold(0, "x", "slow").close(1, "cased").lost();
+    Gap delay = new Gap(GAP, "http", List.of("hold", "capture"), at(20), Gap.Reason.DELAYED);
+    trace.notice(new Stretch(at(20), delay, at(40)));
+    trace.close(21, "a").close(21, "cased").hold(35, "a", "h").hold(35, "cased", "i");
+    trace.capture(36, "slow", 1).close(50, "b").hold(51, "b", "j");
+
+    assertThat(verdicts(SETTLED)).contains("slow 30 inconclusive");
+    assertThat(verdicts(CLOSED))
+        .contains("* 20 inconclusive", "a 35 inconclusive", "cased 35 inconclusive")
+        .filteredOn(verdict -> !verdict.endsWith("inconclusive"))
+        .containsExactly("b 51 new hold on a closed account");
+  }
+
+  @Test
   void aSourceThatReturnsReleasesWhatItHadNoPartIn() {
     trace.hold(0, "a", "saved").hold(0, "a", "unsettled").hold(0, "a", "slow");
     trace.notice(new Opened(at(5), silent(5, "capture")));
