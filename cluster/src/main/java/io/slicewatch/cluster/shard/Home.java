@@ -108,12 +108,7 @@ final class Home {
   }
 
   void publish(Verdict verdict) {
-    publisher.publish(
-        verdict.rule().name(),
-        verdict.id().high(),
-        verdict.id().low(),
-        verdict.timeNs(),
-        verdict.toBytes());
+    publisher.publish(verdict);
   }
 
   /** Runs a task, and counts its CPU time as this copy's. Its thread may serve other copies too. */
