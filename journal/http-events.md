@@ -30,3 +30,24 @@ frontier, and lanes already remembered retired sources' sequence numbers. So the
 
 A time without a promise is refused rather than taken on trust: the cluster would not wait for that source, and a
 timely event could arrive after its deadline had been judged.
+
+## The cluster's own delays
+
+An event stamped on arrival was late by as long as the cluster had kept it out. A `capture` that waited out a 20 s outage
+missed its hold's deadline, and the docs only warned of it. `DelayedPostsTest` has the cases.
+
+| Option | Why not |
+|---|---|
+| Date retried events back to the start of the outage | Then a `hold` is too early, and misses its deadline the other way. No single time is right |
+| An ordinary gap over the outage | It adds events that may be missing, and still judges the stamped one where it arrived. A `hold` from before a `close` would be a violation in every world |
+| Log such events as late, by their keys | Sound, and exact for other bindings. But for 15 s after any fault every post would lose its fields, and never reach the rows |
+| Mark single events as delayed, and doubt only their bindings | The most exact. It needs a flag through the router, the engine and the scout. Not built |
+| **Hold the posted types' frontier, and make a gap of unknown order only if a post comes** | Chosen |
+
+My first plan watched only the lane's own commits. But a post can be stuck in any node, while its lane is healthy. And the
+map marks a node as down seconds after the frontier has passed the deadline. So the lane asks every node five times a
+second, and the posted types' frontier never passes the oldest answer. That is inside the usual 300 ms of slack, so it
+costs no latency, and a cluster without such clients sends nothing.
+
+The price: for a client that posts all the time, each fault is a gap for every binding of its rules. A rule that never
+forgets then needs `gaps dismiss`. `on_arrival=true` keeps the old meaning for clients that want it.

@@ -131,7 +131,8 @@ class OldDataFoldersTest {
   }
 
   private static JsonNode post(ClusterClient client, int sequence, Map<String, Object> event) {
-    return client.call("POST", "/v1/events?source=bank&incarnation=1&sequence=" + sequence, event);
+    return client.call(
+        "POST", "/v1/events?on_arrival=true&source=bank&incarnation=1&sequence=" + sequence, event);
   }
 
   private static void copy(Path from, Path to) throws IOException {

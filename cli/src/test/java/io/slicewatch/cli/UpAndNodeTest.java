@@ -82,6 +82,15 @@ class UpAndNodeTest {
             () -> verdicts(resumed, "no_hold_on_closed_account"),
             found -> found.toString().contains("\"after\""));
     assertThat(all).hasSize(3).containsAll(stored);
+
+    // For all that the cluster knows, this client has been trying since before the outage.
+    resumed.call("POST", "/v1/events", holdOnClosedAccount("delayed"));
+    List<JsonNode> doubted =
+        eventually(
+            () -> verdicts(resumed, "no_hold_on_closed_account"), found -> found.size() == 5);
+    assertThat(doubted)
+        .filteredOn(verdict -> !all.contains(verdict))
+        .allMatch(verdict -> verdict.at("/gaps/0/cause").asString().equals("delayed"));
   }
 
   @Test
@@ -103,7 +112,8 @@ class UpAndNodeTest {
   }
 
   private static void post(ClusterClient client, int sequence, Map<String, Object> event) {
-    client.call("POST", "/v1/events?source=test&incarnation=a&sequence=" + sequence, event);
+    client.call(
+        "POST", "/v1/events?on_arrival=true&source=test&incarnation=a&sequence=" + sequence, event);
   }
 
   private static Map<String, Object> holdOnClosedAccount(String hold) {

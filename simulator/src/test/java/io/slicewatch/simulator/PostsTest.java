@@ -134,6 +134,7 @@ class PostsTest {
     return new Post(
         schemas,
         List.of(new Post.Part("client", 1, firstSequence, true, false, Post.ABSENT, false, lines)),
-        values);
+        values,
+        false);
   }
 }

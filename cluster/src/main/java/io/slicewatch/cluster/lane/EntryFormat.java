@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * The log adds the checksum.
  */
 final class EntryFormat {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int EVENTS = 1;
   private static final int REFUSED = 2;
   private static final int NOTE = 3;
@@ -112,7 +112,7 @@ final class EntryFormat {
   static void read(byte[] entry, RecordSink sink) {
     ByteReader in = new ByteReader(entry, 0, entry.length);
     int version = in.readByte();
-    if (version != VERSION) {
+    if (version > VERSION) {
       throw new IllegalStateException("a lane's entry has the unknown version " + version);
     }
     while (in.hasMore()) {

@@ -18,14 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /** What a lane's log adds up to: its sources, the event types used so far, and its frontier. */
 final class LaneState implements RecordSink {
-  private static final int HEAD_VERSION = 1;
+  private static final int HEAD_VERSION = 2;
 
   /** A retired source may come back, and then only its old sequence number removes repeats. */
   private static final int REMEMBERED_RETIRED = 10_000;
 
   private record Identity(String name, long incarnation) {}
 
-  /** The stored form. Declarations are listed once, and sources refer to them by index. */
+  /**
+   * The stored form. Declarations are listed once, and sources refer to them by index.
+   *
+   * @param postedNs null in version 1
+   */
   record Head(
       int version,
       int nextRef,
@@ -33,6 +37,8 @@ final class LaneState implements RecordSink {
       long greatestNs,
       LaneFrontier frontier,
       Map<String, Long> firstUseNs,
+      @Nullable Map<String, Long> postedNs,
+      long delayedUntilNs,
       List<List<EventSchema>> declarations,
       List<StoredSource> sources) {}
 
@@ -57,6 +63,7 @@ final class LaneState implements RecordSink {
   private final Map<Identity, Source> byIdentity = new HashMap<>();
   private final Map<List<EventSchema>, Declarations> declarations = new LinkedHashMap<>();
   private final Map<String, Long> firstUseNs = new TreeMap<>();
+  private final Map<String, Long> postedNs = new TreeMap<>();
 
   /** In front of {@link #byRef}, whose nodes and boxed keys miss the cache on every frame. */
   private @Nullable Source[] recent = new Source[16];
@@ -66,6 +73,7 @@ final class LaneState implements RecordSink {
   private int openSources;
   private long accepted;
   private long greatestNs;
+  private long delayedUntilNs;
   private long offset;
 
   /** The state of an empty lane that accepts nothing before {@code fromNs}. */
@@ -75,7 +83,7 @@ final class LaneState implements RecordSink {
 
   static LaneState fromHead(byte[] bytes) {
     Head head = Codec.decode(bytes, Head.class);
-    if (head.version() != HEAD_VERSION) {
+    if (head.version() > HEAD_VERSION) {
       throw new IllegalStateException("a lane's head has the unknown version " + head.version());
     }
     return of(head);
@@ -161,6 +169,15 @@ final class LaneState implements RecordSink {
     return firstUseNs;
   }
 
+  /** By type, about when an event was last posted without a time. */
+  Map<String, Long> postedNs() {
+    return postedNs;
+  }
+
+  long delayedUntilNs() {
+    return delayedUntilNs;
+  }
+
   /** The events in the log since the lane began. */
   long accepted() {
     return accepted;
@@ -239,6 +256,8 @@ final class LaneState implements RecordSink {
               standing.gapId(),
               standing.sinceNs(),
               offset);
+      case Note.Posted posted -> postedNs.put(posted.type(), posted.atNs());
+      case Note.Delayed delayed -> delayedUntilNs = delayed.untilNs();
       case Note.Lost lost -> accepted -= lost.records();
       case Note.TypeUsed used -> firstUseNs.merge(used.type(), used.firstNs(), Math::min);
     }
@@ -298,6 +317,8 @@ final class LaneState implements RecordSink {
         greatestNs,
         frontier,
         firstUseNs,
+        postedNs,
+        delayedUntilNs,
         List.copyOf(declarations.keySet()),
         stored);
   }
@@ -309,6 +330,8 @@ final class LaneState implements RecordSink {
     state.greatestNs = head.greatestNs();
     state.frontier = head.frontier();
     state.firstUseNs.putAll(head.firstUseNs());
+    state.postedNs.putAll(Objects.requireNonNullElse(head.postedNs(), Map.of()));
+    state.delayedUntilNs = head.delayedUntilNs();
     for (StoredSource s : head.sources()) {
       List<EventSchema> schemas = head.declarations().get(s.declarations());
       Source source =

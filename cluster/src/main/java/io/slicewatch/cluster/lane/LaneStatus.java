@@ -11,6 +11,7 @@ import java.util.Map;
  * A lane as its primary sees it. Counts by type and of frames start again with each primary.
  *
  * @param waitsForNewcomers whether the frontier stands still, briefly, after an outage
+ * @param awaitedPosts the types whose frontier stands still while HTTP clients may be retrying
  * @param acceptedByType has every type that a source declares, whether or not a rule uses it
  * @param refused the events of its present sources that became gaps
  * @param heldBackFrames how often it has answered with backpressure
@@ -23,6 +24,7 @@ public record LaneStatus(
     LaneFrontier frontier,
     Pressure pressure,
     boolean waitsForNewcomers,
+    List<String> awaitedPosts,
     int openSources,
     int connections,
     long accepted,

@@ -7,7 +7,14 @@ import java.util.List;
 sealed interface Note {
   /** Every kind. The order is stored. */
   List<Class<? extends Note>> KINDS =
-      List.of(Opened.class, Skipped.class, Standing.class, TypeUsed.class, Lost.class);
+      List.of(
+          Opened.class,
+          Skipped.class,
+          Standing.class,
+          TypeUsed.class,
+          Lost.class,
+          Posted.class,
+          Delayed.class);
 
   /**
    * A source's first contact.
@@ -32,6 +39,12 @@ sealed interface Note {
 
   /** How many of the records in the block before this are of lost events. */
   record Lost(int records) implements Note {}
+
+  /** Events of this type are posted without times, as one was at about this time. */
+  record Posted(String type, long atNs) implements Note {}
+
+  /** Posts that arrive until this time may have been delayed by the cluster. */
+  record Delayed(long untilNs) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -13,8 +13,9 @@ import java.util.Map;
  *
  * @param schemas the types that records refer to by index
  * @param values the records' trace IDs and field values
+ * @param mayBeDelayed whether the events have no times, and may have happened well before arriving
  */
-public record Post(List<EventSchema> schemas, List<Part> parts, byte[] values)
+public record Post(List<EventSchema> schemas, List<Part> parts, byte[] values, boolean mayBeDelayed)
     implements LaneMessage {
   /** Stands for a time, tag or promise that is not given. */
   public static final long ABSENT = Long.MIN_VALUE;
@@ -24,7 +25,7 @@ public record Post(List<EventSchema> schemas, List<Part> parts, byte[] values)
    *
    * @param mustFollow whether to refuse it unless it follows what the lane has of this source
    * @param ownTimes whether it gives times and promises, so that rules wait for it. If not, the
-   *     lane stamps its events on arrival, and nothing waits for it
+   *     lane stamps its events on arrival
    */
   public record Part(
       String source,

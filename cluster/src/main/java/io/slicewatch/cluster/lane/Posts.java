@@ -10,18 +10,20 @@ import io.slicewatch.wire.SourceInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes {@link Post}s into a lane, by playing the part of their sources' emitters.
  *
- * <p>A source whose events the lane stamps can have nothing earlier still to come. So it is open
- * only during its post, and is then left retired: no frontier waits for it, and the lane still
- * remembers its sequence number. A source with its own times stays open until it closes.
+ * <p>A source whose events the lane stamps is open only during its post, and is then left retired:
+ * the lane remembers its sequence number, and only {@link PostDelays} waits for it. A source with
+ * its own times stays open until it closes.
  */
 final class Posts {
-  private static final String HOST = "http";
+  static final String HOST = "http";
 
   /** A source gathers the types of all its posts. Past this many, a stamped one starts afresh. */
   private static final int MAX_GATHERED_TYPES = 256;
@@ -30,24 +32,32 @@ final class Posts {
   private final Watch watch;
   private final Registry registry;
   private final Intake intake;
+  private final PostDelays delays;
   private final DataFrame frame = new DataFrame();
   private final BlockWriter block = new BlockWriter();
   private long nextStampNs;
 
-  Posts(Draft draft, Watch watch, Registry registry, Intake intake) {
+  Posts(Draft draft, Watch watch, Registry registry, Intake intake, PostDelays delays) {
     this.draft = draft;
     this.watch = watch;
     this.registry = registry;
     this.intake = intake;
+    this.delays = delays;
   }
 
   /** Gives the answer, which must wait for the next commit. */
   LaneMessage take(Post post, long nowNs, long horizonNs) {
     for (Post.Part part : post.parts()) {
       LaneMessage objection = objectionTo(post, part, nowNs, horizonNs);
+      if (objection instanceof Post.Busy && post.mayBeDelayed()) {
+        delays.refused(newTypes(post));
+      }
       if (objection != null) {
         return objection;
       }
+    }
+    if (post.mayBeDelayed()) {
+      delays.arrived(newTypes(post));
     }
     long stampNs = Math.max(Math.max(nowNs, nextStampNs), draft.state().frontier().commonNs() + 1);
     Map<Integer, DropReason> refused = new TreeMap<>();
@@ -68,6 +78,17 @@ final class Posts {
     }
     nextStampNs = stampNs + post.parts().stream().mapToInt(part -> part.lines().size()).sum();
     return new Post.Taken(repeated, doubtful, refused, tagNs);
+  }
+
+  /** The types of the events that are not repeats. */
+  private Set<String> newTypes(Post post) {
+    Set<String> types = new TreeSet<>();
+    for (Post.Part part : post.parts()) {
+      part.lines().stream()
+          .skip(repeats(part, draft.state().find(info(part, List.of()))))
+          .forEach(line -> types.add(post.schemas().get(line.schema()).name()));
+    }
+    return types;
   }
 
   private @Nullable LaneMessage objectionTo(Post post, Post.Part part, long nowNs, long horizonNs) {

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.MapUpdate;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Primary implements ClientListener {
   private static final long TICK_NS = 50_000_000;
-  private static final long MAX_TICK_NS = 250_000_000;
+  private static final long MAX_TICK_NS = 100_000_000;
   private static final int MEMBERS_PER_TICK = 48;
   private static final long QUIET_NS = 100_000_000;
   private static final long IDLE_NS = 250_000_000;
@@ -50,6 +51,7 @@ final class Primary implements ClientListener {
   private final Watch watch;
   private final Registry registry;
   private final Intake intake;
+  private final PostDelays delays;
   private final Posts posts;
   private final Admission admission;
   private final ChangeMarks marks;
@@ -88,7 +90,8 @@ final class Primary implements ClientListener {
     watch = new Watch(draft.state(), gaps, clock, newLane);
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
-    posts = new Posts(draft, watch, registry, intake);
+    delays = new PostDelays(context, clock, draft, watch, gaps);
+    posts = new Posts(draft, watch, registry, intake, delays);
     marks = new ChangeMarks(context, clock, lane);
     feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
     admission =
@@ -102,6 +105,7 @@ final class Primary implements ClientListener {
   }
 
   void committed(long offset, byte[] entry) {
+    delays.noticeOutage();
     watch.committed();
     feed.committed(offset, entry);
     draft.committed(offset);
@@ -123,6 +127,7 @@ final class Primary implements ClientListener {
         LaneMessage answer = posts.take(post, clock.nowNs(), admission.horizonNs());
         afterCommit(() -> context.send(from, answer));
       }
+      case LogMessage.AtHome _ -> delays.heard(from.node());
       case MapUpdate update -> {
         feed.receive(from, message);
         follow(update.map());
@@ -234,7 +239,8 @@ final class Primary implements ClientListener {
         context.monotonicNs() - advancedAtNs >= QUIET_NS - TICK_NS / 2
             && draft.entriesInFlight() == 0;
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
-      LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
+      LaneFrontier next =
+          delays.hold(map, watch.advance(map.sourceWaitNs(), admission.horizonNs()));
       draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();
     }
@@ -267,6 +273,7 @@ final class Primary implements ClientListener {
         committed.frontier(),
         admission.pressure(),
         watch.waitsForNewcomers(),
+        delays.awaited(),
         state.openSources(),
         connections,
         committed.accepted(),

@@ -31,6 +31,12 @@ final class SourceGaps {
     draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
   }
 
+  /** Records a stretch in which posts without times may have happened before they arrived. */
+  void delayed(List<String> types, long fromNs, long untilNs) {
+    Gap gap = new Gap(newId(), Posts.HOST, types, fromNs, Gap.Reason.DELAYED);
+    draft.gap(new GapNotice.Stretch(fromNs, gap, Math.max(fromNs, untilNs)));
+  }
+
   /** Ends the gap of a source that has returned and sent all that is too old to be accepted. */
   void caughtUp(Source source) {
     endKnown(source);
@@ -86,6 +92,10 @@ final class SourceGaps {
   }
 
   private Gap gap(Source source, List<String> types, long fromNs, Gap.Reason reason) {
-    return new Gap(random.nextLong(1, Long.MAX_VALUE), source.info.name(), types, fromNs, reason);
+    return new Gap(newId(), source.info.name(), types, fromNs, reason);
+  }
+
+  private long newId() {
+    return random.nextLong(1, Long.MAX_VALUE);
   }
 }

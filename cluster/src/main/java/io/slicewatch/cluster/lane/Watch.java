@@ -23,7 +23,7 @@ final class Watch {
   private static final long OVERDUE_NS = 250_000_000;
 
   /** A longer time between two commits is an outage, in which the lane heard nobody. */
-  private static final long OUTAGE_NS = 1_000_000_000;
+  static final long OUTAGE_NS = 1_000_000_000;
 
   // After an outage, the frontier waits for sources that were born during it. After a failover the
   // wait is shorter, because emitters are still trying often and alerts are still nearly on time.
@@ -108,8 +108,11 @@ final class Watch {
 
   /** Whether the frontier stands still for sources that were born during an outage. */
   boolean waitsForNewcomers() {
-    long nowNs = clock.nowNs();
-    return nowNs < frozenUntilNs || nowNs - lastCommitNs > OUTAGE_NS;
+    return clock.nowNs() < frozenUntilNs || isInOutage();
+  }
+
+  boolean isInOutage() {
+    return clock.nowNs() - lastCommitNs > OUTAGE_NS;
   }
 
   /**

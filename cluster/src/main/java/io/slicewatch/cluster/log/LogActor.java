@@ -162,6 +162,7 @@ public final class LogActor implements Actor {
         if (replica != null) {
           replica.watch().heardAgent(node);
         }
+        tellOwner(Address.agent(node), message);
       }
       case AskHead ask -> giveHead(node, ask);
       case OtherHead other -> {

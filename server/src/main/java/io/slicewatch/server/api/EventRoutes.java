@@ -82,7 +82,9 @@ final class EventRoutes {
     } else if (events.size() == 0) {
       return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null));
     }
-    return options.incarnation() == null ? postUnnumbered(events) : postNumbered(events, options);
+    return options.incarnation() == null
+        ? postUnnumbered(events, options)
+        : postNumbered(events, options);
   }
 
   private Answer postNumbered(PostedEvents events, PostOptions options) {
@@ -99,11 +101,11 @@ final class EventRoutes {
             options.promiseNs(),
             options.closes(),
             lines);
-    Post.Taken taken = send(events.toPost(List.of(part)));
+    Post.Taken taken = send(events.toPost(List.of(part), options));
     return answer(events, taken, taken.repeated(), options.sequence() + lines.size());
   }
 
-  private Answer postUnnumbered(PostedEvents events) {
+  private Answer postUnnumbered(PostedEvents events, PostOptions options) {
     Numbering spare = spareNumberings.pollFirst();
     Numbering numbering = spare != null ? spare : new Numbering(random.nextLong(), 0);
     List<Post.Part> parts = new ArrayList<>();
@@ -122,7 +124,7 @@ final class EventRoutes {
                     lines)));
     boolean reusable = true;
     try {
-      Post.Taken taken = send(events.toPost(parts));
+      Post.Taken taken = send(events.toPost(parts, options));
       reusable = taken.refused().isEmpty() && !taken.repeatsMayBeRefused();
       return answer(events, taken, 0, null);
     } finally {

@@ -86,8 +86,8 @@ final class PostedEvents {
     return linesBySource;
   }
 
-  Post toPost(List<Post.Part> parts) {
-    return new Post(List.copyOf(schemas.keySet()), parts, events.bytes());
+  Post toPost(List<Post.Part> parts, PostOptions options) {
+    return new Post(List.copyOf(schemas.keySet()), parts, events.bytes(), options.mayBeDelayed());
   }
 
   int size() {

@@ -128,6 +128,12 @@ final class Waits {
     if (!reason.isEmpty()) {
       waits.add(Wait.onNodes("lane " + chain.id() + " " + reason, chain.open().holders(), ""));
     }
+    if (lane != null && !lane.awaitedPosts().isEmpty()) {
+      String retries =
+          "lane %d waits for HTTP clients that a fault may have kept from posting %s"
+              .formatted(chain.id(), String.join(" or ", lane.awaitedPosts()));
+      waits.add(Wait.onNodes(retries, List.of(), ""));
+    }
   }
 
   private static void addSource(List<Wait> waits, SourceView source) {

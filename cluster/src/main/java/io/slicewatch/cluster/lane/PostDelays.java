@@ -1,0 +1,181 @@
+package io.slicewatch.cluster.lane;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.log.LogMessage;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.wire.Protocol;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps the cluster's own delays from being blamed on events that are posted without times.
+ *
+ * <p>Such an event is stamped on arrival, which is wrong by as long as an outage, a silent node or
+ * backpressure kept it out. From the start of any of these until clients have had time to retry,
+ * the lane holds the frontier of the types that are posted this way. If one of them then arrives,
+ * that stretch is a gap for its type. If none does, the wait was all that it cost.
+ */
+final class PostDelays {
+  /** How long after the trouble has ended a delayed post may still arrive. */
+  private static final long RETRY_NS = Duration.ofSeconds(15).toNanos();
+
+  /** A wait is extended by this much more, so that lasting trouble is logged once a second. */
+  private static final long STEP_NS = Duration.ofSeconds(1).toNanos();
+
+  private static final long KNOCK_NS = Duration.ofMillis(200).toNanos();
+  private static final long REMEMBERED_NS = Duration.ofDays(7).toNanos();
+  private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
+
+  private final Context context;
+  private final ClusterClock clock;
+  private final Draft draft;
+  private final Watch watch;
+  private final SourceGaps gaps;
+
+  /** A post may be stuck in any node, so all that are up are asked whether they are there. */
+  private final Map<Integer, Long> heardNsByNode = new HashMap<>();
+
+  private final Map<String, Long> gapEndNsByType = new HashMap<>();
+  private long knockedNs;
+
+  PostDelays(Context context, ClusterClock clock, Draft draft, Watch watch, SourceGaps gaps) {
+    this.context = context;
+    this.clock = clock;
+    this.draft = draft;
+    this.watch = watch;
+    this.gaps = gaps;
+    if (watch.isInOutage()) {
+      troubled();
+    }
+  }
+
+  /** Events of these types were turned away for now. */
+  void refused(Collection<String> types) {
+    remember(types);
+    troubled();
+  }
+
+  /** Events of these types are about to be stamped. */
+  void arrived(Collection<String> types) {
+    noticeOutage();
+    remember(types);
+    long nowNs = clock.nowNs();
+    if (nowNs > draft.state().delayedUntilNs()) {
+      return;
+    }
+
+    // A causal tag can place an event this far after its arrival.
+    long untilNs = draft.state().delayedUntilNs() + Protocol.MAX_AHEAD_NS;
+    types.stream()
+        .filter(type -> gapEndNs(type) < nowNs + Protocol.MAX_AHEAD_NS)
+        .collect(groupingBy(draft.state().frontier()::ofType, TreeMap::new, toList()))
+        .forEach((frontierNs, alike) -> {
+          gaps.delayed(alike, frontierNs + 1, untilNs);
+          alike.forEach(type -> gapEndNsByType.put(type, untilNs));
+        });
+  }
+
+  void heard(int node) {
+    heardNsByNode.computeIfPresent(node, (_, _) -> clock.nowNs());
+  }
+
+  /** Must be called before the watch hears of a commit. */
+  void noticeOutage() {
+    if (watch.isInOutage() && !postedTypes().isEmpty()) {
+      troubled();
+    }
+  }
+
+  /** Holds back the posted types in the next frontier, as far as a post could be on its way. */
+  LaneFrontier hold(ClusterMap map, LaneFrontier next) {
+    List<String> types = postedTypes();
+    if (types.isEmpty()) {
+      heardNsByNode.clear();
+      return next;
+    }
+
+    noticeOutage();
+    long allHeardNs = watchNodes(map);
+    boolean delayed = clock.nowNs() <= draft.state().delayedUntilNs();
+    Map<String, Long> lagging = new TreeMap<>(next.lagging());
+    for (String type : types) {
+      long safeNs = Math.max(gapEndNs(type), delayed ? 0 : allHeardNs);
+      long heldNs = Math.max(safeNs, draft.state().frontier().ofType(type));
+      if (heldNs < next.ofType(type)) {
+        lagging.put(type, heldNs);
+      }
+    }
+    return new LaneFrontier(next.commonNs(), lagging, next.change(), next.markNs());
+  }
+
+  /** The types that rules are waiting for, because clients may still be retrying. */
+  List<String> awaited() {
+    long nowNs = clock.nowNs();
+    return nowNs > draft.state().delayedUntilNs()
+        ? List.of()
+        : postedTypes().stream().filter(type -> gapEndNs(type) < nowNs).toList();
+  }
+
+  /** Gives the time up to which every node that is up has been heard. */
+  private long watchNodes(ClusterMap map) {
+    long nowNs = clock.nowNs();
+    if (heardNsByNode.keySet().removeIf(node -> !map.isUp(node))) {
+      troubled();
+    }
+    if (nowNs - knockedNs >= KNOCK_NS) {
+      knockedNs = nowNs;
+      for (Member member : map.members()) {
+        if (member.up()) {
+          heardNsByNode.putIfAbsent(member.id(), nowNs - Watch.NEWCOMER_SLACK_NS);
+          context.send(Address.agent(member.id()), new LogMessage.Knock());
+        }
+      }
+    }
+
+    long heardNs = heardNsByNode.isEmpty() ? nowNs : Collections.min(heardNsByNode.values());
+    if (nowNs - heardNs > Watch.OUTAGE_NS) {
+      troubled();
+    }
+    return heardNs;
+  }
+
+  private void troubled() {
+    long untilNs = clock.nowNs() + RETRY_NS;
+    if (untilNs > draft.state().delayedUntilNs()) {
+      draft.note(new Note.Delayed(untilNs + STEP_NS));
+    }
+  }
+
+  private void remember(Collection<String> types) {
+    long nowNs = clock.nowNs();
+    for (String type : types) {
+      if (nowNs - draft.state().postedNs().getOrDefault(type, 0L) > NOTED_EVERY_NS) {
+        draft.note(new Note.Posted(type, nowNs));
+      }
+    }
+  }
+
+  /** They are forgotten by the frontier's time, so that a long outage forgets none. */
+  private List<String> postedTypes() {
+    LaneFrontier frontier = draft.state().frontier();
+    return draft.state().postedNs().entrySet().stream()
+        .filter(posted -> frontier.ofType(posted.getKey()) - posted.getValue() < REMEMBERED_NS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private long gapEndNs(String type) {
+    return gapEndNsByType.getOrDefault(type, 0L);
+  }
+}

@@ -1,0 +1,202 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.Keys;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Events posted without times, which the cluster's own troubles keep from arriving promptly. */
+class DelayedPostsTest {
+  private static final String RULES =
+      """
+      event hold(id: key)
+      event capture(id: key)
+      rule settled per id {
+        state start { on hold -> open  on capture fail "no hold" }
+        state open  { on capture -> done  after 5s fail "not captured" -> done }
+      }
+      """;
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
+  private final Subscriber subscriber = new Subscriber(cluster);
+  private final Operator operator = new Operator(cluster);
+  private boolean mayBeDelayed = true;
+  private int sequence;
+
+  DelayedPostsTest() {
+    run(5);
+  }
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @Test
+  void withoutTroubleVerdictsAreExactAndOnTime() {
+    settleOne();
+    post("hold", "a");
+    run(6);
+
+    assertThat(verdicts()).containsExactly("a not captured");
+  }
+
+  @Test
+  void aCaptureThatAnOutageDelaysMissesNoDeadline() {
+    settleOne();
+    post("hold", "a");
+    outage();
+    run(8);
+    post("capture", "a");
+
+    assertNoViolationUntilTheDoubtHasEnded();
+  }
+
+  @Test
+  void norDoesTheFirstPostOfItsType() {
+    post("hold", "a");
+    outage();
+    post("capture", "a");
+
+    assertNoViolationUntilTheDoubtHasEnded();
+  }
+
+  @Test
+  void norOneThatGetsBackpressure() {
+    settleOne();
+    post("hold", "a");
+    cluster.hosts().forEach(host -> host.disk().setCapacity(100 << 20));
+    for (int second = 0; second < 30; second++) {
+      run(1);
+      assertThat(send("capture", "a")).containsInstanceOf(Post.Busy.class);
+    }
+    cluster.hosts().forEach(host -> host.disk().setCapacity(100L << 30));
+    run(3);
+    post("capture", "a");
+
+    assertNoViolationUntilTheDoubtHasEnded();
+  }
+
+  @Test
+  void norOneThatIsStuckInAPausedNode() {
+    settleOne();
+    post("hold", "a");
+    world.runFor(Duration.ofMillis(4_900));
+    bystander().pause();
+    run(10);
+    post("capture", "a");
+
+    assertNoViolationUntilTheDoubtHasEnded();
+  }
+
+  @Test
+  void aDelayedHoldMayHaveComeBeforeItsCapture() {
+    settleOne();
+    outage();
+    post("capture", "a");
+    post("hold", "a");
+
+    assertNoViolationUntilTheDoubtHasEnded();
+  }
+
+  @Test
+  void ifNoPostComesTheVerdictOnlyWaits() {
+    settleOne();
+    post("hold", "a");
+    outage();
+    run(30);
+
+    assertThat(verdicts()).containsExactly("a not captured");
+  }
+
+  @Test
+  void eventsThatHappenOnArrivalAreNeverInDoubt() {
+    mayBeDelayed = false;
+    settleOne();
+    post("hold", "a");
+    outage();
+    post("capture", "a");
+    run(8);
+
+    assertThat(verdicts()).containsExactly("a not captured", "a no hold");
+  }
+
+  private void assertNoViolationUntilTheDoubtHasEnded() {
+    run(40);
+    assertThat(verdicts()).contains("a delayed").allMatch(verdict -> verdict.endsWith("delayed"));
+
+    post("hold", "b");
+    run(7);
+    assertThat(verdicts()).contains("b not captured");
+  }
+
+  private void settleOne() {
+    post("hold", "first");
+    post("capture", "first");
+  }
+
+  private void outage() {
+    cluster.hosts().forEach(Host::losePower);
+    run(20);
+    cluster.hosts().forEach(cluster::boot);
+  }
+
+  private Host bystander() {
+    List<Integer> holders = cluster.map().log(0).open().holders();
+    return cluster.hosts().stream()
+        .filter(h -> !holders.contains(h.id()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void run(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private List<String> verdicts() {
+    return subscriber.verdicts().stream()
+        .map(verdict -> verdict.binding().getOrDefault("id", "*") + " " + outcome(verdict))
+        .toList();
+  }
+
+  private static String outcome(Verdict verdict) {
+    return verdict.isViolation() ? verdict.message() : verdict.gaps().getFirst().cause();
+  }
+
+  private void post(String type, String id) {
+    assertThat(
+            IntStream.range(0, 100)
+                .anyMatch(_ -> send(type, id).orElse(null) instanceof Post.Taken))
+        .isTrue();
+    sequence++;
+  }
+
+  private Optional<Message> send(String type, String id) {
+    byte[] values = new byte[64];
+    int length = Keys.pack(id, values, 0);
+    Post.Line line = new Post.Line(0, 0, Post.ABSENT, Post.ABSENT, false, -1, 0, length);
+    Post.Part part =
+        new Post.Part("client", 1, sequence, true, false, Post.ABSENT, false, List.of(line));
+    Post post =
+        new Post(List.of(RuleSet.compile(RULES).event(type)), List.of(part), values, mayBeDelayed);
+    return operator.await(cluster.map().log(0).primary(), post, Duration.ofMillis(400));
+  }
+}
