@@ -2,11 +2,14 @@ package io.slicewatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.engine.ByteWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ import picocli.CommandLine.Option;
       "The list is complete, or the exit status is not 0."
     })
 final class AlertsCommand implements Callable<Integer> {
+  /** Java copies what it writes, and a copy of this size stays in the cache. */
+  private static final int WRITE_BYTES = 64 << 10;
+
   @Mixin ClusterOption cluster;
 
   @Option(names = "--json", description = "Print each verdict as one line of JSON.")
@@ -47,6 +53,7 @@ final class AlertsCommand implements Callable<Integer> {
   @Nullable String rule;
 
   private final OutputStream out = new FileOutputStream(FileDescriptor.out);
+  private final ByteWriter lines = new ByteWriter(WRITE_BYTES);
 
   @Override
   public Integer call() {
@@ -64,22 +71,36 @@ final class AlertsCommand implements Callable<Integer> {
   }
 
   private void print(ClusterClient.VerdictPage page) {
-    byte[] bytes = page.lines();
-    if (!json) {
-      bytes =
-          new String(bytes, UTF_8)
-              .lines()
-              .map(VerdictText::render)
-              .collect(Collectors.joining())
-              .getBytes(UTF_8);
+    List<byte[]> batches = page.verdicts().batches();
+    for (byte[] batch : batches) {
+      VerdictBatch.writeJson(batch, lines);
+      if (lines.size() >= WRITE_BYTES) {
+        printLines();
+      }
     }
+    printLines();
+    if (showCursor && (!batches.isEmpty() || !follow)) {
+      System.err.println("cursor " + page.next());
+    }
+  }
+
+  private void printLines() {
     try {
-      out.write(bytes);
+      if (json) {
+        for (int at = 0; at < lines.size(); at += WRITE_BYTES) {
+          out.write(lines.array(), at, Math.min(WRITE_BYTES, lines.size() - at));
+        }
+      } else {
+        out.write(
+            new String(lines.array(), 0, lines.size(), UTF_8)
+                .lines()
+                .map(VerdictText::render)
+                .collect(Collectors.joining())
+                .getBytes(UTF_8));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (showCursor && (bytes.length > 0 || !follow)) {
-      System.err.println("cursor " + page.next());
-    }
+    lines.clear();
   }
 }

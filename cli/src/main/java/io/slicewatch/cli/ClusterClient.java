@@ -3,6 +3,7 @@ package io.slicewatch.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.emitter.Credentials;
+import io.slicewatch.server.api.CompactPage;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
 import java.io.IOException;
@@ -41,6 +42,7 @@ final class ClusterClient {
   /** The cursor that stands for the end of the stored verdicts. */
   static final long END = -1;
 
+  private static final String VERDICTS = "/v1/verdicts";
   private static final int CONNECT_TIMEOUT_MS = 700;
   private static final int PROMPT_MS = 1000;
   private static final int SLOW_CALL_MS = 25_000;
@@ -49,13 +51,18 @@ final class ClusterClient {
   private static final Duration PATIENCE_WITH_NO_NODE = Duration.ofSeconds(3);
 
   /**
-   * Some verdicts, one a line.
+   * Some verdicts.
    *
    * @param next the cursor of the next page
    * @param end the cursor after the newest verdict stored so far
    * @param cluster the ID of the cluster that these cursors belong to
    */
-  record VerdictPage(byte[] lines, long next, long end, String cluster) {}
+  record VerdictPage(CompactPage verdicts, long next, long end, String cluster) {
+    /** The verdicts in JSON, one a line. */
+    byte[] lines() {
+      return verdicts.toLines();
+    }
+  }
 
   private record Answer(int status, byte[] body, HttpURLConnection headers) {}
 
@@ -128,15 +135,15 @@ final class ClusterClient {
 
   /** The same, for one rule if it is given. */
   VerdictPage verdicts(long from, int waitMs, @Nullable String rule) {
-    String path = "/v1/verdicts?from=" + (from == END ? "end" : from) + "&wait_ms=" + waitMs;
+    String path = VERDICTS + "?from=" + (from == END ? "end" : from) + "&wait_ms=" + waitMs;
     path += rule == null ? "" : "&rule=" + URLEncoder.encode(rule, UTF_8);
     Answer answer = exchange("GET", path, null, waitMs + PROMPT_MS);
     String cluster = answer.headers().getHeaderField("Slicewatch-Cluster");
-    if (cluster == null) {
+    if (cluster == null || !CompactPage.MEDIA_TYPE.equals(answer.headers().getContentType())) {
       throw CommandFailure.unfinished("what answers at --cluster is not a Slicewatch node");
     }
     return new VerdictPage(
-        answer.body(),
+        CompactPage.of(answer.body()),
         answer.headers().getHeaderFieldLong("Slicewatch-Next", 0),
         answer.headers().getHeaderFieldLong("Slicewatch-End", 0),
         cluster);
@@ -225,6 +232,9 @@ final class ClusterClient {
     connection.setReadTimeout(timeoutMs);
     connection.setInstanceFollowRedirects(false);
     connection.setRequestMethod(method);
+    if (path.startsWith(VERDICTS)) {
+      connection.setRequestProperty("Accept", CompactPage.MEDIA_TYPE);
+    }
     if (body != null) {
       connection.setRequestProperty("Content-Type", "application/json");
       connection.setDoOutput(true);

@@ -67,6 +67,6 @@ public record Verdict(
 
   /** Reads what {@link #toBytes} wrote. */
   public static Verdict fromBytes(byte[] bytes) {
-    return VerdictCodec.decode(bytes, 0, bytes.length);
+    return VerdictCodec.decode(new ByteReader(bytes, 0, bytes.length));
   }
 }

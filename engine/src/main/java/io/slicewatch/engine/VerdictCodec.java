@@ -7,8 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The binary form of a verdict. It starts with a version, the ID and {@code decidedNs} at fixed
- * places, so that a log can drop repeats without decoding. Whatever carries it adds the checksum.
+ * The binary form of a verdict. It starts with a version. Whatever carries it adds the checksum.
  */
 public final class VerdictCodec {
   private static final int VERSION = 1;
@@ -16,16 +15,6 @@ public final class VerdictCodec {
   private static final int DEADLINE = 1;
 
   private VerdictCodec() {}
-
-  /** Reads only the ID of the verdict that starts at {@code offset}. */
-  public static VerdictId id(byte[] bytes, int offset) {
-    return new VerdictId(Bytes.getLong(bytes, offset + 1), Bytes.getLong(bytes, offset + 9));
-  }
-
-  /** Reads only {@link Verdict#decidedNs}. */
-  public static long decidedNs(byte[] bytes, int offset) {
-    return Bytes.getLong(bytes, offset + 17);
-  }
 
   public static byte[] encode(Verdict verdict) {
     ByteWriter out = new ByteWriter(256);
@@ -63,8 +52,7 @@ public final class VerdictCodec {
    *
    * @throws IllegalArgumentException if the bytes are cut short or of an unknown version
    */
-  public static Verdict decode(byte[] bytes, int offset, int length) {
-    ByteReader in = new ByteReader(bytes, offset, length);
+  public static Verdict decode(ByteReader in) {
     int version = in.readByte();
     if (version != VERSION) {
       throw new IllegalArgumentException("unknown verdict format " + version);

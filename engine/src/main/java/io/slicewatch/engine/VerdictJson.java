@@ -1,7 +1,8 @@
 package io.slicewatch.engine;
 
+import java.io.OutputStream;
 import java.io.StringWriter;
-import java.time.Instant;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,25 @@ import tools.jackson.core.json.JsonFactory;
 public final class VerdictJson {
   private static final JsonFactory JSON = new JsonFactory();
 
+  /** Writes the members in which the verdicts of one {@link VerdictModel} differ. */
+  interface Blanks {
+    Blanks PLAIN = new Blanks() {};
+
+    default void text(JsonGenerator json, String name, String value) {
+      json.writeStringProperty(name, value);
+    }
+
+    /** Writes the member {@code time}, of the verdict itself or of its evidence. */
+    default void time(JsonGenerator json, long timeNs, boolean isOwn) {
+      json.writeStringProperty("time", VerdictJson.time(timeNs));
+    }
+  }
+
   private VerdictJson() {}
+
+  static JsonGenerator newGenerator(OutputStream out) {
+    return JSON.createGenerator(ObjectWriteContext.empty(), out);
+  }
 
   public static String toJson(Verdict verdict) {
     StringWriter text = new StringWriter(512);
@@ -25,17 +44,21 @@ public final class VerdictJson {
 
   /** Writes the verdict as one object. */
   public static void write(JsonGenerator json, Verdict verdict) {
+    write(json, verdict, Blanks.PLAIN);
+  }
+
+  static void write(JsonGenerator json, Verdict verdict, Blanks blanks) {
     json.writeStartObject();
     json.writeStringProperty("id", verdict.id().toString());
     json.writeStringProperty("verdict", verdict.isViolation() ? "violation" : "inconclusive");
     Verdict.Rule rule = verdict.rule();
     json.writeStringProperty("rule", rule.name());
-    writeMap(json, "binding", verdict.binding());
-    json.writeStringProperty("time", time(verdict.timeNs()));
+    writeMap(json, "binding", verdict.binding(), blanks);
+    blanks.time(json, verdict.timeNs(), true);
     json.writeStringProperty("message", verdict.message());
     writeIfAny(json, "reason", verdict.reason());
     writeGaps(json, verdict.gaps());
-    writeEvidence(json, verdict.evidence());
+    writeEvidence(json, verdict.evidence(), blanks);
     json.writeStringProperty("version", HexFormat.of().toHexDigits(rule.version()));
     writeIfAny(json, "owner", rule.owner());
     writeIfAny(json, "severity", rule.severity());
@@ -48,17 +71,23 @@ public final class VerdictJson {
 
   /** Writes the member {@code evidence} of the object that is open. */
   public static void writeEvidence(JsonGenerator json, List<Evidence> evidence) {
+    writeEvidence(json, evidence, Blanks.PLAIN);
+  }
+
+  private static void writeEvidence(JsonGenerator json, List<Evidence> evidence, Blanks blanks) {
     json.writeArrayPropertyStart("evidence");
     for (Evidence entry : evidence) {
       json.writeStartObject();
       switch (entry) {
         case Evidence.Event event -> {
           json.writeStringProperty("event", event.event());
-          json.writeStringProperty("source", event.source());
+          blanks.text(json, "source", event.source());
           if (!event.fields().isEmpty()) {
-            writeMap(json, "fields", event.fields());
+            writeMap(json, "fields", event.fields(), blanks);
           }
-          writeIfAny(json, "trace", event.traceId());
+          if (!event.traceId().isEmpty()) {
+            blanks.text(json, "trace", event.traceId());
+          }
         }
         case Evidence.Deadline deadline -> {
           json.writeBooleanProperty("deadline", true);
@@ -67,7 +96,7 @@ public final class VerdictJson {
           json.writeEndArray();
         }
       }
-      json.writeStringProperty("time", time(entry.timeNs()));
+      blanks.time(json, entry.timeNs(), false);
       writeIfAny(json, "from", entry.from());
       writeIfAny(json, "to", entry.to());
       json.writeEndObject();
@@ -77,7 +106,9 @@ public final class VerdictJson {
 
   /** Formats nanoseconds since 1970 as RFC 3339 in UTC, with 0, 3, 6 or 9 places. */
   public static String time(long epochNs) {
-    return Instant.ofEpochSecond(0, epochNs).toString();
+    ByteWriter text = new ByteWriter(32);
+    TimeText.write(epochNs, text);
+    return new String(text.array(), 0, text.size(), StandardCharsets.ISO_8859_1);
   }
 
   private static void writeGaps(JsonGenerator json, List<Verdict.Gap> gaps) {
@@ -101,9 +132,10 @@ public final class VerdictJson {
     json.writeEndArray();
   }
 
-  private static void writeMap(JsonGenerator json, String name, Map<String, String> map) {
+  private static void writeMap(
+      JsonGenerator json, String name, Map<String, String> map, Blanks blanks) {
     json.writeObjectPropertyStart(name);
-    map.forEach(json::writeStringProperty);
+    map.forEach((key, value) -> blanks.text(json, key, value));
     json.writeEndObject();
   }
 

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.wire.Varints;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class FormatsTest {
@@ -49,11 +53,20 @@ class FormatsTest {
     byte[] bytes = VERDICT.toBytes();
 
     assertThat(Verdict.fromBytes(bytes)).isEqualTo(VERDICT);
-    assertThat(VerdictCodec.id(bytes, 0)).isEqualTo(VERDICT.id());
     for (int length = 0; length < bytes.length; length++) {
       byte[] cut = Arrays.copyOf(bytes, length);
       assertThatThrownBy(() -> Verdict.fromBytes(cut)).isInstanceOf(IllegalArgumentException.class);
     }
+  }
+
+  @Test
+  void timesAreWrittenAsTheJdkWritesThem() {
+    RandomGenerator random = new SplittableRandom(1);
+    LongStream.concat(LongStream.of(0, -1, Long.MIN_VALUE, Long.MAX_VALUE), random.longs(20_000))
+        .flatMap(
+            ns -> LongStream.of(1, 1_000, 1_000_000, 1_000_000_000).map(unit -> ns / unit * unit))
+        .forEach(ns ->
+            assertThat(VerdictJson.time(ns)).isEqualTo(Instant.ofEpochSecond(0, ns).toString()));
   }
 
   @Test

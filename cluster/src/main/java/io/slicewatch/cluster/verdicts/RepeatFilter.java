@@ -119,23 +119,13 @@ final class RepeatFilter {
     if (sieve.isSpent()) {
       return;
     }
-    byte[] fresh = sieve.repeats.isEmpty() ? sieve.batch : withoutRepeats(sieve);
+    byte[] fresh =
+        sieve.repeats.isEmpty() ? sieve.batch : VerdictBatch.without(sieve.batch, sieve.repeats);
     end = log.append(fresh) + 1;
     runs.put(open().firstOffset(), open().plus(fresh, nowNs));
     if (open().verdicts() >= RUN_VERDICTS) {
       closeRun();
     }
-  }
-
-  private static byte[] withoutRepeats(Sieve sieve) {
-    VerdictBatch.Builder fresh = new VerdictBatch.Builder();
-    VerdictBatch verdict = new VerdictBatch(sieve.batch);
-    for (int i = 0; verdict.next(); i++) {
-      if (!sieve.repeats.get(i)) {
-        fresh.addCurrent(verdict);
-      }
-    }
-    return fresh.take();
   }
 
   private void load(Run run) {

@@ -1,31 +1,53 @@
 package io.slicewatch.cluster.verdicts;
 
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictCodec;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.VerdictModel;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Walks a batch of verdicts, which is what shards publish and what the log stores.
+ * Walks a batch of one rule's verdicts, which is what shards publish and what the log stores.
  *
- * <p>A batch is a format byte and then, for each verdict, its ID (16 bytes), its time (8), the
- * length of its binary form (4) and that form. So the log removes repeats without decoding any.
+ * <p>A batch is a format byte and then records. A record is an ID (16 bytes), a time (8), a word of
+ * flags and length (4), and a body. So the log removes repeats without decoding any. The body is a
+ * whole verdict, which becomes the {@link VerdictModel} in one of the batch's places, or the blanks
+ * to fill into the model that is in a place. Format 1 is the same with no flags.
  */
 public final class VerdictBatch {
-  static final byte FORMAT = 1;
+  static final byte FORMAT = 3;
+  static final int PLACES = 8;
+  static final int HEADER_BYTES = 28;
 
-  private static final int HEADER_BYTES = 28;
+  /** The body is blanks. */
+  static final int BLANKS = 1 << 30;
+
+  /** The verdict was a repeat, and is here only as the model of others. */
+  private static final int ONLY_MODEL = 1 << 29;
+
+  private static final byte FORMAT_WITHOUT_MODELS = 1;
+  private static final int PLACE_SHIFT = 26;
+  private static final int WORD_OFFSET = 24;
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
+  private final int[] modelStarts = new int[PLACES];
+  private final @Nullable VerdictModel[] models = new VerdictModel[PLACES];
   private int start;
   private int end = 1;
+  private int word;
 
   public VerdictBatch(byte[] bytes) {
-    if (bytes[0] != FORMAT) {
+    if (!isBatch(bytes)) {
       throw new IllegalArgumentException("unknown format of a verdict batch: " + bytes[0]);
     }
     this.bytes = bytes;
@@ -33,17 +55,37 @@ public final class VerdictBatch {
 
   /** Tells a batch from the other entries of the verdict log. */
   static boolean isBatch(byte[] entry) {
-    return entry[0] == FORMAT;
+    return entry[0] == FORMAT || entry[0] == FORMAT_WITHOUT_MODELS;
+  }
+
+  /** The name of the rule that a batch's verdicts are of. */
+  public static String ruleOf(byte[] batch) {
+    VerdictBatch first = new VerdictBatch(batch);
+    return first.next() ? first.model().rule().name() : "";
+  }
+
+  /** Writes a line of JSON for each verdict of a batch. */
+  public static void writeJson(byte[] batch, ByteWriter out) {
+    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+      verdict.writeJson(out);
+    }
   }
 
   /** Moves to the next verdict, or returns false if there is none. */
   public boolean next() {
-    if (end == bytes.length) {
-      return false;
+    while (end < bytes.length) {
+      start = end;
+      word = wordAt(start);
+      end = start + HEADER_BYTES + lengthIn(word);
+      if (isWhole()) {
+        modelStarts[place()] = start;
+        models[place()] = null;
+      }
+      if ((word & ONLY_MODEL) == 0) {
+        return true;
+      }
     }
-    start = end;
-    end = offset() + length();
-    return true;
+    return false;
   }
 
   public long idHigh() {
@@ -58,51 +100,89 @@ public final class VerdictBatch {
     return (long) LONG.get(bytes, start + 16);
   }
 
-  /** Where the verdict's binary form starts in the batch. */
-  public int offset() {
-    return start + HEADER_BYTES;
+  public Verdict verdict() {
+    return isWhole()
+        ? model()
+        : decodedModel().fill(new VerdictId(idHigh(), idLow()), timeNs(), body(start));
   }
 
-  public int length() {
-    return (int) INT.get(bytes, start + 24);
+  /** A verdict of the same kind, rule and message, which in a storm costs nothing to get. */
+  public Verdict model() {
+    return decodedModel().verdict();
   }
 
-  /** Collects verdicts into a batch. */
-  static final class Builder {
-    private byte[] bytes = new byte[512];
-    private int size = 1;
-
-    void add(long idHigh, long idLow, long timeNs, byte[] from, int offset, int length) {
-      int end = size + HEADER_BYTES + length;
-      if (end > bytes.length) {
-        bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
+  /** Returns a batch less some of its verdicts, which are given by their numbers. */
+  static byte[] without(byte[] batch, BitSet repeats) {
+    ByteWriter kept = new ByteWriter(batch.length);
+    kept.writeByte(FORMAT);
+    int[] copiedModels = new int[PLACES];
+    VerdictBatch verdict = new VerdictBatch(batch);
+    for (int i = 0; verdict.next(); i++) {
+      if (!repeats.get(i)) {
+        int model = verdict.modelStarts[verdict.place()];
+        if (!verdict.isWhole() && copiedModels[verdict.place()] != model) {
+          verdict.copy(model, ONLY_MODEL, kept);
+        }
+        copiedModels[verdict.place()] = model;
+        verdict.copy(verdict.start, 0, kept);
       }
-      LONG.set(bytes, size, idHigh);
-      LONG.set(bytes, size + 8, idLow);
-      LONG.set(bytes, size + 16, timeNs);
-      INT.set(bytes, size + 24, length);
-      System.arraycopy(from, offset, bytes, size + HEADER_BYTES, length);
-      size = end;
     }
+    return kept.toArray();
+  }
 
-    void addCurrent(VerdictBatch from) {
-      add(from.idHigh(), from.idLow(), from.timeNs(), from.bytes, from.offset(), from.length());
+  /** Adds a record to a batch. */
+  static void write(Verdict verdict, int flags, int place, byte[] body, int length, ByteWriter to) {
+    if (length != lengthIn(length)) {
+      throw new IllegalArgumentException("a verdict takes " + length + " bytes");
     }
+    int at = to.skip(HEADER_BYTES);
+    LONG.set(to.array(), at, verdict.id().high());
+    LONG.set(to.array(), at + 8, verdict.id().low());
+    LONG.set(to.array(), at + 16, verdict.timeNs());
+    INT.set(to.array(), at + WORD_OFFSET, flags | place << PLACE_SHIFT | length);
+    to.writeRaw(body, 0, length);
+  }
 
-    boolean isEmpty() {
-      return size == 1;
+  private void writeJson(ByteWriter out) {
+    if (isWhole()) {
+      decodedModel().stencil().writeModel(out);
+    } else {
+      decodedModel().stencil().write(idHigh(), idLow(), timeNs(), body(start), out);
     }
+  }
 
-    int sizeBytes() {
-      return size;
-    }
+  private void copy(int record, int moreFlags, ByteWriter to) {
+    int at = to.size();
+    to.writeRaw(bytes, record, HEADER_BYTES + lengthIn(wordAt(record)));
+    INT.set(to.array(), at + WORD_OFFSET, wordAt(record) | moreFlags);
+  }
 
-    /** Returns the batch, and starts an empty one. */
-    byte[] take() {
-      byte[] batch = Arrays.copyOf(bytes, size);
-      batch[0] = FORMAT;
-      size = 1;
-      return batch;
+  private VerdictModel decodedModel() {
+    VerdictModel model = models[place()];
+    if (model == null) {
+      model = new VerdictModel(VerdictCodec.decode(body(modelStarts[place()])));
+      models[place()] = model;
     }
+    return model;
+  }
+
+  private ByteReader body(int record) {
+    return new ByteReader(bytes, record + HEADER_BYTES, lengthIn(wordAt(record)));
+  }
+
+  private boolean isWhole() {
+    return (word & BLANKS) == 0;
+  }
+
+  private int place() {
+    return word >>> PLACE_SHIFT & PLACES - 1;
+  }
+
+  private int wordAt(int record) {
+    return (int) INT.get(bytes, record + WORD_OFFSET);
+  }
+
+  private static int lengthIn(int word) {
+    return word & (1 << PLACE_SHIFT) - 1;
   }
 }

@@ -8,7 +8,6 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,7 +35,7 @@ public final class VerdictPublisher {
 
   private static final class RuleQueue {
     final ArrayDeque<byte[]> batches = new ArrayDeque<>();
-    final VerdictBatch.Builder open = new VerdictBatch.Builder();
+    final BatchBuilder open = new BatchBuilder();
 
     byte[] poll() {
       return batches.isEmpty() ? open.take() : batches.poll();
@@ -64,22 +63,16 @@ public final class VerdictPublisher {
   }
 
   /**
-   * Queues a verdict's binary form until the next {@link #flush}. It never refuses, so the caller
-   * stops taking input while {@link #isFull}. Verdicts with one ID must have one time.
+   * Queues a verdict until the next {@link #flush}. It never refuses, so the caller stops taking
+   * input while {@link #isFull}. Verdicts with one ID must have one time.
    */
-  public void publish(String rule, long idHigh, long idLow, long timeNs, byte[] verdict) {
-    RuleQueue queue = queues.computeIfAbsent(rule, name -> new RuleQueue());
-    queue.open.add(idHigh, idLow, timeNs, verdict, 0, verdict.length);
+  public void publish(Verdict verdict) {
+    RuleQueue queue = queues.computeIfAbsent(verdict.rule().name(), name -> new RuleQueue());
+    queue.open.add(verdict);
     if (queue.open.sizeBytes() >= BATCH_BYTES) {
       enqueue(queue, queue.open.take());
       flush();
     }
-  }
-
-  /** Queues a verdict in the same way. */
-  public void publish(Verdict verdict) {
-    VerdictId id = verdict.id();
-    publish(verdict.rule().name(), id.high(), id.low(), verdict.timeNs(), verdict.toBytes());
   }
 
   /** Sends what the window allows. The rest follows by itself. */

@@ -8,27 +8,22 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictCodec;
-import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.Route;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 
 /** Reads stored verdicts a page at a time, and waits at the end for new ones. */
 final class VerdictRoutes {
   /** Each page is a round trip through several threads, so a storm needs large ones. */
   private static final int PAGE_BYTES = 2 << 20;
 
-  private static final int JSON_BYTES_A_BYTE = 3;
+  /** A storm's verdicts are eight times as large in JSON. */
+  private static final int JSON_PAGE_BYTES = 600 << 10;
+
   private static final long MAX_WAIT_MS = 30_000;
   private static final long MAX_HOLD_NS = 500_000_000;
   private static final int MAX_NODES_NAMED = 8;
@@ -71,10 +66,11 @@ final class VerdictRoutes {
     if (waitNs > GATHER_NS && from >= endSeen) {
       LockSupport.parkNanos(endSeenNs + GATHER_NS - startNs);
     }
+    boolean compact = CompactPage.MEDIA_TYPE.equals(call.headers().get("Accept"));
     VerdictMessage.Page page;
     do {
       long holdNs = Math.clamp(untilNs - System.nanoTime(), 0, MAX_HOLD_NS);
-      Message read = new VerdictMessage.Read(from, PAGE_BYTES, holdNs);
+      Message read = new VerdictMessage.Read(from, compact ? PAGE_BYTES : JSON_PAGE_BYTES, holdNs);
       page = cluster.askPrimary(LogChain.VERDICTS, read, holdNs, VerdictMessage.Page.class);
       from = Math.max(from, page.next());
     } while (page.batches().isEmpty() && untilNs - System.nanoTime() > 0);
@@ -90,40 +86,20 @@ final class VerdictRoutes {
             .limit(MAX_NODES_NAMED)
             .map(Member::endpoint)
             .collect(Collectors.joining(","));
-    return Answer.ok("application/x-ndjson", toLines(page, call.parameter("rule")))
+    String rule = call.parameter("rule");
+    CompactPage verdicts =
+        new CompactPage(
+            page.batches().stream()
+                .filter(batch -> rule == null || rule.equals(VerdictBatch.ruleOf(batch)))
+                .toList());
+    Answer answer =
+        compact
+            ? Answer.ok(CompactPage.MEDIA_TYPE, verdicts.toBytes())
+            : Answer.ok("application/x-ndjson", verdicts.toLines());
+    return answer
         .with("Slicewatch-Next", from)
         .with("Slicewatch-End", Math.max(end, page.end()))
         .with("Slicewatch-Cluster", HexFormat.of().toHexDigits(map.settings().clusterId()))
         .with("Slicewatch-Nodes", nodes);
-  }
-
-  /**
-   * Writing JSON is most of the cost of a storm's delivery, so batches are written side by side.
-   */
-  private static byte[] toLines(VerdictMessage.Page page, @Nullable String rule) {
-    List<byte[]> batches = page.batches();
-    boolean large = batches.stream().mapToInt(batch -> batch.length).sum() > PAGE_BYTES / 4;
-    List<byte[]> parts =
-        (large ? batches.parallelStream() : batches.stream())
-            .map(batch -> toLines(batch, rule))
-            .toList();
-    ByteBuffer lines = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
-    parts.forEach(lines::put);
-    return lines.array();
-  }
-
-  private static byte[] toLines(byte[] bytes, @Nullable String rule) {
-    ByteArrayOutputStream lines = new ByteArrayOutputStream(JSON_BYTES_A_BYTE * bytes.length);
-    try (JsonGenerator json =
-        Answer.JSON.writer().withRootValueSeparator("").createGenerator(lines)) {
-      for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
-        Verdict verdict = VerdictCodec.decode(bytes, batch.offset(), batch.length());
-        if (rule == null || rule.equals(verdict.rule().name())) {
-          VerdictJson.write(json, verdict);
-          json.writeRaw('\n');
-        }
-      }
-    }
-    return lines.toByteArray();
   }
 }

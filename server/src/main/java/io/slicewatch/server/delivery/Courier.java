@@ -3,8 +3,6 @@ package io.slicewatch.server.delivery;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictCodec;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.HttpFailure;
@@ -102,10 +100,9 @@ final class Courier implements Runnable {
       }
       for (byte[] bytes : page.batches()) {
         for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
-          Verdict verdict = VerdictCodec.decode(bytes, batch.offset(), batch.length());
           anyVerdict = true;
-          if (destination.takes(verdict)) {
-            digest.add(verdict);
+          if (destination.takes(batch.model())) {
+            digest.add(batch);
           }
         }
       }

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,10 +36,11 @@ final class Digest {
     this.next = from;
   }
 
-  void add(Verdict verdict) {
-    Group group = groups.computeIfAbsent(verdict.rule().name(), _ -> new Group());
+  /** Adds the verdict that a batch is at. */
+  void add(VerdictBatch batch) {
+    Group group = groups.computeIfAbsent(batch.model().rule().name(), _ -> new Group());
     if (group.count++ == 0 || (group.kept.size() < KEPT_FOR_A_RULE && kept < KEPT_IN_ALL)) {
-      group.kept.add(verdict);
+      group.kept.add(batch.verdict());
       kept++;
     }
   }

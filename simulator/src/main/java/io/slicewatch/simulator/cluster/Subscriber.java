@@ -12,7 +12,6 @@ import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictCodec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -60,7 +59,7 @@ public final class Subscriber {
   public static List<Verdict> decode(byte[] batch) {
     List<Verdict> verdicts = new ArrayList<>();
     for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
-      verdicts.add(VerdictCodec.decode(batch, verdict.offset(), verdict.length()));
+      verdicts.add(verdict.verdict());
     }
     return verdicts;
   }

@@ -18,6 +18,8 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Refused;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Value;
 import io.slicewatch.cluster.verdicts.VerdictPublisher;
 import io.slicewatch.cluster.verdicts.VerdictStore;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -164,8 +166,21 @@ class VerdictLogTest {
 
   /** A verdict's number is its time, and the upper half of its ID. */
   private static void publish(VerdictPublisher publisher, String rule, long first, int count) {
+    Verdict.Rule broken = new Verdict.Rule(rule, 0, "", "", "", false);
     for (long number = first; number < first + count; number++) {
-      publisher.publish(rule, number, new SplittableRandom(number).nextLong(), number, new byte[4]);
+      VerdictId id = new VerdictId(number, new SplittableRandom(number).nextLong());
+      publisher.publish(
+          new Verdict(
+              id,
+              Verdict.Kind.VIOLATION,
+              broken,
+              Map.of(),
+              number,
+              number,
+              "",
+              List.of(),
+              "",
+              List.of()));
     }
     publisher.flush();
   }

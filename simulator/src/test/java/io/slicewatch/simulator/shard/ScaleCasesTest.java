@@ -189,7 +189,7 @@ class ScaleCasesTest {
 
   @Test
   void aStormOfDeadlinesOnSlowDisksIsDeliveredWholeAndDelaysNoOtherRule() {
-    int holds = 200_000;
+    int holds = 1_000_000;
     try (ShardRig rig = new ShardRig(SETTLED)) {
       Application source = rig.source("auth", "hold", "ping");
       rig.play(holds, 1, i -> source.emit("hold", Map.of("hold", "h" + i)));

@@ -1,0 +1,57 @@
+package io.slicewatch.cluster.verdicts;
+
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictModel;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one rule's verdicts into a {@link VerdictBatch}. */
+final class BatchBuilder {
+  /** A larger verdict is no model. This bounds how much a page grows when it is read. */
+  private static final int MAX_MODEL_BYTES = 1024;
+
+  private final ByteWriter batch = new ByteWriter(512);
+  private final ByteWriter blanks = new ByteWriter(128);
+  private final @Nullable VerdictModel[] models = new VerdictModel[VerdictBatch.PLACES];
+  private int lastUsed;
+  private int nextFree;
+
+  void add(Verdict verdict) {
+    if (isEmpty()) {
+      batch.writeByte(VerdictBatch.FORMAT);
+    }
+    for (int tried = 0; tried < models.length; tried++) {
+      int place = (lastUsed + tried) % VerdictBatch.PLACES;
+      VerdictModel model = models[place];
+      blanks.clear();
+      if (model != null && model.writeBlanks(verdict, blanks)) {
+        VerdictBatch.write(
+            verdict, VerdictBatch.BLANKS, place, blanks.array(), blanks.size(), batch);
+        lastUsed = place;
+        return;
+      }
+    }
+    byte[] whole = verdict.toBytes();
+    VerdictBatch.write(verdict, 0, nextFree, whole, whole.length, batch);
+    models[nextFree] = whole.length <= MAX_MODEL_BYTES ? new VerdictModel(verdict) : null;
+    lastUsed = nextFree;
+    nextFree = (nextFree + 1) % VerdictBatch.PLACES;
+  }
+
+  boolean isEmpty() {
+    return batch.size() == 0;
+  }
+
+  int sizeBytes() {
+    return batch.size();
+  }
+
+  /** Returns the batch, and starts an empty one. */
+  byte[] take() {
+    byte[] bytes = batch.toArray();
+    batch.clear();
+    Arrays.fill(models, null);
+    return bytes;
+  }
+}

@@ -1,0 +1,169 @@
+package io.slicewatch.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A verdict that stands for those like it, which are then stored as their differences from it.
+ *
+ * <p>The verdicts of a storm tell one story about different keys. They differ in their ID and time,
+ * which the caller keeps, and in their <em>blanks</em>. Those are, in order: the binding's keys;
+ * for each piece of evidence, an event's source, field values and trace ID if it has one, and then
+ * the time; and last {@link Verdict#decidedNs}. A text is written as 0 if it is the model's, or as
+ * its length plus 1 and its UTF-8. A time is written as how far it is from where the model has it,
+ * counting from the verdict's own time.
+ */
+public final class VerdictModel {
+  private final Verdict model;
+  private @Nullable JsonStencil stencil;
+
+  public VerdictModel(Verdict model) {
+    this.model = model;
+  }
+
+  /** The model itself. Those like it have its kind, rule, message, reason and gaps. */
+  public Verdict verdict() {
+    return model;
+  }
+
+  /**
+   * Writes a verdict's blanks. If it differs in anything else, this returns false, and what it has
+   * written is of no use.
+   */
+  public boolean writeBlanks(Verdict verdict, ByteWriter out) {
+    List<Evidence> story = verdict.evidence();
+    if (!verdict.message().equals(model.message())
+        || story.size() != model.evidence().size()
+        || verdict.kind() != model.kind()
+        || !verdict.rule().equals(model.rule())
+        || !verdict.reason().equals(model.reason())
+        || !verdict.gaps().equals(model.gaps())
+        || !writeValues(verdict.binding(), model.binding(), out)) {
+      return false;
+    }
+    long shiftNs = verdict.timeNs() - model.timeNs();
+    for (int i = 0; i < story.size(); i++) {
+      Evidence usual = model.evidence().get(i);
+      if (!writeTexts(story.get(i), usual, out)) {
+        return false;
+      }
+      out.writeSigned(story.get(i).timeNs() - usual.timeNs() - shiftNs);
+    }
+    out.writeSigned(verdict.decidedNs() - model.decidedNs() - shiftNs);
+    return true;
+  }
+
+  /** Returns the verdict that has these blanks. */
+  public Verdict fill(VerdictId id, long timeNs, ByteReader blanks) {
+    long shiftNs = timeNs - model.timeNs();
+    Map<String, String> binding = readValues(model.binding(), blanks);
+    List<Evidence> story = new ArrayList<>();
+    for (Evidence usual : model.evidence()) {
+      story.add(readEvidence(usual, shiftNs, blanks));
+    }
+    return new Verdict(
+        id,
+        model.kind(),
+        model.rule(),
+        binding,
+        timeNs,
+        model.decidedNs() + shiftNs + blanks.readSigned(),
+        model.message(),
+        story,
+        model.reason(),
+        model.gaps());
+  }
+
+  /** Returns the model's JSON, ready to be filled in. */
+  public JsonStencil stencil() {
+    if (stencil == null) {
+      stencil = new JsonStencil(model);
+    }
+    return stencil;
+  }
+
+  private static boolean writeTexts(Evidence entry, Evidence usual, ByteWriter out) {
+    if (!entry.from().equals(usual.from()) || !entry.to().equals(usual.to())) {
+      return false;
+    }
+    if (entry instanceof Evidence.Event event && usual instanceof Evidence.Event like) {
+      writeText(event.source(), like.source(), out);
+      boolean alike =
+          event.event().equals(like.event())
+              && event.traceId().isEmpty() == like.traceId().isEmpty()
+              && writeValues(event.fields(), like.fields(), out);
+      if (!like.traceId().isEmpty()) {
+        writeText(event.traceId(), like.traceId(), out);
+      }
+      return alike;
+    }
+    return entry instanceof Evidence.Deadline deadline
+        && usual instanceof Evidence.Deadline like
+        && deadline.expected().equals(like.expected());
+  }
+
+  private static Evidence readEvidence(Evidence usual, long shiftNs, ByteReader in) {
+    long timeNs = usual.timeNs() + shiftNs;
+    return switch (usual) {
+      case Evidence.Event like -> {
+        String source = readText(like.source(), in);
+        Map<String, String> fields = readValues(like.fields(), in);
+        String traceId = like.traceId().isEmpty() ? "" : readText(like.traceId(), in);
+        yield new Evidence.Event(
+            like.event(),
+            source,
+            timeNs + in.readSigned(),
+            like.from(),
+            like.to(),
+            fields,
+            traceId);
+      }
+      case Evidence.Deadline like ->
+          new Evidence.Deadline(timeNs + in.readSigned(), like.from(), like.to(), like.expected());
+    };
+  }
+
+  private static boolean writeValues(
+      Map<String, String> map, Map<String, String> usual, ByteWriter out) {
+    if (map.size() != usual.size() || map.isEmpty()) {
+      return map.size() == usual.size();
+    }
+    Iterator<Map.Entry<String, String>> usualEntries = usual.entrySet().iterator();
+    for (Map.Entry<String, String> entry : map.entrySet()) {
+      Map.Entry<String, String> like = usualEntries.next();
+      if (!entry.getKey().equals(like.getKey())) {
+        return false;
+      }
+      writeText(entry.getValue(), like.getValue(), out);
+    }
+    return true;
+  }
+
+  private static Map<String, String> readValues(Map<String, String> usual, ByteReader in) {
+    Map<String, String> map = new LinkedHashMap<>();
+    usual.forEach((name, value) -> map.put(name, readText(value, in)));
+    return Collections.unmodifiableMap(map);
+  }
+
+  private static void writeText(String text, String usual, ByteWriter out) {
+    if (text.equals(usual)) {
+      out.writeByte(0);
+    } else {
+      byte[] utf8 = text.getBytes(UTF_8);
+      out.writeVarint(utf8.length + 1L);
+      out.writeRaw(utf8, 0, utf8.length);
+    }
+  }
+
+  private static String readText(String usual, ByteReader in) {
+    int length = in.readCount() - 1;
+    return length < 0 ? usual : new String(in.array(), in.skip(length), length, UTF_8);
+  }
+}

@@ -1,0 +1,45 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Verdicts as the log stores them. The commands ask for this form and write the JSON themselves,
+ * which spares the node that work, and the network seven eighths of a storm's bytes.
+ *
+ * @param batches each to be read with {@link VerdictBatch}. Each is sent behind its length
+ */
+public record CompactPage(List<byte[]> batches) {
+  public static final String MEDIA_TYPE = "application/vnd.slicewatch.verdicts.v1";
+
+  private static final int JSON_BYTES_A_BYTE = 8;
+
+  /** Reads what {@link #toBytes} wrote. */
+  public static CompactPage of(byte[] bytes) {
+    List<byte[]> batches = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bytes, 0, bytes.length); in.hasMore(); ) {
+      batches.add(in.readBytes());
+    }
+    return new CompactPage(batches);
+  }
+
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter(sizeBytes() + Long.BYTES * batches.size());
+    batches.forEach(out::writeBytes);
+    return out.toArray();
+  }
+
+  /** The verdicts in JSON, one a line. */
+  public byte[] toLines() {
+    ByteWriter out = new ByteWriter(JSON_BYTES_A_BYTE * sizeBytes());
+    batches.forEach(batch -> VerdictBatch.writeJson(batch, out));
+    return out.toArray();
+  }
+
+  private int sizeBytes() {
+    return batches.stream().mapToInt(batch -> batch.length).sum();
+  }
+}
