@@ -12,6 +12,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.Dispatcher;
 import io.slicewatch.cluster.shard.Shard;
+import io.slicewatch.cluster.verdicts.VerdictRelay;
 import io.slicewatch.cluster.verdicts.VerdictStore;
 import java.time.Duration;
 import java.util.HashSet;
@@ -84,6 +85,7 @@ final class Supervisor {
     Map<Address, Function<Context, Actor>> wanted = new LinkedHashMap<>();
     if (!next.logs().isEmpty() && next.member(self) != null) {
       wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
+      wanted.put(VerdictRelay.address(self), own -> new VerdictRelay(own, next));
     }
     for (LogChain log : next.logs()) {
       if (log.candidates().contains(self)

@@ -51,7 +51,10 @@ public interface VerdictMessage extends Message {
   /** The answer to a {@link Put} that is over a limit. */
   record Refused(String reason) implements VerdictMessage {}
 
-  /** From a {@link VerdictPublisher}: a batch to store, less the IDs that are there already. */
+  /** From a shard to its own node's {@link VerdictRelay}, which answers with {@link Published}. */
+  record Relay(long number, String rule, byte[] batch) implements VerdictMessage {}
+
+  /** From a {@link VerdictRelay}: a batch to store, less the IDs that are there already. */
   record Publish(long number, byte[] batch) implements VerdictMessage {}
 
   /** Every verdict of that batch is on two disks. */

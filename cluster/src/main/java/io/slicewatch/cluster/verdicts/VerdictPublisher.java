@@ -1,63 +1,40 @@
 package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Relay;
 import io.slicewatch.engine.Verdict;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a shard that gets its verdicts into the verdict log, across any failover.
- *
- * <p>Each rule has its own queue, and the queues take turns at a small window. So a storm of one
- * rule's verdicts puts at most one window in front of another rule's.
+ * The part of a shard that puts its verdicts in batches, hands those to the node's {@link
+ * VerdictRelay}, and keeps them until they are in the verdict log.
  */
 public final class VerdictPublisher {
   private static final int BATCH_BYTES = 256 << 10;
-  private static final int WINDOW_BYTES = 2 << 20;
-  private static final int WINDOW_BATCHES = 64;
   private static final long FULL_BYTES = 64 << 20;
-  private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** No rule has this name. */
-  private static final String RESTORED = "";
-
-  private static final class RuleQueue {
-    final ArrayDeque<byte[]> batches = new ArrayDeque<>();
-    final BatchBuilder open = new BatchBuilder();
-
-    byte[] poll() {
-      return batches.isEmpty() ? open.take() : batches.poll();
-    }
-
-    boolean isEmpty() {
-      return batches.isEmpty() && open.isEmpty();
-    }
-  }
+  /** With this many unconfirmed the log is down, and only full batches are handed over. */
+  private static final int MANY_BATCHES = 1024;
 
   private final Context context;
-  private final LinkedHashMap<String, RuleQueue> queues = new LinkedHashMap<>();
-  private final TreeMap<Long, byte[]> sent = new TreeMap<>();
-  private LogChain chain;
+  private final LinkedHashMap<String, BatchBuilder> openByRule = new LinkedHashMap<>();
+  private final Map<Long, byte[]> unconfirmed = new LinkedHashMap<>();
   private long nextNumber;
-  private long queuedBytes;
-  private long sentBytes;
-  private Context.@Nullable Timer retry;
+  private long unconfirmedBytes;
 
+  /** Ignores the map, which only the relay needs. */
   public VerdictPublisher(Context context, ClusterMap map) {
+    this(context);
+  }
+
+  public VerdictPublisher(Context context) {
     this.context = context;
-    this.chain = map.log(LogChain.VERDICTS);
     // A reply to an earlier life of this shard must not match a batch of this one.
     this.nextNumber = context.random().nextLong() >>> 2;
   }
@@ -67,91 +44,56 @@ public final class VerdictPublisher {
    * input while {@link #isFull}. Verdicts with one ID must have one time.
    */
   public void publish(Verdict verdict) {
-    RuleQueue queue = queues.computeIfAbsent(verdict.rule().name(), name -> new RuleQueue());
-    queue.open.add(verdict);
-    if (queue.open.sizeBytes() >= BATCH_BYTES) {
-      enqueue(queue, queue.open.take());
+    BatchBuilder open = openByRule.computeIfAbsent(verdict.rule().name(), _ -> new BatchBuilder());
+    open.add(verdict);
+    if (open.sizeBytes() >= BATCH_BYTES) {
+      openByRule.remove(verdict.rule().name());
+      handOver(verdict.rule().name(), open.take());
       flush();
     }
   }
 
-  /** Sends what the window allows. The rest follows by itself. */
+  /** Hands over the batches that are not full. Any that it leaves follow by themselves. */
   public void flush() {
-    while (!queues.isEmpty() && sentBytes < WINDOW_BYTES && sent.size() < WINDOW_BATCHES) {
-      Map.Entry<String, RuleQueue> turn = queues.pollFirstEntry();
-      RuleQueue queue = turn.getValue();
-      boolean counted = !queue.batches.isEmpty();
-      byte[] batch = queue.poll();
-      if (!queue.isEmpty()) {
-        queues.put(turn.getKey(), queue);
-      }
-      queuedBytes -= counted ? batch.length : 0;
-      sentBytes += batch.length;
-      sent.put(nextNumber, batch);
-      context.send(chain.primary(), new Publish(nextNumber++, batch));
-    }
-    if (retry == null && !sent.isEmpty()) {
-      long oldest = sent.firstKey();
-      retry = context.schedule(RETRY_NS, () -> retryIfStuck(oldest));
+    while (!openByRule.isEmpty() && unconfirmed.size() < MANY_BATCHES) {
+      Map.Entry<String, BatchBuilder> open = openByRule.pollFirstEntry();
+      handOver(open.getKey(), open.getValue().take());
     }
   }
 
-  /** Takes the verdict log's replies and every {@link MapUpdate}, and ignores other messages. */
+  /** Takes the relay's replies, and ignores other messages. */
   public void receive(Message message) {
     if (message instanceof Published published) {
-      byte[] batch = sent.remove(published.number());
-      sentBytes -= batch == null ? 0 : batch.length;
+      byte[] batch = unconfirmed.remove(published.number());
+      unconfirmedBytes -= batch == null ? 0 : batch.length;
       flush();
-    } else if (message instanceof MapUpdate update) {
-      long epoch = chain.open().epoch();
-      chain = update.map().log(LogChain.VERDICTS);
-      if (chain.open().epoch() != epoch) {
-        resend();
-      }
     }
   }
 
   public boolean isFull() {
-    return queuedBytes >= FULL_BYTES;
+    return unconfirmedBytes >= FULL_BYTES;
   }
 
   /** Whether every verdict so far is in the verdict log. */
   public boolean isEmpty() {
-    return queues.isEmpty() && sent.isEmpty();
+    return openByRule.isEmpty() && unconfirmed.isEmpty();
   }
 
   /** The batches that a checkpoint must hold. They never change, so they need no copy. */
   public List<byte[]> unpublished() {
-    List<byte[]> batches = new ArrayList<>(sent.values());
-    for (RuleQueue queue : queues.values()) {
-      if (!queue.open.isEmpty()) {
-        enqueue(queue, queue.open.take());
-      }
-      batches.addAll(queue.batches);
-    }
-    return batches;
+    openByRule.forEach((rule, open) -> handOver(rule, open.take()));
+    openByRule.clear();
+    return new ArrayList<>(unconfirmed.values());
   }
 
   /** Takes over a batch that was {@link #unpublished} in a checkpoint. */
   public void restore(byte[] batch) {
-    enqueue(queues.computeIfAbsent(RESTORED, name -> new RuleQueue()), batch);
-    flush();
+    handOver(VerdictBatch.ruleOf(batch), batch);
   }
 
-  private void enqueue(RuleQueue queue, byte[] batch) {
-    queue.batches.add(batch);
-    queuedBytes += batch.length;
-  }
-
-  private void retryIfStuck(long oldest) {
-    retry = null;
-    if (sent.containsKey(oldest)) {
-      resend();
-    }
-    flush();
-  }
-
-  private void resend() {
-    sent.forEach((number, batch) -> context.send(chain.primary(), new Publish(number, batch)));
+  private void handOver(String rule, byte[] batch) {
+    unconfirmed.put(nextNumber, batch);
+    unconfirmedBytes += batch.length;
+    context.send(VerdictRelay.address(context.self().node()), new Relay(nextNumber++, rule, batch));
   }
 }

@@ -55,7 +55,7 @@ public final class VerdictStore implements LogOwner {
   /** The head of the verdict log. */
   public record State(int format, long end, List<Run> runs, Map<String, byte[]> values) {}
 
-  private record Publication(Address shard, long number) {}
+  private record Publication(Address relay, long number) {}
 
   private record Reply(long afterEnd, Runnable send) {}
 
@@ -180,7 +180,7 @@ public final class VerdictStore implements LogOwner {
         queuedBytes -= sieve.sizeBytes();
         // Even a batch of repeats waits, because its originals may not be committed yet.
         Runnable send =
-            () -> context.send(publication.shard(), new Published(publication.number()));
+            () -> context.send(publication.relay(), new Published(publication.number()));
         replies.add(new Reply(term().filter().end(), send));
       }
     }

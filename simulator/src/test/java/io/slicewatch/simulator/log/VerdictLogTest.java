@@ -17,6 +17,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Refused;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Value;
 import io.slicewatch.cluster.verdicts.VerdictPublisher;
+import io.slicewatch.cluster.verdicts.VerdictRelay;
 import io.slicewatch.cluster.verdicts.VerdictStore;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
@@ -49,8 +50,8 @@ class VerdictLogTest {
   private final ArrayDeque<Message> replies = new ArrayDeque<>();
   private final Context caller =
       LogRig.spawn(outside, new Address(50, Address.Kind.CALLER, 0), replies::add);
-  private final VerdictPublisher shard = newPublisher(1);
-  private final VerdictPublisher twin = newPublisher(2);
+  private final VerdictPublisher shard = newPublisher(60);
+  private final VerdictPublisher twin = newPublisher(61);
 
   @BeforeEach
   void warmUp() {
@@ -76,7 +77,7 @@ class VerdictLogTest {
 
   @Test
   void aCheckpointsUnpublishedVerdictsAreStoredByWhoeverRestoresIt() {
-    rig.world.network().setFilter((from, _, _) -> from.equals(Address.shard(50, 1)));
+    rig.world.network().setFilter((from, _, _) -> from.node() == 60);
     publish(shard, "r", 0, 100_000);
     publish(shard, "other", 100_000, 3);
     shard.unpublished().forEach(twin::restore);
@@ -120,8 +121,8 @@ class VerdictLogTest {
         .network()
         .setFilter((from, to, _) ->
             (from.node() == deposed.node() || to.node() == deposed.node())
-                && from.node() != 50
-                && to.node() != 50);
+                && from.node() < 50
+                && to.node() < 50);
     publish(shard, "r", 0, 1);
     awaitPublished();
     caller.send(deposed, new FindEnd());
@@ -154,13 +155,15 @@ class VerdictLogTest {
     assertThat(ask(new Get("gone"), Value.class).value()).isNull();
   }
 
-  private VerdictPublisher newPublisher(int id) {
+  private VerdictPublisher newPublisher(int node) {
+    Host host = rig.world.addHost(node);
+    host.spawn(VerdictRelay.address(node), own -> new VerdictRelay(own, rig.map()));
+    rig.follow(VerdictRelay.address(node));
     AtomicReference<VerdictPublisher> publisher = new AtomicReference<>();
     Consumer<Message> inbox = message -> Objects.requireNonNull(publisher.get()).receive(message);
-    Context context = LogRig.spawn(outside, Address.shard(50, id), inbox);
-    VerdictPublisher created = new VerdictPublisher(context, rig.map());
+    Context context = LogRig.spawn(host, Address.shard(node, 1), inbox);
+    VerdictPublisher created = new VerdictPublisher(context);
     publisher.set(created);
-    rig.follow(context.self());
     return created;
   }
 

@@ -1,0 +1,123 @@
+package io.slicewatch.cluster.verdicts;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.runtime.Actor;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Relay;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a node's verdicts into the verdict log, across any failover. The agent starts one on every
+ * node. It has its own thread, because a shard in a storm reads no reply until its turn ends.
+ *
+ * <p>Each rule has its own queue, and the queues take turns at a small window. So a storm of one
+ * rule's verdicts puts at most one window in front of another rule's. The queues hold only what the
+ * node's {@link VerdictPublisher}s do, and share their bounds.
+ */
+public final class VerdictRelay implements Actor {
+  private static final long SERVICE_ID = 60;
+  private static final int WINDOW_BYTES = 2 << 20;
+  private static final int WINDOW_BATCHES = 256;
+  private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private record Errand(Address shard, Relay request) {}
+
+  private final Context context;
+  private final LinkedHashMap<String, ArrayDeque<Errand>> queues = new LinkedHashMap<>();
+  private final TreeMap<Long, Errand> sent = new TreeMap<>();
+  private ClusterMap map;
+  private long nextNumber;
+  private long sentBytes;
+  private Context.@Nullable Timer retry;
+
+  public VerdictRelay(Context context, ClusterMap map) {
+    this.context = context;
+    this.map = map;
+    // A reply to an earlier life of this node must not match a batch of this one.
+    this.nextNumber = context.random().nextLong() >>> 2;
+  }
+
+  public static Address address(int node) {
+    return new Address(node, Address.Kind.SERVICE, SERVICE_ID);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Relay request ->
+          queues
+              .computeIfAbsent(request.rule(), _ -> new ArrayDeque<>())
+              .add(new Errand(from, request));
+      case Published published -> confirm(published.number());
+      case MapUpdate update -> follow(update.map());
+      default -> {}
+    }
+    fillWindow();
+  }
+
+  private void confirm(long number) {
+    Errand errand = sent.remove(number);
+    if (errand != null) {
+      sentBytes -= errand.request.batch().length;
+      context.send(errand.shard, new Published(errand.request.number()));
+    }
+  }
+
+  /** A copy that has stopped needs nothing more: its successors have its verdicts. */
+  private void follow(ClusterMap next) {
+    ClusterMap before = map;
+    map = next;
+    for (ArrayDeque<Errand> queue : queues.values()) {
+      queue.removeIf(errand ->
+          before.shard(errand.shard.id()) != null && next.shard(errand.shard.id()) == null);
+    }
+    queues.values().removeIf(ArrayDeque::isEmpty);
+    if (next.log(LogChain.VERDICTS).open().epoch()
+        != before.log(LogChain.VERDICTS).open().epoch()) {
+      sent.forEach(this::send);
+    }
+  }
+
+  private void fillWindow() {
+    while (!queues.isEmpty() && sentBytes < WINDOW_BYTES && sent.size() < WINDOW_BATCHES) {
+      Map.Entry<String, ArrayDeque<Errand>> turn = queues.pollFirstEntry();
+      Errand errand = turn.getValue().remove();
+      if (!turn.getValue().isEmpty()) {
+        queues.put(turn.getKey(), turn.getValue());
+      }
+      sentBytes += errand.request.batch().length;
+      sent.put(nextNumber, errand);
+      send(nextNumber++, errand);
+    }
+    if (retry == null && !sent.isEmpty()) {
+      long oldest = sent.firstKey();
+      retry = context.schedule(RETRY_NS, () -> retryIfStuck(oldest));
+    }
+  }
+
+  private void retryIfStuck(long oldest) {
+    retry = null;
+    if (sent.containsKey(oldest)) {
+      sent.forEach(this::send);
+    }
+    fillWindow();
+  }
+
+  private void send(long number, Errand errand) {
+    context.send(map.log(LogChain.VERDICTS).primary(), new Publish(number, errand.request.batch()));
+  }
+}
