@@ -40,6 +40,24 @@ class MemoryUseTest {
       }
       """;
 
+  private static final String HOT_ACCOUNT =
+      """
+      event hold(account: key, hold: key)
+      event capture(account: key, hold: key)
+      event release(hold: key)
+      event freeze(account: key)
+      event thaw(account: key)
+      rule holds per account, hold {
+        state start  { on hold -> open }
+        state open   { on capture or release -> done  on freeze -> frozen  after 7d -> done }
+        state frozen { on thaw -> open }
+      }
+      rule total per account {
+        var open: int = 0
+        state start { on hold set open = open + 1  on capture set open = open - 1 }
+      }
+      """;
+
   private int reads;
 
   @Test
@@ -148,7 +166,7 @@ class MemoryUseTest {
   @Test
   void aParentsEventTouchesNoChild() {
     try (Rig rig = counted(CHILDREN, new MemoryBudget(0))) {
-      int children = 50_000;
+      int children = 500_000;
       IntStream.range(0, children)
           .forEach(i -> rig.emit(0, "hold", "account", "a", "hold", uuid(i)));
       IntStream.rangeClosed(1, 10).forEach(second -> rig.advance(second * SECOND));
@@ -168,6 +186,35 @@ class MemoryUseTest {
           .hasSize(7)
           .allMatch(verdict -> verdict.timeNs() == 21_001 * MILLISECOND);
       assertThat(rig.engine.rows()).isZero();
+    }
+  }
+
+  @Test
+  void anEventOfAHotAccountCostsTheSameWithAThousandOpenHoldsAndWithHalfAMillion() {
+    int withFew = readsOfHotEvents(1_000);
+
+    assertThat(withFew).isBetween(300, 3_000);
+    assertThat(readsOfHotEvents(500_000)).isLessThanOrEqualTo(withFew * 5 / 4);
+  }
+
+  /** Plays 500 events of every kind, each of which finds all of the account's rows on disk. */
+  private int readsOfHotEvents(int holds) {
+    MemoryBudget budget = new MemoryBudget(1L << 40);
+    try (Rig rig = counted(HOT_ACCOUNT, budget)) {
+      IntStream.range(0, holds)
+          .forEach(i -> rig.emit(0, "hold", "account", "hot", "hold", uuid(i)));
+      rig.advance(0);
+      budget.add(1L << 50, 1L << 50);
+      rig.advance(SECOND);
+      reads = 0;
+      for (int i = 0; i < 500; i++) {
+        String type = List.of("hold", "capture", "release", "freeze", "thaw").get(i % 5);
+        String hold = uuid(type.equals("hold") ? holds + i : i * (holds / 500));
+        rig.emit((2 + i) * SECOND, type, "account", "hot", "hold", hold);
+        rig.advance((2 + i) * SECOND);
+      }
+      assertThat(rig.engine.rows()).isEqualTo(holds + 100 - 200 + 1);
+      return reads;
     }
   }
 
