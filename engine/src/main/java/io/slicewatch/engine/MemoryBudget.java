@@ -17,6 +17,7 @@ public final class MemoryBudget {
   private final long bytes;
   private final AtomicLong stateBytes = new AtomicLong();
   private final AtomicLong residentBytes = new AtomicLong();
+  private final AtomicLong lentBytes = new AtomicLong();
 
   public MemoryBudget(long bytes) {
     this.bytes = bytes;
@@ -46,6 +47,15 @@ public final class MemoryBudget {
 
   public boolean isExhausted() {
     return residentBytes.get() > bytes + bytes / 8 + TOLERATED_BYTES;
+  }
+
+  /**
+   * Records a change in what is held for a while beside the rows, and tells whether all of that
+   * fits: in an eighth of the budget more, and half of what the rows leave free.
+   */
+  public boolean lend(long change) {
+    long freeBytes = Math.max(0, bytes - stateBytes.get());
+    return lentBytes.addAndGet(change) <= (bytes + TOLERATED_BYTES) / 8 + freeBytes / 2;
   }
 
   /** Returns the size of the rows that are in cold stores. */

@@ -27,6 +27,9 @@ final class Checker {
   /** A turn covers no more event time than this, which cuts a storm of timers into pieces. */
   private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** While the engine catches up behind the scout, alerts wait for the end of each of its turns. */
+  private static final long SCOUTED_STEP_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /** After a long stop, a turn covers this part of what is left instead. */
   private static final int STEPS_WHEN_FAR = 256;
 
@@ -84,15 +87,14 @@ final class Checker {
     Arrays.setAll(beforeNs, parts::cutNs);
     boolean merging = false;
     boolean scouts = false;
-    if (home.publisher.isFull()) {
-      turnAfter(FULL_WAIT_NS);
-    } else {
+    boolean full = home.publisher.isFull();
+    if (home.storms.startTurn(full)) {
       boolean few = parts.rows() < FEW_ROWS;
       for (Engine engine : parts.engines()) {
         intake.inbox().advance(new Watched(engine), rule -> stopNs(engine, rule, frontiers, few));
       }
       merging = parts.merge();
-      scouts = scouting.turn(parts, intake.inbox(), frontiers);
+      scouts = !full && scouting.turn(parts, intake.inbox(), frontiers);
       home.publisher.flush();
     }
     boolean more = merging || scouts;
@@ -115,6 +117,8 @@ final class Checker {
       // No input will bring another turn, and an engine sends rows to disk only when it is called.
       parts.engines().forEach(engine -> engine.advance(new BitSet(), Engine.BEGINNING));
       turnAfter(FULL_WAIT_NS);
+    } else if (full) {
+      turnAfter(FULL_WAIT_NS);
     }
   }
 
@@ -126,7 +130,9 @@ final class Checker {
       return limitNs;
     }
     long leftNs = limitNs - cutNs;
-    long stepNs = fewRows ? leftNs : Math.min(leftNs, Math.max(STEP_NS, leftNs / STEPS_WHEN_FAR));
+    long usualNs = scouting.isOut() ? SCOUTED_STEP_NS : STEP_NS;
+    long stepNs = fewRows ? leftNs : Math.min(leftNs, Math.max(usualNs, leftNs / STEPS_WHEN_FAR));
+    stepNs = Math.min(stepNs, home.storms.stepNs(engine.program().rule(rule).name()));
     return leftNs > FAR_NS
         ? cutNs + stepNs
         : Math.min(cutNs + stepNs, TwinDigests.nextStopNs(cutNs));
@@ -218,6 +224,7 @@ final class Checker {
     if (turn != null) {
       turn.cancel();
     }
+    scouting.close();
     intake.close();
     parts.close();
   }

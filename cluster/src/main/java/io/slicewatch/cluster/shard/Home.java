@@ -26,6 +26,7 @@ final class Home {
   final ShardCopy copy;
   final PositionRange range;
   final VerdictPublisher publisher;
+  final Storms storms = new Storms();
   Sources sources;
   private InputSources inputSources;
   private ClusterMap map;
@@ -108,6 +109,7 @@ final class Home {
   }
 
   void publish(Verdict verdict) {
+    storms.raised(verdict.rule().name());
     publisher.publish(verdict);
   }
 

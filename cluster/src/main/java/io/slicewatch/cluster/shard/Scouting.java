@@ -14,14 +14,10 @@ import org.jspecify.annotations.Nullable;
  * they would with no scout.
  */
 final class Scouting {
-  /** Scouts may take this part of a node's memory, which is a quarter of its heap. */
-  private static final int MEMORY_PARTS = 16;
-
   private final Home home;
   private @Nullable Scout scout;
   private @Nullable Inbox inbox;
   private boolean isChosen;
-  private long maxBytes;
 
   Scouting(Home home) {
     this.home = home;
@@ -29,8 +25,6 @@ final class Scouting {
   }
 
   void mapChanged() {
-    long copies = home.map().shards().stream().filter(c -> c.node() == home.copy.node()).count();
-    maxBytes = home.services.memoryBytes() / MEMORY_PARTS / Math.max(1, copies / 2);
     Stream<ShardCopy> me = home.map().shards().stream().filter(c -> c.id() == home.copy.id());
     isChosen =
         Stream.concat(me, home.twins().stream())
@@ -44,15 +38,28 @@ final class Scouting {
   boolean turn(Parts parts, Inbox current, Frontiers frontiers) {
     boolean mayScout = isChosen && parts.isWhole();
     if (scout != null && !(mayScout && current.equals(inbox) && scout.serves(parts.whole()))) {
-      scout = null;
+      close();
       current.setLatecomers(null);
     }
     if (scout == null && mayScout) {
-      scout = new Scout(parts.whole(), home::publish, Scout.PATIENCE_NS);
+      scout =
+          new Scout(
+              parts.whole(), home::publish, Scout.PATIENCE_NS, home.services.rowBudget()::lend);
       inbox = current;
       current.setLatecomers(scout);
     }
-    return scout != null
-        && scout.advance(current, frontiers.commonNs(), frontiers.overdue(), maxBytes);
+    return scout != null && scout.advance(current, frontiers.commonNs(), frontiers.overdue());
+  }
+
+  /** Whether the scout is ahead of some rule. */
+  boolean isOut() {
+    return scout != null && scout.isOut();
+  }
+
+  void close() {
+    if (scout != null) {
+      scout.close();
+      scout = null;
+    }
   }
 }

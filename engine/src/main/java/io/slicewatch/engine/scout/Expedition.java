@@ -1,71 +1,92 @@
 package io.slicewatch.engine.scout;
 
-import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.scout.Threads.Strand;
 import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Reads ahead for the rules that stalled at one cut, which share one trail of events. */
-final class Expedition implements TraceSink {
+/** Reads ahead for the rules that stalled together, which share one trail of events. */
+final class Expedition implements TraceSink, AutoCloseable {
+  /** How many events are threaded and fetched together, before any of them is looked at. */
+  private static final int EVENTS = 128;
+
+  /** What becomes of the events of one route. */
+  private static final class Tap {
+    final Route route;
+    final Lookout lookout;
+    final Strand[] strands;
+    final boolean looks;
+    final long openBits;
+
+    Tap(Route route, Lookout lookout) {
+      this.route = route;
+      this.lookout = lookout;
+      this.strands = lookout.strands(route);
+      this.looks = lookout.prospects.mayFailOn(route.trigger());
+      this.openBits = route.rule().layout().openBits(route.mask());
+    }
+  }
+
   private final Engine engine;
-  private final Lookout.Camp camp;
-  private final Map<Integer, Lookout> lookouts = new TreeMap<>();
+  private final Program program;
+  private final Threads threads;
+  private final List<Lookout> lookouts = new ArrayList<>();
+  private final BitSet rules;
+  private final Tap[] @Nullable [] tapsByType;
+  private final EventBlock lookedAt = new EventBlock(EVENTS);
+  private final List<Tap> looks = new ArrayList<>();
+  private int[] eventByLook = new int[EVENTS];
+  private int[] lengthByEvent = {};
+  private long[] hashByField = {};
   private long cutNs;
 
-  Expedition(Engine engine, Collection<Integer> rules, long cutNs, VerdictSink sink) {
+  Expedition(Engine engine, BitSet rules, VerdictSink sink) {
     this.engine = engine;
-    this.cutNs = cutNs;
-    this.camp =
-        new Lookout.Camp(
-            engine,
-            new Trail(engine.sources()),
-            new Threads(Lookout.MAX_HISTORY),
-            new Threads(Lookout.MAX_MATCHES),
-            new EventBlock(Lookout.MAX_HISTORY + 1),
-            sink);
-    rules.forEach(rule -> lookouts.put(rule, new Lookout(engine.program().rule(rule), camp)));
+    this.program = engine.program();
+    this.rules = rules;
+    this.cutNs = engineCutNs();
+    this.threads = new Threads(program);
+    this.tapsByType = new Tap[program.types().size()][];
+    Lookout.Camp camp =
+        new Lookout.Camp(engine, threads, new History(threads, engine.sources()), sink);
+    rules.stream().forEach(rule -> lookouts.add(new Lookout(program.rule(rule), camp)));
   }
 
-  /**
-   * Reads one window, and tells whether there is more. It waits for the sources that are only a
-   * little overdue, as it would not look again at what they leave uncertain.
-   */
-  boolean readAhead(Inbox inbox, long commonNs, Map<String, Long> overdue, long patienceNs) {
-    long frontierNs = commonNs;
-    for (Map.Entry<String, Long> type : overdue.entrySet()) {
-      if (commonNs - type.getValue() <= patienceNs && !using(List.of(type.getKey())).isEmpty()) {
-        frontierNs = Math.min(frontierNs, type.getValue());
-      }
-    }
-    if (frontierNs <= cutNs) {
-      return false;
-    }
-    long untilNs = frontierNs;
-    lookouts.values().forEach(lookout -> lookout.prepare(overdue, cutNs));
-    return inbox.advance(this, _ -> untilNs);
+  private long engineCutNs() {
+    return rules.stream().mapToLong(engine::cutNs).min().orElse(Long.MAX_VALUE);
   }
 
-  private List<Lookout> using(List<String> types) {
-    return lookouts.values().stream()
-        .filter(lookout -> !Collections.disjoint(lookout.rule.eventNames(), types))
-        .toList();
+  /** Reads one window, and tells whether there is more. */
+  boolean readAhead(Inbox inbox, long commonNs, Map<String, Long> overdue) {
+    long engineNs = engineCutNs();
+    cutNs = Math.max(cutNs, engineNs);
+    threads.trail.release(engineNs);
+    for (Lookout lookout : lookouts) {
+      lookout.setOverdue(overdue);
+      lookout.reach(cutNs);
+    }
+    return inbox.advance(this, _ -> commonNs);
   }
 
   @Override
   public long cutNs(int rule) {
-    return lookouts.containsKey(rule) ? cutNs : Long.MAX_VALUE;
+    return rules.get(rule) ? cutNs : Long.MAX_VALUE;
   }
 
   long cutNs() {
@@ -73,75 +94,142 @@ final class Expedition implements TraceSink {
   }
 
   @Override
-  public void apply(EventBlock block, BitSet rules) {
-    for (int event = 0; event < block.size(); event++) {
-      take(block, event, true);
-    }
+  public void apply(EventBlock block, BitSet ofBlock) {
+    take(block, Long.MAX_VALUE);
   }
 
-  /** Remembers those of some new events that it has already read past. */
+  /** Takes those of some new events that it has already read past. */
   void takeLatecomers(EventBlock block) {
-    for (int event = 0; event < block.size(); event++) {
-      if (block.timeNs(event) <= cutNs) {
-        take(block, event, false);
+    take(block, cutNs);
+  }
+
+  private void take(EventBlock block, long untilNs) {
+    if (lengthByEvent.length < block.size()) {
+      lengthByEvent = new int[block.capacity()];
+    }
+    for (int from = 0; from < block.size(); from += EVENTS) {
+      for (int event = from; event < Math.min(block.size(), from + EVENTS); event++) {
+        if (block.timeNs(event) <= untilNs) {
+          queue(block, event);
+        }
       }
+      threads.addQueued(block, lengthByEvent);
+      engine.warm(lookedAt, rules);
+      for (int i = 0; i < looks.size(); i++) {
+        looks.get(i).lookout.look(looks.get(i).route, block, eventByLook[i]);
+      }
+      looks.clear();
+      lookedAt.clear();
     }
   }
 
-  private void take(EventBlock block, int event, boolean looks) {
-    EventType type = engine.program().type(block.type(event));
+  private void queue(EventBlock block, int event) {
+    EventType type = program.type(block.type(event));
     long timeNs = block.timeNs(event);
-    int number = -1;
-    for (Route route : type.routes()) {
-      Lookout lookout = lookouts.get(route.rule().index());
-      boolean remembers = lookout != null && lookout.remembers(route);
-      boolean looksAt = lookout != null && looks && lookout.looksAt(route);
-      if (lookout == null || !(remembers || looksAt) || !route.appliesAt(timeNs)) {
-        continue;
-      }
-      Binding binding = Binding.of(route, block, event);
+    boolean isLost = block.flags(event) != 0;
+    lengthByEvent[event] = hashKeys(type, block.bytes(event), block.offset(event), isLost);
+    int looksBefore = looks.size();
+    for (Tap tap : taps(type)) {
       // The event may be here for another rule, and this one's rows for it elsewhere.
-      if (!engine.range().overlaps(binding.range(engine.program(), route.rule()))) {
+      long first = tap.route.firstPosition(hashByField, 0);
+      if (!engine.range().overlaps(first, first | tap.openBits) || !tap.route.appliesAt(timeNs)) {
         continue;
       }
-      if (block.flags(event) != 0) {
-        lookout.blockUntil(remembers ? timeNs : Long.MIN_VALUE);
+      if (isLost) {
+        tap.lookout.blockUntil(tap.lookout.isWriter(tap.route) ? timeNs : Long.MIN_VALUE);
         continue;
       }
-      if (remembers) {
-        number = number >= 0 ? number : camp.trail().add(block, event, type);
-        lookout.remember(route, binding, number);
+      for (Strand strand : tap.strands) {
+        threads.queue(strand, event, hashByField);
       }
-      if (looksAt) {
-        lookout.look(route, binding, block, event);
+      if (tap.looks) {
+        if (looks.size() == eventByLook.length) {
+          eventByLook = Arrays.copyOf(eventByLook, 2 * looks.size());
+        }
+        eventByLook[looks.size()] = event;
+        looks.add(tap);
       }
     }
+    if (looks.size() > looksBefore) {
+      History.show(block, event, block.bytes(event), 0, lookedAt);
+    }
+  }
+
+  /** Fills {@link #hashByField}, and returns the length of all the event's fields. */
+  private int hashKeys(EventType type, byte[] bytes, int offset, boolean keysOnly) {
+    FieldType[] fields = type.fieldTypes();
+    if (hashByField.length < fields.length) {
+      hashByField = new long[fields.length];
+    }
+    int at = offset;
+    for (int field = 0; field < fields.length; field++) {
+      boolean isKey = fields[field] == FieldType.KEY;
+      int length = isKey || !keysOnly ? Values.length(fields[field], bytes, at) : 0;
+      hashByField[field] = isKey ? program.hashKey(bytes, at, length) : 0;
+      at += length;
+    }
+    return at - offset;
+  }
+
+  private Tap[] taps(EventType type) {
+    Tap[] taps = tapsByType[type.index()];
+    if (taps == null) {
+      taps =
+          lookouts.stream()
+              .flatMap(lookout ->
+                  lookout.rule.routes().stream()
+                      .filter(route -> route.type().index() == type.index())
+                      .map(route -> new Tap(route, lookout)))
+              .toArray(Tap[]::new);
+      tapsByType[type.index()] = taps;
+    }
+    return taps;
   }
 
   @Override
-  public void apply(GapNotice notice, BitSet rules) {
+  public void apply(GapNotice notice, BitSet ofNotice) {
     List<String> types =
         switch (notice) {
           case GapNotice.Opened opened -> opened.gap().types();
           case GapNotice.Stretch stretch -> stretch.gap().types();
           case GapNotice.Ended _, GapNotice.Dismissed _ -> List.of();
         };
-    using(types).forEach(lookout -> lookout.blockUntil(notice.atNs()));
+    lookouts.stream()
+        .filter(lookout -> !Collections.disjoint(lookout.rule.eventNames(), types))
+        .forEach(lookout -> lookout.blockUntil(notice.atNs()));
   }
 
   @Override
-  public void advance(BitSet rules, long timeNs) {
-    lookouts.values().forEach(lookout -> lookout.lookAtTimers(cutNs, timeNs));
+  public void advance(BitSet ofWindow, long timeNs) {
     cutNs = timeNs;
+    lookouts.forEach(lookout -> lookout.reach(timeNs));
   }
 
   /** Lets go of some rules, and tells whether that was all of them. */
   boolean leave(IntPredicate isDone) {
-    lookouts.keySet().removeIf(isDone::test);
+    if (lookouts.removeIf(lookout -> isDone.test(lookout.rule.index()))) {
+      rules.clear();
+      lookouts.forEach(lookout -> rules.set(lookout.rule.index()));
+      Arrays.fill(tapsByType, null);
+    }
     return lookouts.isEmpty();
   }
 
+  BitSet rules() {
+    return rules;
+  }
+
+  /** Whether it has read so much that it must give way to a new one. */
+  boolean isWornOut() {
+    return threads.trail.isWornOut();
+  }
+
   long bytes() {
-    return camp.trail().bytes() + camp.histories().bytes() + camp.descendants().bytes();
+    return threads.bytes() + lookouts.stream().mapToLong(Lookout::bytes).sum();
+  }
+
+  @Override
+  public void close() {
+    threads.close();
   }
 }

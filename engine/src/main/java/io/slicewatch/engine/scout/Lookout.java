@@ -6,81 +6,132 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Rehearsal;
+import io.slicewatch.engine.scout.Suspects.Suspect;
+import io.slicewatch.engine.scout.Threads.Lists;
+import io.slicewatch.engine.scout.Threads.Strand;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The scout's work for one rule: it finds the steps that may fail, and has each rehearsed. */
+/** The scout's work for one rule: it finds the steps that fail so far, and has each rehearsed. */
 final class Lookout {
   /** A binding with more events than this since the rule's cut is left to the engine. */
-  static final int MAX_HISTORY = 64;
+  private static final int MAX_HISTORY = 64;
 
   /** So is an event that matches more instances than this. */
-  static final int MAX_MATCHES = 4096;
+  private static final int MAX_MATCHES = 4096;
 
   /** What the lookouts of one expedition share. */
-  record Camp(
-      Engine engine,
-      Trail trail,
-      Threads histories,
-      Threads descendants,
-      EventBlock history,
-      VerdictSink sink) {}
+  record Camp(Engine engine, Threads threads, History history, VerdictSink sink) {}
 
   final RuleVersion rule;
+  final Prospects prospects;
   private final Camp camp;
   private final Rehearsal rehearsal;
-  private final Prospects prospects;
+  private final RoutesByType routes;
+  private final Replay replay;
+  private final List<String> types;
+  private final Map<Route, List<Strand>> strandsByRoute = new HashMap<>();
 
-  /** The masks of the triggers that write, each with a salt that is the same for like rules. */
-  private final Map<Integer, Integer> saltByMask = new TreeMap<>();
+  /** The events that can change an instance, for each of their masks. */
+  private final Lists[] writers;
 
-  /** The masks of the triggers that may lead to a failure. */
-  private final Set<Integer> failingMasks = new TreeSet<>();
+  /** For each partial mask that may lead to a failure, the events that may create its matches. */
+  private final Map<Integer, Lists> creatorsByMask = new TreeMap<>();
 
-  /** For each delay after which a timer may fail, the first event that has not been looked at. */
+  /** For each delay after which a timer may fail, how far the trail has been looked through. */
   private final Map<Long, Integer> cursorByDelay = new TreeMap<>();
 
-  private final List<Integer> numbers = new ArrayList<>();
+  private final Suspects upcoming = new Suspects();
+  private Suspects uncertain = new Suspects();
   private Map<String, Long> overdue = Map.of();
-  private boolean isLooking;
   private long blockedUntilNs;
+
+  /** Deadlines up to here have been looked at. */
+  private long horizonNs;
 
   Lookout(RuleVersion rule, Camp camp) {
     this.rule = rule;
     this.camp = camp;
     this.rehearsal = camp.engine.gaps().rehearse(rule.index());
     this.prospects = new Prospects(rule);
+    this.routes = new RoutesByType(rule);
+    this.replay = new Replay(camp.engine, rule, routes);
+    this.types = rule.eventNames();
     this.blockedUntilNs = rule.fromNs();
-    for (int trigger = 0; trigger < prospects.triggerCount(); trigger++) {
-      Route route = rule.route(trigger);
-      if (rehearsal.isWriter(trigger)) {
-        saltByMask.merge(route.mask(), route.type().name().hashCode(), Integer::sum);
+    this.horizonNs = cutNs();
+    this.writers =
+        rule.routes().stream()
+            .filter(this::isWriter)
+            .map(Route::mask)
+            .distinct()
+            .map(mask -> lists(mask, route -> route.mask() == mask))
+            .toArray(Lists[]::new);
+    for (Route route : rule.routes()) {
+      long[] delaysNs = prospects.delaysNs(route.trigger());
+      Arrays.stream(delaysNs).forEach(delayNs -> cursorByDelay.put(delayNs, Trail.NONE));
+      int mask = route.mask();
+      Predicate<Route> creates =
+          other -> other.isLevel() && other.mask() != mask && (mask & ~other.mask()) == 0;
+      if ((prospects.mayFailOn(route.trigger()) || delaysNs.length > 0)
+          && rule.routes().stream().filter(this::isWriter).anyMatch(creates)) {
+        creatorsByMask.computeIfAbsent(mask, _ -> lists(mask, creates));
       }
-      if (prospects.mayFailOn(trigger) || !prospects.delaysNs(trigger).isEmpty()) {
-        failingMasks.add(route.mask());
-      }
-      prospects.delaysNs(trigger).forEach(delayNs -> cursorByDelay.put(delayNs, 0));
     }
   }
 
-  /** Sets what is overdue for the stretch after a time. */
-  void prepare(Map<String, Long> overdueTypes, long afterNs) {
+  boolean isWriter(Route route) {
+    return rehearsal.isWriter(route.trigger());
+  }
+
+  private Lists lists(int mask, Predicate<Route> wanted) {
+    List<Route> some = rule.routes().stream().filter(this::isWriter).filter(wanted).toList();
+    Lists lists = camp.threads.lists(some, mask);
+    for (int i = 0; i < some.size(); i++) {
+      strandsByRoute
+          .computeIfAbsent(some.get(i), _ -> new ArrayList<>())
+          .add(lists.strands().get(i));
+    }
+    return lists;
+  }
+
+  /** The lists that a route's events must be put on. */
+  Strand[] strands(Route route) {
+    return strandsByRoute.getOrDefault(route, List.of()).toArray(Strand[]::new);
+  }
+
+  /** Sets what is overdue, and asks again about the steps for which that is now less. */
+  void setOverdue(Map<String, Long> overdueTypes) {
+    Map<String, Long> before = overdue;
     overdue = overdueTypes;
-    isLooking =
-        prospects.leavesSomethingCertain(
-            overdue.keySet().stream()
-                .filter(type -> overdue.getOrDefault(type, afterNs) <= afterNs)
-                .toList());
+    if (before.equals(overdue)) {
+      return;
+    }
+    Suspects waiting = uncertain;
+    uncertain = new Suspects();
+    waiting.takeUntil(
+        Long.MAX_VALUE,
+        suspect -> {
+          if (overdueAt(overdue, suspect.timeNs()) < overdueAt(before, suspect.timeNs())) {
+            rehearse(suspect);
+          } else if (isAhead(suspect.timeNs())) {
+            uncertain.add(suspect);
+          }
+        });
+  }
+
+  /** How many of the rule's types may yet have an event at or before a time. */
+  private long overdueAt(Map<String, Long> frontiers, long timeNs) {
+    return types.stream().filter(type -> frontiers.getOrDefault(type, timeNs) < timeNs).count();
   }
 
   /** Says that a gap, or a drop, has its place at a time. Only the engine reasons about those. */
@@ -88,75 +139,112 @@ final class Lookout {
     blockedUntilNs = Math.max(blockedUntilNs, timeNs);
   }
 
-  boolean remembers(Route route) {
-    return rehearsal.isWriter(route.trigger());
-  }
-
-  /** Threads an event of the trail into the histories that it belongs to. */
-  void remember(Route route, Binding binding, int number) {
-    camp.histories.add(hash(binding, saltByMask.getOrDefault(binding.mask(), 0)), number);
-    for (int mask : failingMasks) {
-      if (route.isLevel() && mask != binding.mask() && (mask & ~binding.mask()) == 0) {
-        camp.descendants.add(hash(binding.project(mask), 0), number);
-      }
-    }
-  }
-
-  boolean looksAt(Route route) {
-    return isLooking && prospects.mayFailOn(route.trigger());
-  }
-
-  /** Looks whether an event fails. Everything before it has been remembered. */
-  void look(Route route, Binding binding, EventBlock block, int event) {
+  /** Looks whether an event fails. Every known event before it has been threaded. */
+  void look(Route route, EventBlock block, int event) {
     long timeNs = block.timeNs(event);
-    if (isAhead(timeNs)) {
-      forEachMatch(binding, route.isLevel(), match -> ask(match, route, block, event, timeNs));
+    if (!isAhead(timeNs)) {
+      return;
+    }
+    Binding binding = Binding.of(route, block, event);
+    if (binding.mask() == rule.fullMask()) {
+      look(binding, route, block, event);
+    } else {
+      matches(binding, route).forEach(match -> look(match, route, block, event));
     }
   }
 
-  /** Looks at the deadlines of a stretch whose events have been remembered. */
-  void lookAtTimers(long afterNs, long untilNs) {
-    if (isLooking && isAhead(untilNs)) {
+  private void look(Binding binding, Route route, EventBlock block, int event) {
+    if (gather(binding)
+        && replay.fails(
+            binding, camp.history.endingWith(block, event), route, block.timeNs(event))) {
+      upcoming.add(Suspects.of(binding, route, block, event));
+    }
+  }
+
+  /** Rehearses the suspects up to a time, up to which the known events have been looked at. */
+  void reach(long timeNs) {
+    if (horizonNs < timeNs) {
+      lookAtTimers(timeNs + prospects.foresightNs());
+    }
+    upcoming.takeUntil(timeNs, this::rehearse);
+  }
+
+  /** Finding what is due reads many rows that are not, so it is done seldom and a little early. */
+  private void lookAtTimers(long untilNs) {
+    if (isAhead(untilNs) && prospects.mayTimeOut()) {
       camp.engine.forEachDue(
           rule.index(),
-          afterNs,
+          horizonNs,
           untilNs,
           prospects::mayTimeOut,
-          row -> askAt(row.binding(), row.deadlineNs()));
+          row -> lookAt(row.binding(), row.deadlineNs()));
     }
-    Trail trail = camp.trail;
-    cursorByDelay.replaceAll((delayNs, cursor) -> {
-      int next = cursor;
-      for (; next < trail.size() && trail.timeNs(next) <= untilNs - delayNs; next++) {
-        if (isLooking && isAhead(trail.timeNs(next) + delayNs)) {
-          lookAfter(next, delayNs);
-        }
-      }
-      return next;
-    });
+    horizonNs = untilNs;
+    cursorByDelay.replaceAll(this::lookAtTimersStarted);
   }
 
-  private void lookAfter(int number, long delayNs) {
-    long deadlineNs = camp.trail.timeNs(number) + delayNs;
-    for (Route route : routesOf(number)) {
-      if (prospects.delaysNs(route.trigger()).contains(delayNs)) {
-        forEachMatch(bindingOf(route, number), route.isLevel(), match -> askAt(match, deadlineNs));
+  /** Looks at the deadlines that events of the trail have started, and returns the next place. */
+  private int lookAtTimersStarted(long delayNs, int from) {
+    Trail trail = camp.threads.trail;
+    int place = from;
+    for (int cell; (cell = trail.recordFrom(place)) != Trail.NONE; place = trail.after(cell)) {
+      long body = trail.body(cell);
+      long startNs = Trail.timeNs(body);
+      if (startNs > horizonNs - delayNs) {
+        break;
+      }
+      for (Route route : routes.of(Trail.type(body))) {
+        if (prospects.starts(route.trigger(), delayNs) && isAhead(startNs)) {
+          camp.history.clear();
+          camp.history.gather(body);
+          Binding binding = Binding.of(route, camp.history.until(startNs), 0);
+          matches(binding, route).forEach(match -> lookAt(match, startNs + delayNs));
+        }
       }
     }
+    return place;
+  }
+
+  private void lookAt(Binding binding, long deadlineNs) {
+    if (deadlineNs < rule.untilNs()
+        && isAhead(deadlineNs)
+        && !upcoming.isFull()
+        && gather(binding)
+        && replay.fails(binding, camp.history.until(deadlineNs), null, deadlineNs)) {
+      upcoming.add(new Suspect(binding, null, null, deadlineNs));
+    }
+  }
+
+  private long cutNs() {
+    return camp.engine.cutNs(rule.index());
   }
 
   /** Whether the engine has yet to judge a time, and knows of every gap before it. */
   private boolean isAhead(long timeNs) {
-    long cutNs = camp.engine.cutNs(rule.index());
+    long cutNs = cutNs();
     return cutNs < timeNs && cutNs >= blockedUntilNs;
   }
 
-  private void forEachMatch(Binding binding, boolean isLevel, Consumer<Binding> visitor) {
+  /** Returns the bindings that an event with this one may step, or none if they are too many. */
+  private Set<Binding> matches(Binding binding, Route route) {
     if (binding.mask() == rule.fullMask()) {
-      visitor.accept(binding);
-      return;
+      return Set.of(binding);
     }
-    Set<Binding> matches = new HashSet<>(isLevel ? Set.of(binding) : Set.of());
+    Set<Binding> matches = new HashSet<>(route.isLevel() ? Set.of(binding) : Set.of());
+    Lists creators = creatorsByMask.get(binding.mask());
+    camp.history.clear();
+    if (creators != null && !camp.history.gather(creators, binding, cutNs(), MAX_MATCHES)) {
+      return Set.of();
+    }
+    EventBlock creating = camp.history.until(Long.MAX_VALUE);
+    for (int event = 0; event < creating.size(); event++) {
+      for (Route each : routes.of(creating.type(event))) {
+        Binding created = Binding.of(each, creating, event);
+        if (each.isLevel() && created.contains(binding)) {
+          matches.add(created);
+        }
+      }
+    }
     camp.engine.forEachContaining(
         rule.index(),
         binding,
@@ -165,87 +253,49 @@ final class Lookout {
             matches.add(row.binding());
           }
         });
-    camp.descendants.forEach(
-        hash(binding, 0),
-        number ->
-            routesOf(number).stream()
-                .filter(Route::isLevel)
-                .map(route -> bindingOf(route, number))
-                .filter(created -> created.contains(binding))
-                .forEach(matches::add));
-    if (matches.size() <= MAX_MATCHES) {
-      matches.forEach(visitor);
-    }
+    return matches.size() <= MAX_MATCHES ? matches : Set.of();
   }
 
-  private void askAt(Binding binding, long deadlineNs) {
-    if (deadlineNs < rule.untilNs() && isAhead(deadlineNs)) {
-      ask(binding, null, camp.history, 0, deadlineNs);
-    }
-  }
-
-  /** Rehearses an event's step, or with no route a deadline's. */
-  private void ask(
-      Binding binding, @Nullable Route route, EventBlock block, int event, long timeNs) {
-    if (!gather(binding)) {
-      return;
-    }
-    Trail trail = camp.trail;
-    long cutNs = camp.engine.cutNs(rule.index());
-    camp.history.clear();
-    int last = -1;
-    for (int number : numbers) {
-      boolean isBefore =
-          route == null ? trail.timeNs(number) <= timeNs : trail.compare(number, block, event) < 0;
-      if (number != last && isBefore && trail.timeNs(number) > cutNs) {
-        Trail.show(trail.block(number), Trail.index(number), camp.history);
-      }
-      last = number;
-    }
-    if (route != null) {
-      Trail.show(block, event, camp.history);
-    }
-    Verdict violation =
-        rehearsal.certainViolation(
-            new Rehearsal.Question(binding, camp.history, route, timeNs), overdue);
-    // The engine that holds a binding's first position is the one that reports it.
-    if (violation != null && ((route != null && route.isReader()) || owns(binding))) {
-      camp.sink.accept(violation);
-    }
-  }
-
-  /** Lists in order the events that may be inside a binding. Returns false if they are too many. */
+  /** Gathers the events that may be inside a binding. Returns false if they are too many. */
   private boolean gather(Binding binding) {
-    numbers.clear();
-    for (Map.Entry<Integer, Integer> salt : saltByMask.entrySet()) {
-      if ((salt.getKey() & ~binding.mask()) == 0
-          && !camp.histories.forEach(
-              hash(binding.project(salt.getKey()), salt.getValue()), numbers::add)) {
+    camp.history.clear();
+    for (Lists lists : writers) {
+      if ((lists.mask() & ~binding.mask()) == 0
+          && !camp.history.gather(lists, binding, cutNs(), MAX_HISTORY)) {
         return false;
       }
     }
-    Trail trail = camp.trail;
-    numbers.sort((a, b) -> trail.compare(a, trail.block(b), Trail.index(b)));
-    return numbers.size() <= MAX_HISTORY;
+    return true;
   }
 
-  private boolean owns(Binding binding) {
-    return camp.engine.range().contains(binding.range(camp.engine.program(), rule).first());
+  /** Reports a suspect that fails whatever is overdue, and keeps one that may yet do so. */
+  private void rehearse(Suspect suspect) {
+    Binding binding = suspect.binding();
+    long timeNs = suspect.timeNs();
+    Route route = suspect.route();
+    if (!isAhead(timeNs) || !reports(binding, route) || !gather(binding)) {
+      return;
+    }
+    EventBlock event = suspect.event();
+    EventBlock history =
+        event == null ? camp.history.until(timeNs) : camp.history.endingWith(event, 0);
+    Verdict violation =
+        rehearsal.certainViolation(
+            new Rehearsal.Question(binding, history, route, timeNs), overdue);
+    if (violation != null) {
+      camp.sink.accept(violation);
+    } else if (overdueAt(overdue, timeNs) > 0) {
+      uncertain.add(suspect);
+    }
   }
 
-  private List<Route> routesOf(int number) {
-    int type = camp.trail.block(number).type(Trail.index(number));
-    return Arrays.stream(camp.engine.program().type(type).routes())
-        .filter(route -> route.rule().index() == rule.index())
-        .filter(route -> route.appliesAt(camp.trail.timeNs(number)))
-        .toList();
+  /** The engine that holds a binding's first position reports it, but for a reader's step. */
+  private boolean reports(Binding binding, @Nullable Route route) {
+    return (route != null && route.isReader())
+        || camp.engine.range().contains(binding.range(camp.engine.program(), rule).first());
   }
 
-  private Binding bindingOf(Route route, int number) {
-    return Binding.of(route, camp.trail.block(number), Trail.index(number));
-  }
-
-  private int hash(Binding binding, int salt) {
-    return (int) camp.engine.program().hashKey(binding.keys(), 0, binding.keys().length) + salt;
+  long bytes() {
+    return upcoming.bytes() + uncertain.bytes();
   }
 }

@@ -1,13 +1,9 @@
 package io.slicewatch.engine.scout;
 
-import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,25 +13,32 @@ import java.util.TreeSet;
  */
 final class Prospects {
   private static final int MAX_TIMERS_IN_A_ROW = 3;
+  private static final long MAX_FORESIGHT_NS = 1_000_000_000;
+  private static final int FORESIGHTS_IN_A_TIMER = 8;
 
   private final RuleVersion rule;
   private final BitSet failingTriggers = new BitSet();
   private final BitSet failingTimers = new BitSet();
-  private final List<Set<Long>> delaysByTrigger = new ArrayList<>();
+  private final long[][] sortedDelaysNs;
+  private long foresightNs = MAX_FORESIGHT_NS;
 
   Prospects(RuleVersion rule) {
     this.rule = rule;
     for (int state = 0; state < rule.stateCount(); state++) {
       failingTimers.set(state, fails(rule.timer(state).lines()));
+      if (failingTimers.get(state)) {
+        foresightNs = Math.min(foresightNs, rule.timer(state).durationNs() / FORESIGHTS_IN_A_TIMER);
+      }
     }
-    for (int trigger = 0; trigger < triggerCount(); trigger++) {
+    sortedDelaysNs = new long[rule.rule().triggers().size()][];
+    for (int trigger = 0; trigger < sortedDelaysNs.length; trigger++) {
       Set<Long> delaysNs = new TreeSet<>();
       for (int state = 0; state < rule.stateCount(); state++) {
         Line[] lines = rule.route(trigger).lines(state);
         failingTriggers.set(trigger, failingTriggers.get(trigger) || fails(lines));
         addDelays(lines, 0, MAX_TIMERS_IN_A_ROW, delaysNs);
       }
-      delaysByTrigger.add(delaysNs);
+      sortedDelaysNs[trigger] = delaysNs.stream().mapToLong(Long::longValue).toArray();
     }
   }
 
@@ -52,12 +55,12 @@ final class Prospects {
     }
   }
 
-  int triggerCount() {
-    return rule.rule().triggers().size();
-  }
-
   boolean mayFailOn(int trigger) {
     return failingTriggers.get(trigger);
+  }
+
+  boolean mayTimeOut() {
+    return !failingTimers.isEmpty();
   }
 
   boolean mayTimeOut(int state) {
@@ -65,36 +68,17 @@ final class Prospects {
   }
 
   /** How long after an event the timers that it starts may fail, if their durations are fixed. */
-  Set<Long> delaysNs(int trigger) {
-    return delaysByTrigger.get(trigger);
+  long[] delaysNs(int trigger) {
+    return sortedDelaysNs[trigger];
   }
 
-  /**
-   * Whether some state can fail, and none of these event types leads out of it or may freeze it.
-   */
-  boolean leavesSomethingCertain(Collection<String> overdueTypes) {
-    for (int state = 0; state < rule.stateCount(); state++) {
-      boolean mayFail = failingTimers.get(state);
-      boolean isSteady = true;
-      for (int trigger = 0; trigger < triggerCount(); trigger++) {
-        Line[] lines = rule.route(trigger).lines(state);
-        mayFail |= fails(lines);
-        if (overdueTypes.contains(rule.route(trigger).type().name())) {
-          isSteady &= Arrays.stream(lines).noneMatch(Prospects::unsettles);
-        }
-      }
-      if (mayFail && isSteady) {
-        return true;
-      }
-    }
-    return false;
+  boolean starts(int trigger, long delayNs) {
+    return Arrays.binarySearch(sortedDelaysNs[trigger], delayNs) >= 0;
   }
 
-  private static boolean unsettles(Line line) {
-    return (line.target() != Line.STAY && line.target() != line.state())
-        || (line.readsFields()
-            && line.source().assignments().stream()
-                .anyMatch(set -> Expr.hasArithmetic(set.value())));
+  /** How long before its time a deadline may be looked at, with nearly all its events known. */
+  long foresightNs() {
+    return foresightNs;
   }
 
   private static boolean fails(Line[] lines) {

@@ -12,39 +12,49 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
- * Reports, while a rule waits for an overdue source, the violations that the source cannot change.
- * The engine reaches each of them later, with the same ID.
+ * Reports, while a rule waits for an overdue source and while it catches up, the violations that
+ * nothing still to come can change. The engine reaches each of them later, with the same ID.
  *
  * <p>The scout has no instances of its own. It reads the inbox ahead of the engine and threads the
- * events by binding. When a step could fail, it replays that one binding from the engine's row, and
- * only if that does fail does it reason about what the overdue sources could still send. A copy of
- * the rows would go stale as soon as the source returned and the engine moved. A list of events
- * does not: the returned events join it, and each replay starts from wherever the engine is.
+ * events by binding. When a step could fail, it {@linkplain Replay replays} that one binding from
+ * the engine's row, and only if that does fail does it reason about what the overdue sources could
+ * still send. A step that they could change is asked about again when they return. A copy of the
+ * rows would go stale as soon as a source returned and the engine moved. A list of events does not:
+ * the returned events join it, and each replay starts from wherever the engine is.
  *
  * <p>It only reads the engine, and it may skip anything, so giving up is always safe.
  */
-public final class Scout implements Inbox.Latecomers {
-  /** Waiting this long for a source still leaves an alert inside two seconds, and costs nothing. */
-  public static final long PATIENCE_NS = 1_000_000_000;
+public final class Scout implements Inbox.Latecomers, AutoCloseable {
+  /** Waiting this long leaves an alert well inside two seconds, and makes short pauses free. */
+  public static final long PATIENCE_NS = 700_000_000;
 
   private final Engine engine;
   private final Program program;
   private final VerdictSink sink;
   private final long patienceNs;
+  private final LongPredicate room;
   private final List<Expedition> expeditions = new ArrayList<>();
 
   /** The rules that have had an expedition since the engine was last caught up with them. */
   private final BitSet stalled = new BitSet();
 
-  /** Makes a scout for an engine's present program. It is of no use after that changes. */
-  public Scout(Engine engine, VerdictSink sink, long patienceNs) {
+  private long bytes;
+
+  /**
+   * Makes a scout for an engine's present program. It is of no use after that changes.
+   *
+   * @param room hears of each change in the memory that the scout holds, and tells whether that
+   *     fits. If not, the scout gives up until the engine has caught up
+   */
+  public Scout(Engine engine, VerdictSink sink, long patienceNs, LongPredicate room) {
     this.engine = engine;
     this.program = engine.program();
     this.sink = sink;
     this.patienceNs = patienceNs;
+    this.room = room;
   }
 
   /** Whether this was made for an engine, as it is now. */
@@ -57,40 +67,64 @@ public final class Scout implements Inbox.Latecomers {
    *
    * @param commonNs the time up to which the inbox has all but the overdue sources' events
    * @param overdue the event types with an earlier frontier than that
-   * @param maxBytes past this it gives up until the engine has caught up
    */
-  public boolean advance(Inbox inbox, long commonNs, Map<String, Long> overdue, long maxBytes) {
+  public boolean advance(Inbox inbox, long commonNs, Map<String, Long> overdue) {
     for (int rule = stalled.nextSetBit(0); rule >= 0; rule = stalled.nextSetBit(rule + 1)) {
       stalled.set(rule, engine.cutNs(rule) < commonNs - patienceNs / 2);
     }
-    expeditions.removeIf(expedition -> expedition.leave(rule -> !stalled.get(rule)));
+    for (Expedition expedition : List.copyOf(expeditions)) {
+      if (expedition.leave(rule -> !stalled.get(rule))) {
+        end(expedition);
+      } else if (expedition.isWornOut()) {
+        end(expedition);
+        expeditions.add(new Expedition(engine, expedition.rules(), sink));
+      }
+    }
     setOut(commonNs, overdue);
-    while (!expeditions.isEmpty() && bytes() > maxBytes) {
-      expeditions.removeFirst();
+    while (!fits() && !expeditions.isEmpty()) {
+      end(expeditions.getFirst());
     }
     boolean more = false;
     for (Expedition expedition : expeditions) {
-      more |= expedition.readAhead(inbox, commonNs, overdue, patienceNs);
+      more |= expedition.readAhead(inbox, commonNs, overdue);
     }
     return more;
   }
 
   private void setOut(long commonNs, Map<String, Long> overdue) {
-    Map<Long, List<Integer>> rulesByCut = new TreeMap<>();
+    BitSet rules = new BitSet();
     overdue.forEach((name, frontierNs) -> {
       for (EventType type :
           commonNs - frontierNs > patienceNs ? program.typesNamed(name) : List.<EventType>of()) {
         for (Route route : type.routes()) {
           int rule = route.rule().index();
-          if (!stalled.get(rule) && engine.cutNs(rule) == frontierNs) {
-            stalled.set(rule);
-            rulesByCut.computeIfAbsent(frontierNs, _ -> new ArrayList<>()).add(rule);
+          if (frontierNs < route.untilNs() && engine.cutNs(rule) == frontierNs) {
+            rules.set(rule);
           }
         }
       }
     });
-    rulesByCut.forEach(
-        (cutNs, rules) -> expeditions.add(new Expedition(engine, rules, cutNs, sink)));
+    rules.andNot(stalled);
+    if (!rules.isEmpty()) {
+      stalled.or(rules);
+      expeditions.add(new Expedition(engine, rules, sink));
+    }
+  }
+
+  private void end(Expedition expedition) {
+    expeditions.remove(expedition);
+    expedition.close();
+  }
+
+  private boolean fits() {
+    long before = bytes;
+    bytes = bytes();
+    return (bytes == 0 && before == 0) || room.test(bytes - before);
+  }
+
+  /** Whether some rule is being scouted for. */
+  public boolean isOut() {
+    return !expeditions.isEmpty();
   }
 
   @Override
@@ -112,8 +146,14 @@ public final class Scout implements Inbox.Latecomers {
     expeditions.forEach(expedition -> expedition.apply(notice, stalled));
   }
 
-  /** Returns about how much of the heap is held. */
+  /** Returns about how much memory is held. */
   public long bytes() {
     return expeditions.stream().mapToLong(Expedition::bytes).sum();
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(expeditions).forEach(this::end);
+    fits();
   }
 }

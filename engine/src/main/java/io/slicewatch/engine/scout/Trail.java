@@ -1,109 +1,201 @@
 package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.Sources;
-import io.slicewatch.rules.program.EventType;
-import java.util.ArrayList;
-import java.util.List;
+import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.memory.Slabs;
+import java.util.Arrays;
 
-/** Copies of events, numbered as they were added, in pages of plain arrays. */
-final class Trail {
-  private static final int PAGE_BITS = 10;
-  private static final int PAGE_EVENTS = 1 << PAGE_BITS;
-  private static final int BYTES_CHUNK = 32 << 10;
+/**
+ * Copies of events off the heap, in the order in which they were added. A record starts with a
+ * <em>cell</em> for each list that it is on, so following a list costs one cache miss an event.
+ *
+ * <pre>
+ * cell   the list's cell before (4), and how many more cells the record has (1)
+ * body   time (8), sequence number (8), source (4), type and length (4), fields
+ * </pre>
+ *
+ * A cell is named by its place in all that was ever added. Blocks are freed oldest first.
+ */
+final class Trail implements AutoCloseable {
+  /** The end of a list. */
+  static final int NONE = 0;
 
-  /** What an {@link EventBlock} takes for each event. */
-  private static final int EVENT_BYTES = 45;
+  private static final int MAX_CELLS = Byte.MAX_VALUE;
+  private static final int CELL_BYTES = 5;
+  private static final int SEQUENCE = 8;
+  private static final int SOURCE = 16;
+  private static final int TYPE_AND_LENGTH = 20;
+  private static final int FIELDS = 24;
+  private static final int BLOCK_BITS = Integer.numberOfTrailingZeros(Slabs.BLOCK_BYTES);
+  private static final int IN_BLOCK = Slabs.BLOCK_BYTES - 1;
 
-  private final List<EventBlock> pages = new ArrayList<>();
-  private final Sources sources;
-  private int[] fieldOffsets = {};
-  private byte[] chunk = {};
-  private int used;
-  private int size;
-  private long bytes;
+  /** Leaves room in an {@code int} for the records of any one window. */
+  private static final int WORN_OUT = 3 << 29;
 
-  Trail(Sources sources) {
-    this.sources = sources;
+  private final Slabs slabs = new Slabs();
+
+  /** These four are rings, indexed by the low bits of a block's place. */
+  private int[] blocks = new int[16];
+
+  private long[] addresses = new long[16];
+  private long[] latestNs = new long[16];
+  private int[] ends = new int[16];
+  private int firstBlock = 1;
+  private int nextBlock = 1;
+  private int end = Slabs.BLOCK_BYTES;
+
+  /** Whether an event with fields of this length can be added. */
+  boolean fits(int cells, int length) {
+    return cells <= MAX_CELLS
+        && cells * CELL_BYTES + FIELDS + length <= Slabs.BLOCK_BYTES
+        && end < Integer.MAX_VALUE - 2 * Slabs.BLOCK_BYTES;
   }
 
-  /** Copies an accepted event, and returns its number. */
-  int add(EventBlock from, int event, EventType type) {
-    if (fieldOffsets.length < type.fieldTypes().length) {
-      fieldOffsets = new int[type.fieldTypes().length];
+  /** Whether cells are running out of names, so that it is time for a new trail. */
+  boolean isWornOut() {
+    return end > WORN_OUT;
+  }
+
+  /** Copies an event, and returns its first cell. The caller must {@link #link} them all. */
+  int add(EventBlock from, int event, int length, int cells) {
+    int size = cells * CELL_BYTES + FIELDS + length;
+    if (end + size > nextBlock << BLOCK_BITS) {
+      openBlock();
     }
-    int offset = from.offset(event);
-    int length = type.locateFields(from.bytes(event), offset, false, fieldOffsets) - offset;
-    int traceOffset = from.traceOffset(event);
-    int traceLength = traceOffset < 0 ? 0 : EventBlock.TRACE_ID_BYTES;
-    if (length + traceLength > chunk.length - used) {
-      chunk = new byte[Math.max(BYTES_CHUNK, length + traceLength)];
-      used = 0;
-      bytes += chunk.length;
+    int first = end;
+    int ring = ring(first);
+    end += size;
+    ends[ring] = end;
+    latestNs[ring] = Math.max(latestNs[ring], from.timeNs(event));
+    long body = address(first) + (long) cells * CELL_BYTES;
+    for (long left = cells; left > 0; left--) {
+      Memory.putLong(body - left * CELL_BYTES, (left - 1) << Integer.SIZE);
     }
-    if (size % PAGE_EVENTS == 0) {
-      pages.add(new EventBlock(PAGE_EVENTS));
-      bytes += PAGE_EVENTS * EVENT_BYTES;
+    Memory.putLong(body, from.timeNs(event));
+    Memory.putLong(body + SEQUENCE, from.sequence(event));
+    Memory.putInt(body + SOURCE, from.source(event));
+    Memory.putInt(body + TYPE_AND_LENGTH, from.type(event) << BLOCK_BITS | length);
+    Memory.write(body + FIELDS, from.bytes(event), from.offset(event), length);
+    return first;
+  }
+
+  /** Puts a cell in front of a list, and returns its record's next cell. */
+  int link(int cell, int head) {
+    Memory.putInt(address(cell), head);
+    return cell + CELL_BYTES;
+  }
+
+  private void openBlock() {
+    int size = blocks.length;
+    if (nextBlock - firstBlock == size) {
+      // Each block's new index is its old one, or that plus the old size.
+      blocks = doubled(blocks);
+      ends = doubled(ends);
+      addresses = doubled(addresses);
+      latestNs = doubled(latestNs);
     }
-    EventBlock page = pages.getLast();
-    int copy =
-        page.add(
-            type.index(),
-            from.timeNs(event),
-            from.source(event),
-            from.sequence(event),
-            chunk,
-            used);
-    System.arraycopy(from.bytes(event), offset, chunk, used, length);
-    used += length;
-    if (traceLength > 0) {
-      System.arraycopy(from.bytes(event), traceOffset, chunk, used, traceLength);
-      page.setTraceOffset(copy, used);
-      used += traceLength;
+    end = nextBlock++ << BLOCK_BITS;
+    int ring = ring(end);
+    blocks[ring] = slabs.allocate();
+    addresses[ring] = slabs.address(blocks[ring]);
+    latestNs[ring] = Long.MIN_VALUE;
+  }
+
+  private static int[] doubled(int[] ring) {
+    int[] twice = Arrays.copyOf(ring, 2 * ring.length);
+    System.arraycopy(ring, 0, twice, ring.length, ring.length);
+    return twice;
+  }
+
+  private static long[] doubled(long[] ring) {
+    long[] twice = Arrays.copyOf(ring, 2 * ring.length);
+    System.arraycopy(ring, 0, twice, ring.length, ring.length);
+    return twice;
+  }
+
+  /** Frees the oldest blocks, as far as they hold nothing after a time. */
+  void release(long untilNs) {
+    while (firstBlock < nextBlock - 1 && latestNs[ring(firstCell())] <= untilNs) {
+      slabs.free(blocks[ring(firstCell())]);
+      firstBlock++;
     }
-    return size++;
+    slabs.trim();
   }
 
-  /** The block that holds an event, at {@link #index}. */
-  EventBlock block(int number) {
-    return pages.get(number >>> PAGE_BITS);
+  /** The oldest cell that is still held. Lists end at any before it. */
+  int firstCell() {
+    return firstBlock << BLOCK_BITS;
   }
 
-  static int index(int number) {
-    return number & (PAGE_EVENTS - 1);
+  /** The first cell of the first record that starts at or after a place, or {@link #NONE}. */
+  int recordFrom(int place) {
+    int cell = Math.max(place, firstCell());
+    if (cell < end && cell == ends[ring(cell)]) {
+      cell = (cell | IN_BLOCK) + 1;
+    }
+    return cell < end ? cell : NONE;
   }
 
-  long timeNs(int number) {
-    return block(number).timeNs(index(number));
+  /** The place after a cell's record. */
+  int after(int cell) {
+    long body = body(cell);
+    return cell + (int) (body - address(cell)) + FIELDS + length(body);
   }
 
-  /** Compares an event here with one elsewhere, in the trace's order. */
-  int compare(int number, EventBlock other, int otherEvent) {
-    EventBlock block = block(number);
-    int event = index(number);
-    int order = Long.compare(block.timeNs(event), other.timeNs(otherEvent));
-    order = order != 0 ? order : sources.compare(block.source(event), other.source(otherEvent));
-    return order != 0 ? order : Long.compare(block.sequence(event), other.sequence(otherEvent));
+  int previous(int cell) {
+    return Memory.getInt(address(cell));
   }
 
-  /** Adds a view of an event to a block. */
-  static void show(EventBlock from, int event, EventBlock to) {
-    int added =
-        to.add(
-            from.type(event),
-            from.timeNs(event),
-            from.source(event),
-            from.sequence(event),
-            from.bytes(event),
-            from.offset(event));
-    to.setTraceOffset(added, from.traceOffset(event));
+  /** Reads what is likely to be a cell's whole record, which brings it into the cache. */
+  long touch(int cell) {
+    long address = address(cell);
+    return Memory.getByte(address) + Memory.getByte(Math.min(address + 64, address | IN_BLOCK));
   }
 
-  int size() {
-    return size;
+  /** The address of a cell's event, for the methods that follow. */
+  long body(int cell) {
+    long address = address(cell);
+    return address + CELL_BYTES * (1L + Memory.getByte(address + Integer.BYTES));
+  }
+
+  static long timeNs(long body) {
+    return Memory.getLong(body);
+  }
+
+  static long sequence(long body) {
+    return Memory.getLong(body + SEQUENCE);
+  }
+
+  static int source(long body) {
+    return Memory.getInt(body + SOURCE);
+  }
+
+  static int type(long body) {
+    return Memory.getInt(body + TYPE_AND_LENGTH) >>> BLOCK_BITS;
+  }
+
+  static int length(long body) {
+    return Memory.getInt(body + TYPE_AND_LENGTH) & IN_BLOCK;
+  }
+
+  static void readFields(long body, byte[] into, int offset) {
+    Memory.read(body + FIELDS, into, offset, length(body));
+  }
+
+  private int ring(int cell) {
+    return (cell >>> BLOCK_BITS) & (blocks.length - 1);
+  }
+
+  private long address(int cell) {
+    return addresses[ring(cell)] + (cell & IN_BLOCK);
   }
 
   long bytes() {
-    return bytes;
+    return slabs.heldBytes();
+  }
+
+  @Override
+  public void close() {
+    slabs.close();
   }
 }

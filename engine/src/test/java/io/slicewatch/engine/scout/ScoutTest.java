@@ -10,10 +10,15 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.reference.Finding;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,36 +27,42 @@ class ScoutTest {
   private static final long AT_ONCE = Long.MAX_VALUE;
 
   /** A source of some types, whose events after one time arrive only at another. */
-  private record Stall(List<String> types, long afterNs, long backNs) {}
+  private record Stall(List<String> types, long afterNs, long backNs, Fate fate) {}
+
+  /** What becomes of a stalled source's events. */
+  private enum Fate {
+    ARRIVE,
+    DROPPED,
+    LATE,
+    SILENT,
+    RETIRED
+  }
 
   @Test
   void lookingAheadChangesNoVerdictAndNoId() {
-    int early = RandomCase.seeds(200).map(ScoutTest::runWithStalls).sum();
+    int early = RandomCase.seeds(200).map(seed -> runWithStalls(seed, Fate.ARRIVE)).sum();
 
     assertThat(early).as("violations that came early").isGreaterThan(200);
   }
 
-  private static int runWithStalls(int seed) {
+  @Test
+  void whatWasReportedEarlyIsAViolationAlsoWhenTheStallBecomesAGap() {
+    int early = RandomCase.seeds(200).map(seed -> runWithStalls(seed, Fate.values())).sum();
+
+    assertThat(early).as("violations that came early").isGreaterThan(100);
+  }
+
+  private static int runWithStalls(int seed, Fate... fates) {
     RandomCase given = new RandomCase(seed, 3, 200);
     SplittableRandom random = given.random;
-    List<Stall> stalls = Stream.generate(() -> stall(given)).limit(random.nextInt(1, 5)).toList();
-    Map<Input, Long> arrivals = new HashMap<>();
-    for (Input.Event event : Input.accepted(given.trace)) {
-      long arrivalNs = event.placeNs();
-      for (Stall stall : stalls) {
-        if (stall.types.contains(event.event().type())
-            && stall.afterNs < event.placeNs()
-            && random.nextInt(3) == 0) {
-          arrivalNs = Math.max(arrivalNs, stall.backNs);
-        }
-      }
-      arrivals.put(event, arrivalNs);
-    }
+    List<Stall> stalls =
+        Stream.generate(() -> stall(given, fates)).limit(random.nextInt(1, 5)).toList();
+    Map<Input, Long> arrivals = arrivals(given, stalls);
     PositionRange range = PositionRange.part(random.nextInt(2), 2);
     try (StalledShard shard =
             new StalledShard(given.program, range, given.tickNs * random.nextInt(3));
         StalledShard prompt = new StalledShard(given.program, range, AT_ONCE)) {
-      prompt.deliver(Input.accepted(given.trace));
+      prompt.deliver(List.copyOf(arrivals.keySet()));
       prompt.turn(given.endNs, Map.of(), AT_ONCE);
       for (long nowNs = RandomCase.START_NS - 1;
           nowNs < given.endNs;
@@ -73,11 +84,55 @@ class ScoutTest {
       assertThat(identities(shard.exact))
           .as("seed " + seed + "\n" + given.text)
           .containsAll(identities(shard.early));
+      Set<VerdictId> doubted = shard.idsIfInconclusive(Input.accepted(given.trace));
+      assertThat(shard.exact)
+          .as("seed " + seed + ": steps that were also called inconclusive\n" + given.text)
+          .filteredOn(verdict -> doubted.contains(verdict.id()))
+          .isEmpty();
       return shard.early.size();
     }
   }
 
-  private static Stall stall(RandomCase given) {
+  /** Returns what the lanes come to hold, and when each input arrives. */
+  private static Map<Input, Long> arrivals(RandomCase given, List<Stall> stalls) {
+    Map<Input, Long> arrivals = new LinkedHashMap<>();
+    for (Input.Event event : Input.accepted(given.trace)) {
+      Stall last = null;
+      for (Stall stall : stalls) {
+        if (stall.types.contains(event.event().type())
+            && stall.afterNs < event.placeNs()
+            && given.random.nextInt(3) == 0
+            && stall.backNs > (last == null ? event.placeNs() : last.backNs)) {
+          last = stall;
+        }
+      }
+      if (last == null) {
+        arrivals.put(event, event.placeNs());
+        continue;
+      }
+      switch (last.fate) {
+        case ARRIVE -> arrivals.put(event, last.backNs);
+        case DROPPED -> arrivals.put(event.lost(), last.backNs);
+        case LATE -> arrivals.put(event.lateUntil(last.backNs), last.backNs);
+        case SILENT, RETIRED -> {}
+      }
+    }
+    for (Stall stall : stalls) {
+      if (stall.fate.compareTo(Fate.LATE) >= 0 && stall.backNs > stall.afterNs) {
+        long id = arrivals.size() + 1;
+        Gap gap = new Gap(id, "slow", stall.types, stall.afterNs + 1, Gap.Reason.SILENT);
+        arrivals.put(new Input.Notice(new GapNotice.Opened(gap.fromNs(), gap)), stall.backNs);
+        if (stall.fate != Fate.SILENT) {
+          long endNs = stall.backNs;
+          boolean known = stall.fate == Fate.LATE;
+          arrivals.put(new Input.Notice(new GapNotice.Ended(endNs, id, endNs, known)), endNs);
+        }
+      }
+    }
+    return arrivals;
+  }
+
+  private static Stall stall(RandomCase given, Fate[] fates) {
     List<String> types = List.copyOf(given.rules.events().keySet());
     long afterNs = given.someTimeNs();
     return new Stall(
@@ -88,7 +143,8 @@ class ScoutTest {
             .mapToObj(types::get)
             .toList(),
         afterNs,
-        afterNs + given.tickNs * given.random.nextInt(40));
+        afterNs + given.tickNs * given.random.nextInt(40),
+        fates[fates.length == 1 ? 0 : given.random.nextInt(fates.length)]);
   }
 
   private static Map<String, Long> overdue(List<Stall> stalls, long nowNs) {
@@ -125,6 +181,22 @@ class ScoutTest {
           .allMatch(json -> json.contains("\"evidence\":[{"));
       assertThat(identities(shard.exact)).containsAll(identities(shard.early));
       assertThat(shard.scout.bytes()).isZero();
+      assertThat(shard.lentBytes).isZero();
+    }
+  }
+
+  @Test
+  void whatTheSourceCouldHaveChangedIsReportedWhenItReturnsAndTheEngineIsStillBehind() {
+    try (StalledShard shard = stalledBy("capture", "release")) {
+      shard.deliver(new Tallyfin(100).release(30, "stuck").inputs());
+      shard.turn(at(41), Map.of(), SECOND);
+
+      assertThat(Tallyfin.summaries(shard.exact)).hasSize(1);
+      assertThat(Tallyfin.summaries(shard.early))
+          .containsExactlyInAnyOrder(
+              "capture_within_hold greedy 23 captured more than was held",
+              "hold_settled_once twice 25 released after capture",
+              "hold_settled_once forgotten 31 neither captured nor released");
     }
   }
 

@@ -1,19 +1,29 @@
 package io.slicewatch.engine.scout;
 
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.Verdict.Kind;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 
 /** An inbox, an engine and a scout, run as a shard runs them. */
 final class StalledShard implements AutoCloseable {
@@ -27,6 +37,7 @@ final class StalledShard implements AutoCloseable {
   private final Router router;
   private final SourceNames names = new SourceNames();
   private final List<String> sources = new ArrayList<>();
+  long lentBytes;
   private long offset;
 
   StalledShard(Program program, PositionRange range, long patienceNs) {
@@ -35,7 +46,8 @@ final class StalledShard implements AutoCloseable {
     this.engine = Engine.create(program, range, table, exact::add);
     this.inbox = new Inbox(program, table, null);
     this.router = new Router(program, List.of(range), names);
-    this.scout = new Scout(engine, early::add, patienceNs);
+    this.scout =
+        new Scout(engine, early::add, patienceNs, change -> (lentBytes += change) <= maxBytes);
     inbox.setLatecomers(scout);
   }
 
@@ -88,13 +100,38 @@ final class StalledShard implements AutoCloseable {
         });
     boolean more = true;
     while (more) {
-      more = scout.advance(inbox, commonNs, overdue, maxBytes);
+      more = scout.advance(inbox, commonNs, overdue);
     }
     inbox.release(engine::cutNs, Long.MAX_VALUE);
   }
 
+  /** Returns the IDs that the steps reported early would have had as inconclusive verdicts. */
+  Set<VerdictId> idsIfInconclusive(List<Input.Event> events) {
+    Set<VerdictId> ids = new HashSet<>();
+    for (Verdict verdict : early) {
+      RuleVersion rule = program.rulesNamed(verdict.rule().name()).getFirst();
+      Binding binding = Binding.of(rule, verdict.binding());
+      List<Function<Kind, VerdictId>> steps = new ArrayList<>();
+      steps.add(kind -> Verdicts.id(kind, binding, rule, verdict.timeNs()));
+      for (Input.Event event : events) {
+        if (event.placeNs() == verdict.timeNs()) {
+          EventBlock block = new EventBlock(1);
+          int source = engine.sources().intern(event.event().source(), 0);
+          block.add(0, event.placeNs(), source, event.sequence(), new byte[0], 0);
+          for (Route route : rule.routes()) {
+            steps.add(kind -> Verdicts.id(kind, binding, route, engine.sources(), block, 0));
+          }
+        }
+      }
+      steps.removeIf(step -> !step.apply(Kind.VIOLATION).equals(verdict.id()));
+      ids.add(steps.getFirst().apply(Kind.INCONCLUSIVE));
+    }
+    return ids;
+  }
+
   @Override
   public void close() {
+    scout.close();
     engine.close();
   }
 }
