@@ -3,6 +3,7 @@ package io.slicewatch.engine;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.rules.program.Route;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where reasoning about gaps joins the engine. Rows follow accepted events only, and never change
@@ -10,23 +11,19 @@ import io.slicewatch.rules.program.Route;
  * They may read {@link Instances} at any of these calls.
  */
 public interface GapHooks {
-  /** Nothing of the rule needs to be seen, and its verdicts go straight to the sink. */
-  int IDLE = 0;
-
-  /** The hooks want the rule's events, verdicts and advances. */
-  int EVENTS = 1;
-
-  /** They also want every timer. */
-  int TIMERS = 2;
+  /**
+   * The engine asks this when it first meets a rule, after a restore or a change of program, and
+   * after each call here about that rule.
+   */
+  Interest interest(int rule);
 
   /**
-   * Returns {@link #IDLE}, {@link #EVENTS} or {@link #TIMERS}. The engine asks when it first meets
-   * a rule, after a restore or a change of program, and after each call here about that rule.
+   * A lost or late event touches the engine's range. Earlier timers have fired.
+   *
+   * @return null, or all of the event's fields with stand-ins for those that are not known. The
+   *     engine then applies it with these like an accepted event, but reports nothing
    */
-  int interest(int rule);
-
-  /** A lost or late event touches the engine's range. Earlier timers have fired. */
-  void lost(Route route, EventBlock block, int event);
+  byte @Nullable [] lost(Route route, EventBlock block, int event);
 
   /** Hears of a notice in any order and any number of times, for rules that are yet to come. */
   void foresee(GapNotice notice);
@@ -36,6 +33,14 @@ public interface GapHooks {
 
   /** An event that touches the engine's range is about to be applied. Earlier timers have fired. */
   void beforeEvent(Route route, EventBlock block, int event);
+
+  /**
+   * An event at a level has left no trace in its own binding's row: there is none, or it took no
+   * line that sets or enters a state. Any verdict has been raised, and the row is still as it was.
+   *
+   * @param ends whether the row is about to end
+   */
+  void untraced(Route route, EventBlock block, int event, boolean ends);
 
   /** An instance's timer is about to fire. Timers fire in order of deadline. */
   void beforeTimer(Instance instance);

@@ -23,7 +23,29 @@ public record Instance(
     List<String> texts,
     long deadlineNs,
     boolean overflowed,
-    List<Evidence> evidence) {
+    List<Evidence> evidence,
+    Story story) {
+
+  /**
+   * The steps that the row remembers. A time is {@link #NO_TIME} if there was no such step.
+   *
+   * @param openedState the state after the step that made the instance
+   * @param enteredTrigger of the last step with an arrow, or {@link #TIMER}
+   * @param enteredFrom the state before that step
+   * @param changedTrigger of the last step since then that only set variables
+   */
+  public record Story(
+      long openedNs,
+      int openedTrigger,
+      int openedState,
+      long enteredNs,
+      int enteredTrigger,
+      int enteredFrom,
+      long changedNs,
+      int changedTrigger) {
+    public static final long NO_TIME = Long.MIN_VALUE;
+    public static final int TIMER = -1;
+  }
 
   public String stateName() {
     return rule.stateName(state);

@@ -7,6 +7,7 @@ import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
@@ -16,6 +17,7 @@ import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
@@ -73,10 +75,21 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public int interest(int rule) {
+  public Interest interest(int rule) {
     Tracker tracker = trackers.get(rule);
-    return !hasStarted(rule) ? EVENTS : tracker == null ? IDLE : tracker.interest();
+    if (hasStarted(rule) && (tracker == null || tracker.isIdle())) {
+      return Interest.IDLE;
+    }
+    RuleVersion version = engine.program().rule(rule);
+    boolean[] events = new boolean[version.rule().triggers().size()];
+    boolean[] timers = new boolean[version.stateCount()];
+    Arrays.fill(events, true);
+    Arrays.fill(timers, tracker != null);
+    return new Interest(events, new boolean[0][], timers);
   }
+
+  @Override
+  public void untraced(Route route, EventBlock block, int event, boolean ends) {}
 
   @Override
   public void foresee(GapNotice notice) {
@@ -91,13 +104,13 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void lost(Route route, EventBlock block, int event) {
+  public byte @Nullable [] lost(Route route, EventBlock block, int event) {
     Occasion.Event dropped = new Occasion.Event(route, engine.sources(), block, event);
     RuleVersion rule = route.rule();
     start(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
     if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
-      return;
+      return null;
     }
     Tracker tracker = tracker(rule);
     if (drop.gap().reason() == Gap.Reason.LATE) {
@@ -112,6 +125,7 @@ public final class Doubts implements GapHooks {
       Stretch second = Drops.wholeSecond(drop, List.of());
       tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }
+    return null;
   }
 
   @Override

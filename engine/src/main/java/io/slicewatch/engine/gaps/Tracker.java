@@ -3,7 +3,6 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.Verdict;
@@ -53,13 +52,11 @@ final class Tracker {
     }
   }
 
-  int interest() {
-    if (presumption.isExact()) {
-      return cases.table.size() == 0 && cases.abandoned.isEmpty() && !judge.isWaiting()
-          ? GapHooks.IDLE
-          : GapHooks.EVENTS;
-    }
-    return presumption.staysBlind() ? GapHooks.EVENTS : GapHooks.TIMERS;
+  boolean isIdle() {
+    return presumption.isExact()
+        && cases.table.size() == 0
+        && cases.abandoned.isEmpty()
+        && !judge.isWaiting();
   }
 
   void advanced(long timeNs) {

@@ -127,7 +127,21 @@ final class Inspector {
         texts,
         row.deadlineNs,
         row.overflowed,
-        evidence(table, row));
+        evidence(table, row),
+        story(row));
+  }
+
+  private static Instance.Story story(Row row) {
+    boolean byTimer = Cause.source(row.enteredCause) == Cause.TIMER;
+    return new Instance.Story(
+        row.openedNs,
+        Cause.trigger(row.openedCause),
+        Cause.state(row.openedCause),
+        row.enteredNs,
+        byTimer ? Instance.Story.TIMER : Cause.trigger(row.enteredCause),
+        Cause.state(row.enteredCause),
+        row.changedNs,
+        Cause.trigger(row.changedCause));
   }
 
   /** Returns the steps that a row remembers, oldest first, in a list that the caller may add to. */

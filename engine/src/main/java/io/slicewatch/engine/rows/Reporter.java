@@ -3,7 +3,6 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
-import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
@@ -42,8 +41,16 @@ final class Reporter {
     event = currentEvent;
   }
 
-  boolean watchesTimers(RuleRun run) {
-    return watchers.interest(run.index) == GapHooks.TIMERS;
+  boolean watchesTimer(RuleRun run, int state) {
+    return watchers.interest(run.index).inTimer(state);
+  }
+
+  /** See {@link io.slicewatch.engine.GapHooks#untraced}. */
+  void untraced(RuleRun run, Route route, int state, boolean ends) {
+    if (watchers.interest(run.index).inUntraced(route.trigger(), state)) {
+      watchers.hooks.untraced(route, block, event, ends);
+      watchers.ask(run.index);
+    }
   }
 
   void beforeTimer(Table table, int ref) {
@@ -74,7 +81,7 @@ final class Reporter {
     RuleVersion rule = table.run.rule;
     boolean owned =
         (route != null && route.isReader()) || engine.range().contains(table.firstPosition(keys));
-    boolean watched = watchers.interest(rule.index()) != GapHooks.IDLE;
+    boolean watched = !watchers.interest(rule.index()).isIdle();
     if (!owned && !watched) {
       return;
     }

@@ -66,6 +66,7 @@ public final class RowEngine implements Engine {
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
     this.watchers = new Watchers(new Doubts(this, range, sink));
+    store.doubtBytes = watchers.hooks::bytes;
     this.stepper = new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller);
     this.timers = new Timers(store, stepper, spiller);
     this.matched = new MatchedBlock(this, store.prefetch);
@@ -104,7 +105,7 @@ public final class RowEngine implements Engine {
       throw new IllegalArgumentException("an event is not after the cut of " + run.rule);
     }
     run.matches++;
-    boolean watched = block.flags(event) != 0 || watchers.interest(run.index) != GapHooks.IDLE;
+    boolean watched = block.flags(event) != 0 || !watchers.interest(run.index).isIdle();
     long fireBeforeNs = plan.touchesOneRow && !watched ? block.timeNs(0) : timeNs;
     if (run.timers.firstDueNs() < fireBeforeNs) {
       timers.fire(run, fireBeforeNs - 1);
@@ -122,10 +123,13 @@ public final class RowEngine implements Engine {
   private boolean tellHooks(EventBlock block, int event, Route route) {
     int rule = route.rule().index();
     if (block.flags(event) != 0) {
-      watchers.tell(rule, hooks -> hooks.lost(route, block, event));
-      return false;
-    }
-    if (watchers.interest(rule) != GapHooks.IDLE) {
+      byte[] standIn = watchers.hooks.lost(route, block, event);
+      watchers.ask(rule);
+      if (standIn == null) {
+        return false;
+      }
+      stepper.standIn(route, block, event, standIn);
+    } else if (watchers.interest(rule).inEvent(route.trigger())) {
       watchers.tell(rule, hooks -> hooks.beforeEvent(route, block, event));
     }
     return true;
@@ -153,7 +157,7 @@ public final class RowEngine implements Engine {
           int index = rule;
           fireTimers(rule, timeNs);
           cutsNs[rule] = timeNs;
-          if (watchers.interest(rule) != GapHooks.IDLE) {
+          if (!watchers.interest(rule).isIdle()) {
             watchers.tell(rule, hooks -> hooks.advanced(index, timeNs));
           }
         }
@@ -263,7 +267,7 @@ public final class RowEngine implements Engine {
 
   @Override
   public long bytes() {
-    return store.slabs.heldBytes() + store.otherBytes() + watchers.hooks.bytes();
+    return store.slabs.heldBytes() + store.otherBytes();
   }
 
   @Override

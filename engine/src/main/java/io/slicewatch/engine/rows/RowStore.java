@@ -7,6 +7,7 @@ import io.slicewatch.engine.memory.Slabs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ final class RowStore implements AutoCloseable {
 
   /** What families and groups take on the heap. */
   long kinBytes;
+
+  /** What reasoning about gaps takes, which counts against the same budget. */
+  LongSupplier doubtBytes = () -> 0;
 
   private @Nullable RowPage[] byId = new RowPage[8];
   private int pageObjects;
@@ -138,7 +142,10 @@ final class RowStore implements AutoCloseable {
 
   /** Returns the memory that is not in slabs. */
   long otherBytes() {
-    return pages.otherBytes() + (long) pageObjects * RowPage.HEAP_BYTES + kinBytes;
+    return pages.otherBytes()
+        + (long) pageObjects * RowPage.HEAP_BYTES
+        + kinBytes
+        + doubtBytes.getAsLong();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.slicewatch.engine.rows;
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Glimpse;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
@@ -34,6 +35,9 @@ final class Stepper {
   /** The event of the current block that the frame holds, for all of its routes. */
   private int framedEvent = -1;
 
+  /** Whether that event was lost, so that its steps report nothing. */
+  private boolean isStandIn;
+
   private long timeNs;
   private long cause;
 
@@ -53,6 +57,7 @@ final class Stepper {
     cause = Cause.of(block.source(event), route.trigger(), 0);
     if (event != framedEvent) {
       framedEvent = event;
+      isStandIn = false;
       frame.event(route.type(), block.bytes(event), block.offset(event), timeNs);
       reporter.setEvent(block, event);
     }
@@ -60,7 +65,9 @@ final class Stepper {
       Table table = plan.run.tables[route.level()];
       int ref = findLive(table, keys);
       if (ref == NONE) {
-        stepCopy(table, keys, route);
+        if (!stepCopy(table, keys, route)) {
+          reporter.untraced(plan.run, route, Glimpse.ABSENT, false);
+        }
       } else if (plan.touchesOneRow && table.layout.deadlineNs(store.address(ref)) < timeNs) {
         return false;
       } else {
@@ -71,6 +78,14 @@ final class Stepper {
       stepKin(kin, keys, route);
     }
     return true;
+  }
+
+  /** Gives a lost event fields, just before it is applied. */
+  void standIn(Route route, EventBlock block, int event, byte[] fields) {
+    framedEvent = event;
+    isStandIn = true;
+    frame.event(route.type(), fields, 0, block.timeNs(event));
+    reporter.setEvent(block, event);
   }
 
   /** Call before the first event of a block. */
@@ -90,7 +105,8 @@ final class Stepper {
     RuleRun run = kin.table.run;
     startTimer(group.dueNs);
     Line[] lines = run.rule.timer(group.slot).lines();
-    Line line = treatAllAlike(lines) && !reporter.watchesTimers(run) ? frame.step(lines) : null;
+    Line line =
+        treatAllAlike(lines) && !reporter.watchesTimer(run, group.slot) ? frame.step(lines) : null;
     if (line != null && !line.fails()) {
       kin.groups.withdraw(group);
       kin.groups.move(group, line.target(), frame.deadlineNs(), timeNs, cause);
@@ -104,6 +120,7 @@ final class Stepper {
     timeNs = deadlineNs;
     cause = Cause.of(Cause.TIMER, 0, 0);
     frame.timer(deadlineNs);
+    isStandIn = false;
     framedEvent = -1;
   }
 
@@ -125,15 +142,18 @@ final class Stepper {
       return;
     }
     Line[] lines = route == null ? table.run.rule.timer(state).lines() : route.lines(state);
-    if (lines.length == 0) {
-      return;
-    }
-    if (route == null && reporter.watchesTimers(table.run)) {
+    if (route == null && reporter.watchesTimer(table.run, state)) {
       reporter.beforeTimer(table, ref);
     }
-    table.layout.readVariables(address, frame);
-    Line line = frame.step(lines);
-    if (line == null && !frame.overflowed()) {
+    Line line = null;
+    if (lines.length > 0) {
+      table.layout.readVariables(address, frame);
+      line = frame.step(lines);
+    }
+    if (lines.length == 0 || (line == null && !frame.overflowed())) {
+      if (given != null && route != null) {
+        reporter.untraced(table.run, route, state, false);
+      }
       return;
     }
     BoundKeys keys = given != null ? given : rowKeys;
@@ -149,20 +169,28 @@ final class Stepper {
     }
     if (line == null || line.keepsCopy()) {
       table.update(ref, address, keys, row, frame);
-    } else if (line.target() == Line.DONE) {
+      return;
+    }
+    if (given != null && route != null) {
+      reporter.untraced(table.run, route, state, line.target() == Line.DONE);
+    }
+    if (line.target() == Line.DONE) {
       table.remove(ref, address, keys);
     }
   }
 
-  /** Steps a copy of the largest instance inside a binding that has none, or a fresh one. */
-  private void stepCopy(Table table, BoundKeys keys, Route route) {
+  /**
+   * Steps a copy of the largest instance inside a binding that has none, or a fresh one, and tells
+   * whether the copy is kept.
+   */
+  private boolean stepCopy(Table table, BoundKeys keys, Route route) {
     if (!loadOriginal(table, keys) || route.lines(row.state).length == 0) {
-      return;
+      return false;
     }
     Line line = frame.step(route.lines(row.state));
     if (line == null) {
       if (!frame.overflowed()) {
-        return;
+        return false;
       }
       loadOriginal(table, keys);
     }
@@ -172,7 +200,9 @@ final class Stepper {
       row.openedNs = timeNs;
       row.openedCause = Cause.in(cause, row.state);
       table.insert(keys, row, frame);
+      return true;
     }
+    return false;
   }
 
   /** Loads what a copy starts as, and tells whether it may take a step. */
@@ -196,12 +226,14 @@ final class Stepper {
   /** Reports what the step calls for, and applies it to the row. A null line is an overflow. */
   private void conclude(Table table, BoundKeys keys, @Nullable Route route, @Nullable Line line) {
     if (line == null) {
-      reporter.overflow(table, keys, row, route, timeNs);
+      if (!isStandIn) {
+        reporter.overflow(table, keys, row, route, timeNs);
+      }
       row.overflowed = true;
       row.deadlineNs = Timer.NEVER;
       return;
     }
-    if (line.fails()) {
+    if (line.fails() && !isStandIn) {
       reporter.violation(table, keys, row, route, timeNs, line.target(), frame.message());
     }
     if (line.target() >= 0) {

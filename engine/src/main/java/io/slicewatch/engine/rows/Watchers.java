@@ -1,15 +1,14 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.GapHooks;
-import java.util.Arrays;
+import io.slicewatch.engine.Interest;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers which rules the gap hooks want to see, so that the others pay one array read. */
 final class Watchers {
-  private static final byte NOT_ASKED = -1;
-
   final GapHooks hooks;
-  private byte[] interests = {};
+  private @Nullable Interest[] interests = {};
 
   Watchers(GapHooks hooks) {
     this.hooks = hooks;
@@ -17,21 +16,25 @@ final class Watchers {
 
   /** Forgets every answer. */
   void reset(int rules) {
-    interests = new byte[rules];
-    Arrays.fill(interests, NOT_ASKED);
+    interests = new Interest[rules];
   }
 
   /** See {@link GapHooks#interest}. */
-  int interest(int rule) {
-    if (interests[rule] == NOT_ASKED) {
-      interests[rule] = (byte) hooks.interest(rule);
-    }
-    return interests[rule];
+  Interest interest(int rule) {
+    Interest interest = interests[rule];
+    return interest != null ? interest : ask(rule);
   }
 
   /** Makes a call about a rule, after which the hooks may want something else. */
   void tell(int rule, Consumer<GapHooks> call) {
     call.accept(hooks);
-    interests[rule] = NOT_ASKED;
+    ask(rule);
+  }
+
+  /** Call this after any other call about a rule. */
+  Interest ask(int rule) {
+    Interest interest = hooks.interest(rule);
+    interests[rule] = interest;
+    return interest;
   }
 }

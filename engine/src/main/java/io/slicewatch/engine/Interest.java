@@ -1,0 +1,33 @@
+package io.slicewatch.engine;
+
+/**
+ * Which of one rule's steps the {@link GapHooks} want to see. Unless this is {@link #IDLE}, they
+ * also get the rule's verdicts and advances, and its timers fire before any later event. Nobody
+ * changes the arrays.
+ *
+ * @param events by trigger, for {@link GapHooks#beforeEvent}
+ * @param untraced by trigger and then by state plus one, for {@link GapHooks#untraced}
+ * @param timers by state, for {@link GapHooks#beforeTimer}
+ */
+public record Interest(boolean[] events, boolean[][] untraced, boolean[] timers) {
+  /** Nothing of the rule needs to be seen, and its verdicts go straight to the sink. */
+  public static final Interest IDLE =
+      new Interest(new boolean[0], new boolean[0][], new boolean[0]);
+
+  public boolean isIdle() {
+    return events.length == 0;
+  }
+
+  public boolean inEvent(int trigger) {
+    return trigger < events.length && events[trigger];
+  }
+
+  /** The state is that of the binding's own instance, or {@link Glimpse#ABSENT}. */
+  public boolean inUntraced(int trigger, int state) {
+    return trigger < untraced.length && untraced[trigger][state + 1];
+  }
+
+  public boolean inTimer(int state) {
+    return state < timers.length && timers[state];
+  }
+}
