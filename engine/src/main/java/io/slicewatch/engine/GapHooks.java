@@ -38,19 +38,28 @@ public interface GapHooks {
    * An event at a level has left no trace in its own binding's row: there is none, or it took no
    * line that sets or enters a state. Any verdict has been raised, and the row is still as it was.
    *
+   * @param state the row's, or {@link Glimpse#ABSENT}
    * @param ends whether the row is about to end
    */
-  void untraced(Route route, EventBlock block, int event, boolean ends);
+  void untraced(Route route, EventBlock block, int event, int state, boolean ends);
 
   /** An instance's timer is about to fire. Timers fire in order of deadline. */
   void beforeTimer(Instance instance);
 
   /**
-   * Takes a verdict in place of the sink.
+   * Takes a verdict in place of the sink, while the row is still as it was before the step.
    *
+   * @param route that of the event in the block, or null for a deadline
    * @param owned whether this engine is the one that reports for the binding
    */
-  void raised(int rule, Binding binding, Verdict verdict, boolean owned);
+  void raised(
+      int rule,
+      Binding binding,
+      Verdict verdict,
+      boolean owned,
+      @Nullable Route route,
+      EventBlock block,
+      int event);
 
   /** The rule's cut has moved to this time. Its timers have fired. */
   void advanced(int rule, long timeNs);
@@ -72,6 +81,9 @@ public interface GapHooks {
 
   /** Returns about how much of the heap is held. */
   long bytes();
+
+  /** Frees what is held. */
+  void close();
 
   /** Sets how much of the heap may be held. With less, more verdicts are inconclusive. */
   void setMaxBytes(long bytes);

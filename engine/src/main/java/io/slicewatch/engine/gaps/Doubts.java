@@ -89,7 +89,10 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void untraced(Route route, EventBlock block, int event, boolean ends) {}
+  public void untraced(Route route, EventBlock block, int event, int state, boolean ends) {}
+
+  @Override
+  public void close() {}
 
   @Override
   public void foresee(GapNotice notice) {
@@ -204,7 +207,14 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void raised(int rule, Binding binding, Verdict verdict, boolean owned) {
+  public void raised(
+      int rule,
+      Binding binding,
+      Verdict verdict,
+      boolean owned,
+      @Nullable Route route,
+      EventBlock block,
+      int event) {
     Tracker tracker = find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(binding, verdict, owned);

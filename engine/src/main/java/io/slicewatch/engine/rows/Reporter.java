@@ -48,7 +48,7 @@ final class Reporter {
   /** See {@link io.slicewatch.engine.GapHooks#untraced}. */
   void untraced(RuleRun run, Route route, int state, boolean ends) {
     if (watchers.interest(run.index).inUntraced(route.trigger(), state)) {
-      watchers.hooks.untraced(route, block, event, ends);
+      watchers.hooks.untraced(route, block, event, state, ends);
       watchers.ask(run.index);
     }
   }
@@ -109,7 +109,9 @@ final class Reporter {
             outcome.kind() == Verdict.Kind.VIOLATION ? "" : OVERFLOW_REASON,
             List.of());
     if (watched) {
-      watchers.tell(rule.index(), hooks -> hooks.raised(rule.index(), binding, verdict, owned));
+      watchers.tell(
+          rule.index(),
+          hooks -> hooks.raised(rule.index(), binding, verdict, owned, route, block, event));
     } else {
       sink.accept(verdict);
     }

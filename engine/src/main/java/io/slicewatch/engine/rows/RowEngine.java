@@ -359,6 +359,7 @@ public final class RowEngine implements Engine {
       open = false;
       spiller.leave();
       store.close();
+      watchers.hooks.close();
     }
   }
 
