@@ -42,7 +42,7 @@ final class Home {
     this.range = rangeOf(copy);
     this.inputSources = services.sources().join(copy.id());
     this.sources = inputSources.sources();
-    this.publisher = new VerdictPublisher(context, map);
+    this.publisher = new VerdictPublisher(context);
   }
 
   static PositionRange rangeOf(ShardCopy copy) {
