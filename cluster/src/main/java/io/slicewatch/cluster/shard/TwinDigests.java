@@ -23,10 +23,9 @@ final class TwinDigests {
   private static final int KEPT = 64;
 
   /** The digests of the rules that have stopped at one time so far. */
-  private record Sum(long digest, int rules) {
-    Sum plus(Sum other) {
-      return new Sum(digest + other.digest, rules + other.rules);
-    }
+  private static final class Sum {
+    final BitSet rules = new BitSet();
+    long digest;
   }
 
   private record Heard(long copy, Digest digest) {}
@@ -52,19 +51,20 @@ final class TwinDigests {
     if (cutNs % PERIOD_NS != 0) {
       return;
     }
+    Sum sum = partial.computeIfAbsent(cutNs, _ -> new Sum());
     int running = 0;
     for (RuleVersion rule : engine.program().rules()) {
       // A twin that has not yet heard of a later rule must get the same sum.
       if (rule.fromNs() <= cutNs) {
         running++;
-        if (rules.get(rule.index())) {
-          long digest = engine.digest(rule.index()) * (2L * rule.index() + 1);
-          partial.merge(cutNs, new Sum(digest, 1), Sum::plus);
+        // A copy that has loaded its state again passes the same times again.
+        if (rules.get(rule.index()) && !sum.rules.get(rule.index())) {
+          sum.rules.set(rule.index());
+          sum.digest += engine.digest(rule.index()) * (2L * rule.index() + 1);
         }
       }
     }
-    Sum sum = partial.get(cutNs);
-    if (sum != null && sum.rules == running) {
+    if (running > 0 && sum.rules.cardinality() == running) {
       partial.headMap(cutNs, true).clear();
       completed(new Digest(cutNs, sum.digest));
     }
