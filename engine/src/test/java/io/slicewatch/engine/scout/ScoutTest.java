@@ -119,7 +119,7 @@ class ScoutTest {
     }
     for (Stall stall : stalls) {
       if (stall.fate.compareTo(Fate.LATE) >= 0 && stall.backNs > stall.afterNs) {
-        long id = arrivals.size() + 1;
+        long id = arrivals.size() + 1L;
         Gap gap = new Gap(id, "slow", stall.types, stall.afterNs + 1, Gap.Reason.SILENT);
         arrivals.put(new Input.Notice(new GapNotice.Opened(gap.fromNs(), gap)), stall.backNs);
         if (stall.fate != Fate.SILENT) {
