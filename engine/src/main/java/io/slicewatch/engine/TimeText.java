@@ -34,7 +34,7 @@ final class TimeText {
     text[start + digits] = (byte) then;
     for (int at = start + digits - 1; at >= start; at--) {
       // A tenth, by multiplying, which the quick compiler of the commands does not do by itself.
-      int rest = (int) (number * 0xCCCC_CCCDL >>> 35);
+      int rest = (int) ((number * 0xCCCC_CCCDL) >>> 35);
       text[at] = (byte) ('0' + number - 10 * rest);
       number = rest;
     }
