@@ -149,7 +149,8 @@ final class Trail implements AutoCloseable {
   /** Reads what is likely to be a cell's whole record, which brings it into the cache. */
   long touch(int cell) {
     long address = address(cell);
-    return Memory.getByte(address) + Memory.getByte(Math.min(address + 64, address | IN_BLOCK));
+    return (long) Memory.getByte(address)
+        + Memory.getByte(Math.min(address + 64, address | IN_BLOCK));
   }
 
   /** The address of a cell's event, for the methods that follow. */
