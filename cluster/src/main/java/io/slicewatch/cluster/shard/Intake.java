@@ -35,6 +35,7 @@ final class Intake {
   private Program program;
   private int change;
   private long shareBytes;
+  private double windowSeconds;
   private long events;
   private long entryBytes;
   private long followedNs;
@@ -129,6 +130,8 @@ final class Intake {
     inbox.release(cutNs, maxBytes);
     boolean crowded = inbox.memoryBytes() + inbox.spilledBytes() > maxBytes / 2;
     long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;
+    // A larger window brings more recent bytes, so all the lanes' windows need one bound.
+    windowSeconds = Math.min(2, (double) mostBusyBytes() / (double) Math.max(1, recentBytes()));
     boolean urgent = false;
     for (LaneInput lane : lanes.values()) {
       lane.worked(progressNs, waitNs, spill.unwrittenBytes() <= maxBytes, windowBytes(lane));
@@ -141,11 +144,15 @@ final class Intake {
 
   /** A busy copy gets more than its share: a second of its input, which is what it must hold. */
   long busyBytes() {
+    return Math.min(recentBytes(), mostBusyBytes());
+  }
+
+  private long recentBytes() {
     long bytes = 0;
     for (LaneInput lane : lanes.values()) {
       bytes += lane.recent.get();
     }
-    return Math.min(bytes, mostBusyBytes());
+    return bytes;
   }
 
   private long mostBusyBytes() {
@@ -156,7 +163,7 @@ final class Intake {
    * A window that closes makes the feed route the same entries again, so it covers a long pause.
    */
   private long windowBytes(LaneInput lane) {
-    long busyBytes = Math.min(2 * lane.recent.get(), mostBusyBytes() / 2);
+    long busyBytes = (long) (windowSeconds * (double) lane.recent.get());
     return Math.clamp(shareBytes / lanes.size() + busyBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 
