@@ -139,7 +139,7 @@ public final class VerdictBatch {
     LONG.set(to.array(), at, verdict.id().high());
     LONG.set(to.array(), at + 8, verdict.id().low());
     LONG.set(to.array(), at + 16, verdict.timeNs());
-    INT.set(to.array(), at + WORD_OFFSET, flags | place << PLACE_SHIFT | length);
+    INT.set(to.array(), at + WORD_OFFSET, flags | (place << PLACE_SHIFT) | length);
     to.writeRaw(body, 0, length);
   }
 
@@ -175,7 +175,7 @@ public final class VerdictBatch {
   }
 
   private int place() {
-    return word >>> PLACE_SHIFT & PLACES - 1;
+    return (word >>> PLACE_SHIFT) & (PLACES - 1);
   }
 
   private int wordAt(int record) {
@@ -183,6 +183,6 @@ public final class VerdictBatch {
   }
 
   private static int lengthIn(int word) {
-    return word & (1 << PLACE_SHIFT) - 1;
+    return word & ((1 << PLACE_SHIFT) - 1);
   }
 }
