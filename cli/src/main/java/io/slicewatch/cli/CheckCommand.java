@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DateTimeException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Timer;
@@ -56,7 +57,35 @@ final class CheckCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print verdicts only, one line of JSON each.")
   boolean json;
 
-  @Mixin TraceFileOptions reading;
+  @Mixin TraceFileOptions reading = new TraceFileOptions();
+
+  /**
+   * Reads the usual command line without picocli, which takes longer to start than a small check
+   * takes to run. Returns null for any other words, right or wrong, and those are left to picocli.
+   */
+  static @Nullable CheckCommand ofPlainWords(String... words) {
+    CheckCommand command = new CheckCommand();
+    command.ruleFiles = new ArrayList<>();
+    for (int i = 1; i < words.length && words[0].equals("check"); i++) {
+      boolean valueFollows = i + 1 < words.length && isValue(words[i + 1]);
+      if (words[i].equals("--json") && !command.json) {
+        command.json = true;
+      } else if (words[i].equals("--events") && valueFollows && command.events.isEmpty()) {
+        command.events = words[++i];
+      } else if (words[i].equals("--until") && valueFollows && command.until == null) {
+        command.until = words[++i];
+      } else if (isValue(words[i]) && words[i].endsWith(".rules")) {
+        command.ruleFiles.add(Path.of(words[i]));
+      } else {
+        return null;
+      }
+    }
+    return command.ruleFiles.isEmpty() || command.events.isEmpty() ? null : command;
+  }
+
+  private static boolean isValue(String word) {
+    return word.equals("-") || (!word.isEmpty() && word.charAt(0) != '-');
+  }
 
   @Override
   public Integer call() throws IOException {

@@ -1,6 +1,7 @@
 package io.slicewatch.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -8,7 +9,6 @@ import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code slicewatch} command. */
@@ -70,7 +70,20 @@ public final class Main {
           error.printStackTrace();
           System.exit(CommandFailure.UNFINISHED);
         });
-    System.exit(commandLine(args).execute(args));
+    System.exit(run(args));
+  }
+
+  /** Runs a command, and returns its exit status. */
+  static int run(String... args) {
+    CheckCommand plain = CheckCommand.ofPlainWords(args);
+    if (plain == null) {
+      return commandLine(args).execute(args);
+    }
+    try {
+      return plain.call();
+    } catch (IOException | RuntimeException e) {
+      return report(e, new PrintWriter(System.err, false, System.err.charset()));
+    }
   }
 
   /** The parser. Reading a command's options takes time, so it holds only what the words need. */
@@ -86,10 +99,10 @@ public final class Main {
     }
     return line.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler(Main::report);
+        .setExecutionExceptionHandler((thrown, failed, _) -> report(thrown, failed.getErr()));
   }
 
-  private static int report(Exception thrown, CommandLine line, ParseResult parsed) {
+  private static int report(Exception thrown, PrintWriter errors) {
     Throwable cause = thrown instanceof UncheckedIOException io ? io.getCause() : thrown;
     CommandFailure failure =
         switch (cause) {
@@ -99,12 +112,12 @@ public final class Main {
               CommandFailure.badInput(e.getFile() + ": permission denied");
           case IOException e -> CommandFailure.unfinished(String.valueOf(e.getMessage()));
           case null, default -> {
-            thrown.printStackTrace(line.getErr());
+            thrown.printStackTrace(errors);
             yield CommandFailure.unfinished("this is a bug in Slicewatch: " + thrown);
           }
         };
-    line.getErr().println("slicewatch: " + failure.getMessage());
-    line.getErr().flush();
+    errors.println("slicewatch: " + failure.getMessage());
+    errors.flush();
     return failure.exitStatus();
   }
 }
