@@ -70,9 +70,16 @@ public final class Ring {
     touchAhead();
   }
 
-  /** Returns whether there is room for events, and not only for records of drops. */
+  /**
+   * Returns whether there is room for events, and not only for records of drops.
+   *
+   * <p>After an overflow there is none until three quarters of the buffer are free. A drop with
+   * keys costs the cluster more than an event, so a source that alternated between them would keep
+   * it overloaded. One long run of drops ends in a blind stretch, which costs next to nothing.
+   */
   public boolean hasRoom() {
-    return pool.inUse() <= eventChunks;
+    int chunks = eventChunks;
+    return pool.inUse() <= (dropsInARow.get() == 0 ? chunks : Math.max(1, chunks / 4));
   }
 
   /** Returns whether so much is unacknowledged that the sender should not be lazy. */
@@ -193,7 +200,11 @@ public final class Ring {
   public void release(int chunk) {
     spool.zeroChunk(chunk);
     pool.release(chunk);
-    if (hasRoom()) {
+    endOverflow();
+  }
+
+  private void endOverflow() {
+    if (dropsInARow.get() != 0 && hasRoom()) {
       dropsInARow.set(0);
     }
   }
@@ -211,6 +222,8 @@ public final class Ring {
     int used = pool.everUsed();
     int growth = chunksAtLastTouch == 0 ? 0 : used - chunksAtLastTouch;
     limitToSpareMemory(used);
+    // A slow writer may have counted its drop after the last release.
+    endOverflow();
     int wanted = Math.min(usableChunks, used + 1 + Math.min(2 * growth, 4 * hurryChunks));
     chunksAtLastTouch = used;
     for (; touchedChunks < wanted; touchedChunks++) {

@@ -1,0 +1,58 @@
+package io.slicewatch.emitter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.emitter.spool.Records;
+import io.slicewatch.emitter.spool.Ring;
+import io.slicewatch.emitter.spool.RingReader;
+import io.slicewatch.emitter.spool.Spool;
+import io.slicewatch.emitter.spool.SpoolLayout;
+import io.slicewatch.emitter.spool.SpoolMemory;
+import io.slicewatch.wire.SourceInfo;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OverflowTest {
+  private static final byte[] BODY = new byte[1000];
+
+  private final SourceInfo source = new SourceInfo("s", 1, "", 0, false, List.of());
+  private final Spool spool =
+      Spool.create(
+          (bytes, peak) -> SpoolMemory.unshared(bytes),
+          SpoolLayout.of(source, 1 << 20, BODY.length, 100),
+          source,
+          List.of("a:1"));
+  private final Ring ring = new Ring(spool, () -> 1, () -> {});
+  private final RingReader reader = new RingReader(spool, false);
+
+  @Test
+  void aBufferThatOverflowedTakesEventsOnlyOnceItIsMostlyFree() {
+    int records = fill();
+    ring.appendOverflow(Records.KEYLESS, 1, 0, BODY, 0, 0);
+    assertThat(acknowledgeUntilRoom()).isBetween(records * 7 / 10, records * 8 / 10);
+    assertThat(fill()).isGreaterThan(records * 7 / 10);
+  }
+
+  @Test
+  void aCallerThatWaitsGetsRoomAsSoonAsThereIsAny() {
+    int records = fill();
+    assertThat(acknowledgeUntilRoom()).isLessThan(records / 20);
+  }
+
+  private int fill() {
+    int records = 0;
+    for (; ring.hasRoom(); records++) {
+      ring.append(Records.EVENT, 1, 0, BODY, 0, BODY.length);
+    }
+    return records;
+  }
+
+  private int acknowledgeUntilRoom() {
+    int records = 0;
+    for (; !ring.hasRoom() && reader.acknowledged().hasRecord(); records++) {
+      reader.acknowledged().advance();
+      reader.free(ring::release);
+    }
+    return records;
+  }
+}
