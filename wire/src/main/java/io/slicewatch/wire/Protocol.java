@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
  */
 public final class Protocol {
   /** {@code 0x89 S W} and the version. No HTTP request or TLS handshake starts like this. */
-  public static final int MAGIC = 0x89535701;
+  public static final int MAGIC = 0x89535702;
 
   public static final int PREAMBLE_BYTES = 8;
 
@@ -36,6 +36,9 @@ public final class Protocol {
 
   /** A time or tag further ahead of the cluster's time than this is refused. */
   public static final long MAX_AHEAD_NS = 1_000_000_000L;
+
+  /** How often a source sends a frame, until its lane asks for another {@link Reply.Cadence}. */
+  public static final long PERIOD_NS = 250_000_000;
 
   private Protocol() {}
 

@@ -13,13 +13,18 @@ public sealed interface Reply {
   /** Returns the frame's payload. */
   byte[] encode();
 
+  /** A reply to one of the sources on a connection. */
+  sealed interface ToSource extends Reply {
+    int handle();
+  }
+
   /**
    * Answers a hello, and acknowledges like an {@link Ack}.
    *
    * @param floorNs the source's events at or below this time are late
    */
   record Welcome(int handle, long nextSequence, long refusedCount, long floorNs, ClockReading clock)
-      implements Reply {
+      implements ToSource {
     private static final int TYPE = 0x21;
 
     @Override
@@ -31,7 +36,7 @@ public sealed interface Reply {
   }
 
   /** Refuses a hello. */
-  record Rejected(int handle, Rejection reason, String message) implements Reply {
+  record Rejected(int handle, Rejection reason, String message) implements ToSource {
     private static final int TYPE = 0x22;
 
     @Override
@@ -52,7 +57,7 @@ public sealed interface Reply {
 
   /** Answers a data frame that wants it, once all that was taken up to that frame is committed. */
   record Ack(int handle, long nextSequence, long refusedCount, ClockReading clock)
-      implements Reply {
+      implements ToSource {
     private static final int TYPE = 0x23;
 
     @Override
@@ -67,7 +72,7 @@ public sealed interface Reply {
    * Says why some events became a gap. They keep their sequence numbers and are never resent: the
    * next acknowledgement passes over them, and counts them as refused.
    */
-  record Refused(int handle, long firstSequence, int count, DropReason reason) implements Reply {
+  record Refused(int handle, long firstSequence, int count, DropReason reason) implements ToSource {
     private static final int TYPE = 0x24;
 
     @Override
@@ -82,7 +87,7 @@ public sealed interface Reply {
    * delay. Frames already under way start further on, and the lane ignores them. This acknowledges
    * nothing.
    */
-  record Backpressure(int handle, long fromSequence, long delayNs) implements Reply {
+  record Backpressure(int handle, long fromSequence, long delayNs) implements ToSource {
     private static final int TYPE = 0x25;
 
     @Override
@@ -92,12 +97,32 @@ public sealed interface Reply {
   }
 
   /** The source's end is committed. */
-  record Closed(int handle) implements Reply {
+  record Closed(int handle) implements ToSource {
     private static final int TYPE = 0x26;
 
     @Override
     public byte[] encode() {
       return new FrameWriter(TYPE).varint(handle).finish();
+    }
+  }
+
+  /** Asks a source to go on in another lane. It may ignore this. */
+  record Move(int handle, int lane, Directory directory) implements ToSource {
+    private static final int TYPE = 0x28;
+
+    @Override
+    public byte[] encode() {
+      return directory.write(new FrameWriter(TYPE).varint(handle).varint(lane)).finish();
+    }
+  }
+
+  /** How often the connection's sources should send a frame from now on. */
+  record Cadence(long periodNs) implements Reply {
+    private static final int TYPE = 0x29;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).varint(periodNs).finish();
     }
   }
 
@@ -121,10 +146,14 @@ public sealed interface Reply {
 
     @Override
     public byte[] encode() {
-      FrameWriter out = new FrameWriter(TYPE).text(clusterId).varint(version);
+      return write(new FrameWriter(TYPE)).finish();
+    }
+
+    private FrameWriter write(FrameWriter out) {
+      out.text(clusterId).varint(version);
       out.list(lanes, lane -> out.varint(lane.id()).text(lane.primary()).flag(lane.takesNew()));
       clock.write(out.list(nodes, out::text));
-      return out.finish();
+      return out;
     }
 
     private static Directory read(FrameReader in) {
@@ -163,6 +192,8 @@ public sealed interface Reply {
               new Refused(in.index(), in.count(), in.index(), in.choice(DropReason.values()));
           case Backpressure.TYPE -> new Backpressure(in.index(), in.count(), in.count());
           case Closed.TYPE -> new Closed(in.index());
+          case Move.TYPE -> new Move(in.index(), in.index(), Directory.read(in));
+          case Cadence.TYPE -> new Cadence(in.count());
           case Directory.TYPE -> Directory.read(in);
           default -> throw new WireException("no reply has the type " + type);
         });

@@ -26,11 +26,13 @@ public sealed interface Request {
    * Introduces a source, on each new connection. The answer is {@link Reply.Welcome} or {@link
    * Reply.Rejected}, and the emitter sends nothing else for the source until then.
    *
-   * @param firstSequence the lowest sequence number that was never acknowledged. A lane that does
-   *     not know the source expects this one next
+   * @param visit numbers the source's stays on lanes. A lane takes each for a source of its own
+   * @param firstSequence the lowest sequence number that was never acknowledged, by this lane or by
+   *     one that the source has left. The lane expects none before it
    * @param earliestNs nothing that is still to be sent has an earlier time
    */
-  record Hello(long stampNs, int handle, SourceInfo source, long firstSequence, long earliestNs)
+  record Hello(
+      long stampNs, int handle, SourceInfo source, int visit, long firstSequence, long earliestNs)
       implements Request {
     private static final int TYPE = 3;
 
@@ -38,7 +40,7 @@ public sealed interface Request {
     public byte[] encode() {
       FrameWriter out = new FrameWriter(TYPE).int64(stampNs).varint(handle);
       source.write(out);
-      return out.varint(firstSequence).varint(earliestNs).finish();
+      return out.varint(visit).varint(firstSequence).varint(earliestNs).finish();
     }
   }
 
@@ -59,7 +61,7 @@ public sealed interface Request {
 
   /** How a source ended. */
   enum Ending {
-    /** Its emitter was closed. */
+    /** Its emitter was closed, or it goes on in another lane. */
     CLEAN,
     /** Its process died, and another sent all of its spool. */
     ADOPTED,
@@ -80,7 +82,8 @@ public sealed interface Request {
         switch (type) {
           case AskDirectory.TYPE -> new AskDirectory(stampNs);
           case Hello.TYPE ->
-              new Hello(stampNs, in.index(), SourceInfo.read(in), in.count(), in.count());
+              new Hello(
+                  stampNs, in.index(), SourceInfo.read(in), in.index(), in.count(), in.count());
           case Close.TYPE -> new Close(stampNs, in.index(), in.count(), in.choice(Ending.values()));
           default -> throw new WireException("no request has the type " + type);
         });

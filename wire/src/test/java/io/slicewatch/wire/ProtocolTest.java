@@ -29,10 +29,13 @@ class ProtocolTest {
   private static final List<Request> REQUESTS =
       List.of(
           new Request.AskDirectory(-1),
-          new Request.Hello(2, 3, new SourceInfo("né", -4, "h", 5, true, List.of(PAYMENT)), 6, 7),
+          new Request.Hello(
+              2, 3, new SourceInfo("né", -4, "h", 5, true, List.of(PAYMENT)), 8, 6, 7),
           new Request.Close(1, 2, 3, Request.Ending.UNKNOWN_TAIL));
   private static final List<Reply> REPLIES =
       List.of(
+          new Reply.Move(1, 2, new Reply.Directory("c", 3, List.of(), List.of("a:1"), CLOCK)),
+          new Reply.Cadence(500_000_000),
           new Reply.Welcome(1, 2, 3, -4, CLOCK),
           new Reply.Rejected(1, Reply.Rejection.BUSY, "later"),
           new Reply.Ack(1, Long.MAX_VALUE, 3, CLOCK),

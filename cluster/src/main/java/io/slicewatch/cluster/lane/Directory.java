@@ -58,6 +58,10 @@ public final class Directory implements ClientListener {
   static Reply.Directory of(
       ClusterMap map, ClusterClock clock, RandomGenerator random, long stampNs) {
     long nowNs = clock.nowNs();
+    return of(map, random, new ClockReading(stampNs, nowNs, nowNs));
+  }
+
+  static Reply.Directory of(ClusterMap map, RandomGenerator random, ClockReading clock) {
     List<Reply.LaneAddress> lanes = new ArrayList<>();
     for (LogChain lane : map.lanes()) {
       Member primary =
@@ -75,7 +79,6 @@ public final class Directory implements ClientListener {
       nodes.add(members.get((first + i) % members.size()).endpoint());
     }
     String clusterId = Long.toHexString(map.settings().clusterId());
-    return new Reply.Directory(
-        clusterId, map.version(), lanes, nodes, new ClockReading(stampNs, nowNs, nowNs));
+    return new Reply.Directory(clusterId, map.version(), lanes, nodes, clock);
   }
 }

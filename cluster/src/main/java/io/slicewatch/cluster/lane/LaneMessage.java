@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What operators ask of a lane's primary. Each request goes to every lane. */
+/** What is asked of a lane's primary. An operator's request goes to every lane. */
 public interface LaneMessage extends Message {
   /**
    * Asks for a {@link LaneStatus}.
@@ -35,6 +35,14 @@ public interface LaneMessage extends Message {
    * @param stillHeard the chosen sources that were left alone, because they are not silent
    */
   record Retired(List<String> retired, List<String> stillHeard) implements LaneMessage {}
+
+  /**
+   * Asks the lane to send sources to another. There is no answer. It replaces what is left of an
+   * earlier request for the same lane.
+   *
+   * @param share how much of the lane's load to give up, from 0 to 1
+   */
+  record Shed(int toLane, double share) implements LaneMessage {}
 
   /** Dismisses one gap, or {@link Gap#ALL}. The answer is {@link Dismissed}. */
   record Dismiss(long gapId) implements LaneMessage {}

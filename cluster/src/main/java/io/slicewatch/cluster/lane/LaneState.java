@@ -23,7 +23,7 @@ final class LaneState implements RecordSink {
   /** A retired source may come back, and then only its old sequence number removes repeats. */
   private static final int REMEMBERED_RETIRED = 10_000;
 
-  private record Identity(String name, long incarnation) {}
+  private record Identity(String name, long incarnation, int visit) {}
 
   /**
    * The stored form. Declarations are listed once, and sources refer to them by index.
@@ -47,6 +47,7 @@ final class LaneState implements RecordSink {
       int ref,
       String name,
       long incarnation,
+      int visit,
       String host,
       long pid,
       boolean ownTimes,
@@ -127,7 +128,7 @@ final class LaneState implements RecordSink {
     for (int ref : refs) {
       Source source = source(ref);
       byRef.remove(ref);
-      byIdentity.remove(identityOf(source.info), source);
+      byIdentity.remove(identityOf(source.info, source.visit), source);
     }
     Set<Declarations> used = new HashSet<>();
     byRef.values().forEach(source -> used.add(source.declarations));
@@ -145,8 +146,8 @@ final class LaneState implements RecordSink {
     return source;
   }
 
-  @Nullable Source find(SourceInfo info) {
-    return byIdentity.get(identityOf(info));
+  @Nullable Source find(SourceInfo info, int visit) {
+    return byIdentity.get(identityOf(info, visit));
   }
 
   Collection<Source> sources() {
@@ -239,7 +240,10 @@ final class LaneState implements RecordSink {
     switch (note) {
       case Note.Opened opened -> {
         Source source =
-            add(opened.ref(), SourceInfo.decode(opened.info(), 0, opened.info().length));
+            add(
+                opened.ref(),
+                SourceInfo.decode(opened.info(), 0, opened.info().length),
+                opened.visit());
         source.nextSequence = opened.nextSequence();
         source.lastNs = opened.earliestNs();
         nextRef = opened.ref() + 1;
@@ -272,20 +276,21 @@ final class LaneState implements RecordSink {
     openSources += source.ended() ? 0 : 1;
   }
 
-  private Source add(int ref, SourceInfo info) {
+  private Source add(int ref, SourceInfo info, int visit) {
     Source source =
-        new Source(ref, info, declarations.computeIfAbsent(info.schemas(), Declarations::new));
+        new Source(
+            ref, info, visit, declarations.computeIfAbsent(info.schemas(), Declarations::new));
     byRef.put(ref, source);
     if (2 * byRef.size() > recent.length) {
       recent = new Source[2 * recent.length];
     }
-    byIdentity.put(identityOf(info), source);
+    byIdentity.put(identityOf(info, visit), source);
     openSources++;
     return source;
   }
 
-  private static Identity identityOf(SourceInfo info) {
-    return new Identity(info.name(), info.incarnation());
+  private static Identity identityOf(SourceInfo info, int visit) {
+    return new Identity(info.name(), info.incarnation(), visit);
   }
 
   private Head head() {
@@ -298,6 +303,7 @@ final class LaneState implements RecordSink {
               s.ref(),
               s.info.name(),
               s.info.incarnation(),
+              s.visit,
               s.info.host(),
               s.info.pid(),
               s.info.ownTimes(),
@@ -337,7 +343,8 @@ final class LaneState implements RecordSink {
       Source source =
           state.add(
               s.ref(),
-              new SourceInfo(s.name(), s.incarnation(), s.host(), s.pid(), s.ownTimes(), schemas));
+              new SourceInfo(s.name(), s.incarnation(), s.host(), s.pid(), s.ownTimes(), schemas),
+              s.visit());
       source.nextSequence = s.next();
       source.refused = s.refused();
       source.lastNs = s.lastNs();

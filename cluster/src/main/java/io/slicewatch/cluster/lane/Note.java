@@ -21,7 +21,8 @@ sealed interface Note {
    *
    * @param info an encoded {@link SourceInfo}
    */
-  record Opened(int ref, byte[] info, long nextSequence, long earliestNs) implements Note {}
+  record Opened(int ref, byte[] info, int visit, long nextSequence, long earliestNs)
+      implements Note {}
 
   /** Sequence numbers that were used up without a record of their own. */
   record Skipped(int ref, long nextSequence, long refused) implements Note {}

@@ -65,7 +65,7 @@ final class Posts {
     boolean doubtful = false;
     long tagNs = 0;
     for (Post.Part part : post.parts()) {
-      Source source = draft.state().find(info(part, List.of()));
+      Source source = find(part);
       int repeats = repeats(part, source);
       repeated += repeats;
       doubtful |= source != null && repeats > 0 && source.refused > 0;
@@ -85,14 +85,14 @@ final class Posts {
     Set<String> types = new TreeSet<>();
     for (Post.Part part : post.parts()) {
       part.lines().stream()
-          .skip(repeats(part, draft.state().find(info(part, List.of()))))
+          .skip(repeats(part, find(part)))
           .forEach(line -> types.add(post.schemas().get(line.schema()).name()));
     }
     return types;
   }
 
   private @Nullable LaneMessage objectionTo(Post post, Post.Part part, long nowNs, long horizonNs) {
-    Source known = draft.state().find(info(part, List.of()));
+    Source known = find(part);
     if (known != null && part.mustFollow() && part.firstSequence() > known.nextSequence) {
       return new Post.OutOfSequence(known.nextSequence);
     }
@@ -127,6 +127,7 @@ final class Posts {
           new Note.Opened(
               draft.state().nextRef(),
               info(part, schemas).encode(),
+              0,
               known.nextSequence,
               known.lastNs));
     }
@@ -211,6 +212,10 @@ final class Posts {
     };
   }
 
+  private @Nullable Source find(Post.Part part) {
+    return draft.state().find(info(part, List.of()), 0);
+  }
+
   private static int repeats(Post.Part part, @Nullable Source known) {
     return known == null
         ? 0
@@ -233,7 +238,7 @@ final class Posts {
 
   private static Request.Hello hello(Post.Part part, List<EventSchema> schemas, long nowNs) {
     return new Request.Hello(
-        0, 0, info(part, schemas), part.firstSequence(), earliestNs(part, 0, nowNs));
+        0, 0, info(part, schemas), 0, part.firstSequence(), earliestNs(part, 0, nowNs));
   }
 
   private static SourceInfo info(Post.Part part, List<EventSchema> schemas) {

@@ -12,6 +12,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Reply;
 import java.util.Map;
@@ -38,8 +39,6 @@ final class Primary implements ClientListener {
   private static final long RETRY_NS_A_SOURCE = 500_000;
   private static final int ENTRY_BYTES = 512 << 10;
   private static final int MAX_WAITING_REPLIES = 500_000;
-  private static final long EVENT_COST_NS = 300;
-  private static final long FRAME_COST_NS = 8_000;
   private static final long REPORT_NS = 2_000_000_000L;
 
   private final Context context;
@@ -54,6 +53,7 @@ final class Primary implements ClientListener {
   private final PostDelays delays;
   private final Posts posts;
   private final Admission admission;
+  private final Shedder shedder;
   private final ChangeMarks marks;
   private final Feed feed;
   private final DataFrame frameView = new DataFrame();
@@ -68,7 +68,6 @@ final class Primary implements ClientListener {
   private int connections;
   private long heldBackFrames;
   private long reportedEvents;
-  private long frames;
   private boolean resigned;
 
   Primary(
@@ -92,6 +91,7 @@ final class Primary implements ClientListener {
     intake = new Intake(draft, watch, gaps);
     delays = new PostDelays(context, clock, draft, watch, gaps);
     posts = new Posts(draft, watch, registry, intake, delays);
+    shedder = new Shedder(draft.state(), clock);
     marks = new ChangeMarks(context, clock, lane);
     feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
     admission =
@@ -123,6 +123,7 @@ final class Primary implements ClientListener {
         gaps.dismiss(dismiss.gapId());
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
+      case LaneMessage.Shed shed -> shedder.plan(shed);
       case Post post -> {
         LaneMessage answer = posts.take(post, clock.nowNs(), admission.horizonNs());
         afterCommit(() -> context.send(from, answer));
@@ -194,8 +195,10 @@ final class Primary implements ClientListener {
   }
 
   void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
-    frames++;
+    long firstSequence = source.nextSequence;
     intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
+    source.frames++;
+    source.events += source.nextSequence - firstSequence;
     if (draft.size() >= ENTRY_BYTES) {
       draft.frontier(draft.state().frontier());
     }
@@ -234,6 +237,7 @@ final class Primary implements ClientListener {
     ticking = context.schedule(idle ? IDLE_NS : busyTickNs, this::tick);
     repliesLastTick = repliesThisTick;
     repliesThisTick = 0;
+    shedder.advise(this::move);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     boolean due =
         context.monotonicNs() - advancedAtNs >= QUIET_NS - TICK_NS / 2
@@ -246,16 +250,23 @@ final class Primary implements ClientListener {
     }
   }
 
+  private void move(Source source, int toLane) {
+    Reply.Directory directory = Directory.of(map, context.random(), ClockReading.NONE);
+    boolean takesNew =
+        directory.lanes().stream().anyMatch(other -> other.id() == toLane && other.takesNew());
+    if (takesNew && source.session != null) {
+      source.session.reply(new Reply.Move(source.handle, toLane, directory));
+    }
+  }
+
   private void reportLoad() {
     double seconds = REPORT_NS / 1e9;
     long events = committed.accepted() - reportedEvents;
-    // A lane shares its thread, so its cost is estimated from what it has handled.
-    double cores = (events * EVENT_COST_NS + frames * FRAME_COST_NS) / (double) REPORT_NS;
+    double cores = shedder.measure(REPORT_NS);
     context.send(
         Address.agent(context.self().node()),
         new LaneLoad(lane, cores, events / seconds, connections));
     reportedEvents = committed.accepted();
-    frames = 0;
   }
 
   private LaneStatus status(boolean allSources) {

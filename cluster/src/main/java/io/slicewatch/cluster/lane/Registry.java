@@ -33,7 +33,7 @@ final class Registry {
   Reply.@Nullable Rejected objectionTo(Request.Hello hello) {
     LaneState state = draft.state();
     List<EventSchema> schemas = hello.source().schemas();
-    Source known = state.find(hello.source());
+    Source known = state.find(hello.source(), hello.visit());
     if (known != null) {
       return known.declarations.schemas.equals(schemas)
           ? null
@@ -58,16 +58,18 @@ final class Registry {
   /** Finds or opens the source of a hello that met no objection. */
   Source admit(Request.Hello hello, long nowNs) {
     long earliestNs = Math.min(hello.earliestNs(), nowNs);
-    Source source = draft.state().find(hello.source());
+    Source source = draft.state().find(hello.source(), hello.visit());
     if (source == null) {
       int ref = draft.state().nextRef();
-      draft.note(new Note.Opened(ref, hello.source().encode(), hello.firstSequence(), earliestNs));
+      draft.note(
+          new Note.Opened(
+              ref, hello.source().encode(), hello.visit(), hello.firstSequence(), earliestNs));
       source = draft.state().source(ref);
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));
     }
     if (hello.firstSequence() > source.nextSequence) {
-      // Only an operator who vouched for an old disk can have made the lane forget these.
+      // The lane that it is moving from took these, or an operator vouched for an old disk.
       draft.note(new Note.Skipped(source.ref(), hello.firstSequence(), 0));
     }
     watch.heard(source);

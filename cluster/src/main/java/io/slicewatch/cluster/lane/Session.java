@@ -49,7 +49,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
 
   @Override
   public void closed() {
-    sources.values().forEach(source -> source.connections--);
+    sources.values().forEach(this::letGo);
     sources.clear();
     lastSource = null;
     lane.connectionClosed();
@@ -114,6 +114,9 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     release(hello.handle());
     sources.put(hello.handle(), source);
     source.connections++;
+    source.session = this;
+    source.handle = hello.handle();
+    source.greetedNs = nowNs;
     long next = source.nextSequence;
     long refused = source.refused;
     long floorNs = lane.floorNs(source);
@@ -148,7 +151,14 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     Source source = sources.remove(released);
     lastSource = null;
     if (source != null) {
-      source.connections--;
+      letGo(source);
+    }
+  }
+
+  private void letGo(Source source) {
+    source.connections--;
+    if (equals(source.session)) {
+      source.session = null;
     }
   }
 
@@ -159,7 +169,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     }
   }
 
-  private void reply(Reply reply) {
+  void reply(Reply reply) {
     lane.afterCommit(() -> client.send(reply.encode()));
   }
 

@@ -1,10 +1,12 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.wire.SourceInfo;
+import org.jspecify.annotations.Nullable;
 
-/** What a lane knows of one incarnation of a source. */
+/** What a lane knows of one visit by one incarnation of a source. */
 final class Source {
   final SourceInfo info;
+  final int visit;
   final Declarations declarations;
   final LaneSource view;
   private final int ref;
@@ -26,7 +28,21 @@ final class Source {
   boolean awaitsReconnect;
   int connections;
 
-  Source(int ref, SourceInfo info, Declarations declarations) {
+  /** The connection that it last said hello on, while that lasts, and its handle there. */
+  @Nullable Session session;
+
+  int handle;
+  long greetedNs;
+
+  // Since its cost was last measured.
+  int frames;
+  long events;
+
+  /** What it cost in the stretch before. */
+  double cores;
+
+  Source(int ref, SourceInfo info, int visit, Declarations declarations) {
+    this.visit = visit;
     this.ref = ref;
     this.declarations = declarations;
     this.info =

@@ -20,7 +20,7 @@ final class DirectoryWatch {
   private static final long POLL_NS = 125_000_000;
   private static final long SLOW_POLL_NS = 400_000_000;
   private static final int EAGER_POLLS = 40;
-  private static final long DOUBT_LASTS_NS = 2 * LaneConnection.TICK_NS;
+  private static final long DOUBT_LASTS_NS = 2 * Protocol.PERIOD_NS;
   private static final long GIVE_UP_NS = 5_000_000_000L;
   private static final int ASKS_OF_ONE_NODE = 3;
   private static final int MOST_OPEN_QUERIES = 8;
@@ -128,6 +128,7 @@ final class DirectoryWatch {
       return;
     }
     sender.clusterTime().observe(heard.clock());
+    Reply.Directory before = directory;
     if (directory == null || !same || heard.version() >= directory.version()) {
       directory = heard;
       Set<String> known = new LinkedHashSet<>(seeds);
@@ -139,6 +140,11 @@ final class DirectoryWatch {
       problem = "the cluster is not ready for new sources";
     }
     sender.directoryChanged(!same);
+    if (before != null
+        && heard.version() > before.version()
+        && !heard.lanes().equals(before.lanes())) {
+      sender.lanesMoved();
+    }
   }
 
   /** One connection to one node's directory. */

@@ -1,12 +1,12 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * primary is. The connection is kept meanwhile, since a slow lane is not helped by reconnecting.
  */
 final class LaneConnection implements Platform.Listener {
-  static final long TICK_NS = 250_000_000;
+  private static final long LONGEST_PERIOD_NS = 1_000_000_000;
 
   /** Ticks fall on multiples of this, so that many connections share one wake-up. */
   private static final long TICK_GRAIN_NS = 10_000_000;
@@ -42,9 +42,11 @@ final class LaneConnection implements Platform.Listener {
   private final long phaseNs;
   private final long patienceNs;
   private final Runnable tick = this::tick;
-  private final Map<Integer, Session> sessions = new LinkedHashMap<>(2);
+  private final Map<Integer, Party> parties = new LinkedHashMap<>(2);
   private int nextHandle;
   private boolean ticking;
+  private long periodNs = Protocol.PERIOD_NS;
+  private long frameDueNs;
 
   private Platform.@Nullable Connection socket;
   private String address = "";
@@ -57,24 +59,28 @@ final class LaneConnection implements Platform.Listener {
     this.sender = sender;
     this.platform = platform;
     this.lane = lane;
-    this.phaseNs = sender.randomBelow(TICK_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
+    this.phaseNs = sender.randomBelow(LONGEST_PERIOD_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
     this.patienceNs = RECONNECT_AFTER_NS + sender.randomBelow(RECONNECT_AFTER_NS);
   }
 
-  void add(Session session) {
-    session.attach(this, nextHandle);
-    sessions.put(nextHandle++, session);
+  void add(Party party) {
+    party.attach(this, nextHandle++);
     if (!ticking) {
       ticking = true;
+      planFrame();
       scheduleTick();
       followPrimary();
     }
-    session.send(false);
+    party.send(false);
+  }
+
+  void seat(Party party) {
+    parties.put(party.handle, party);
   }
 
   void remove(int handle) {
-    sessions.remove(handle);
-    if (sessions.isEmpty()) {
+    parties.remove(handle);
+    if (parties.isEmpty()) {
       disconnect("");
     }
   }
@@ -108,22 +114,48 @@ final class LaneConnection implements Platform.Listener {
     }
   }
 
+  private void planFrame() {
+    long nowNs = platform.monotonicNs();
+    frameDueNs = nowNs + periodNs - Math.floorMod(nowNs - phaseNs, periodNs);
+  }
+
+  /** Between frames there are ticks only to see whether an answer is overdue. */
   private void scheduleTick() {
-    long sinceTickNs = Math.floorMod(platform.monotonicNs() - phaseNs, TICK_NS);
-    platform.schedule(TICK_NS - sinceTickNs, tick);
+    long nowNs = platform.monotonicNs();
+    long delayNs = frameDueNs - nowNs;
+    if (awaitsReply) {
+      long untilSuspectNs = awaitingSinceNs + SUSPECT_AFTER_NS - nowNs;
+      delayNs = Math.min(delayNs, untilSuspectNs > 0 ? untilSuspectNs : Protocol.PERIOD_NS);
+    }
+    platform.schedule(Math.max(0, delayNs), tick);
   }
 
   private void tick() {
-    ticking = !sessions.isEmpty();
+    ticking = !parties.isEmpty();
     if (!ticking) {
       return;
     }
-    scheduleTick();
-    watchForSilence();
-    followPrimary();
-    for (Session session : sessions.values()) {
-      session.tend();
-      session.send(true);
+    try {
+      watchForSilence();
+      followPrimary();
+      boolean owesFrame = platform.monotonicNs() - frameDueNs >= 0;
+      if (owesFrame) {
+        planFrame();
+      }
+      for (Party party : parties.values()) {
+        party.tend();
+        party.send(owesFrame);
+      }
+    } finally {
+      scheduleTick();
+    }
+  }
+
+  /** Connects to the lane's primary at once, if that has changed. */
+  void followMove() {
+    if (!address.equals(sender.directory().primaryOf(lane))) {
+      followPrimary();
+      drained();
     }
   }
 
@@ -136,7 +168,7 @@ final class LaneConnection implements Platform.Listener {
     if (silentNs > (established ? patienceNs * slownessFactor : patienceNs)) {
       slownessFactor = established ? Math.min(2 * slownessFactor, MOST_SLOWNESS) : slownessFactor;
       fail("no answer");
-    } else if (silentNs > SUSPECT_AFTER_NS) {
+    } else if (silentNs >= SUSPECT_AFTER_NS) {
       sender.directory().refresh(address);
     }
   }
@@ -173,35 +205,27 @@ final class LaneConnection implements Platform.Listener {
     if (reply instanceof Reply.Ack ack) {
       slownessFactor = LEAST_SLOWNESS;
       sender.clusterTime().observe(ack.clock());
-      deliver(ack.handle(), session -> session.onAck(ack));
     } else if (reply instanceof Reply.Welcome welcome) {
       failedAttempts = 0;
       sender.clusterTime().observe(welcome.clock());
-      deliver(welcome.handle(), session -> session.onWelcome(welcome));
-    } else if (reply instanceof Reply.Backpressure backpressure) {
-      deliver(backpressure.handle(), session -> session.onBackpressure(backpressure));
-    } else if (reply instanceof Reply.Refused refused) {
-      deliver(refused.handle(), session -> session.onRefused(refused));
-    } else if (reply instanceof Reply.Rejected rejected) {
-      deliver(rejected.handle(), session -> session.onRejected(rejected));
-    } else if (reply instanceof Reply.Closed closed) {
-      deliver(closed.handle(), Session::onClosed);
+    } else if (reply instanceof Reply.Move move) {
+      sender.directory().learn(address, move.directory());
+    } else if (reply instanceof Reply.Cadence cadence) {
+      periodNs = Math.max(TICK_GRAIN_NS, Math.min(cadence.periodNs(), LONGEST_PERIOD_NS));
     } else if (reply instanceof Reply.Directory directory) {
       fail("not the primary of lane " + lane);
       sender.directory().learn(address, directory);
     }
-  }
 
-  private void deliver(int handle, Consumer<Session> action) {
-    Session session = sessions.get(handle);
-    if (session != null) {
-      action.accept(session);
+    Party party = reply instanceof Reply.ToSource own ? parties.get(own.handle()) : null;
+    if (party != null) {
+      party.receive((Reply.ToSource) reply);
     }
   }
 
   @Override
   public void drained() {
-    sessions.values().forEach(session -> session.send(false));
+    parties.values().forEach(party -> party.send(false));
   }
 
   @Override
@@ -224,6 +248,7 @@ final class LaneConnection implements Platform.Listener {
       socket = null;
     }
     awaitsReply = false;
-    List.copyOf(sessions.values()).forEach(session -> session.disconnected(reason));
+    periodNs = Protocol.PERIOD_NS;
+    List.copyOf(parties.values()).forEach(party -> party.disconnected(reason));
   }
 }

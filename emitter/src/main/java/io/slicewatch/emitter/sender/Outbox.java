@@ -29,6 +29,7 @@ final class Outbox {
   private final RingReader reader;
   private final RingReader.Cursor next;
   private final BlockWriter block = new BlockWriter();
+  private long sentSequence;
   private long acknowledgedEvents;
   private long acknowledgedDrops;
   private long reportedBlindDrops;
@@ -68,6 +69,11 @@ final class Outbox {
     return next.position() - reader.acknowledged().position();
   }
 
+  /** Returns whether this process has sent the next record before. It may yet arrive. */
+  boolean isResending() {
+    return next.sequence() < sentSequence;
+  }
+
   boolean hasUnsent() {
     return next.hasRecord();
   }
@@ -101,6 +107,7 @@ final class Outbox {
       end = writeRecord(target, end, seal(next));
       next.advance();
     }
+    sentSequence = Math.max(sentSequence, next.sequence());
     return end;
   }
 

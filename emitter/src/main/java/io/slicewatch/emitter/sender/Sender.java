@@ -5,6 +5,7 @@ import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.emitter.spool.SpoolMemory;
 import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.WireException;
@@ -134,7 +135,7 @@ public final class Sender {
     if (placing) {
       withoutLane.forEach(Session::tend);
       directory.refresh("");
-      platform.schedule(LaneConnection.TICK_NS, this::keepPlacing);
+      platform.schedule(Protocol.PERIOD_NS, this::keepPlacing);
     }
   }
 
@@ -154,12 +155,14 @@ public final class Sender {
       }
       spool.bind(known.clusterId(), open.get((int) randomBelow(open.size())).id());
     }
-    LaneConnection connection =
-        session.sharesConnection()
-            ? sharedConnections.computeIfAbsent(spool.lane(), this::newConnection)
-            : newConnection(spool.lane());
-    connection.add(session);
+    session.connect();
     return true;
+  }
+
+  LaneConnection connectionTo(int lane, boolean shared) {
+    return shared
+        ? sharedConnections.computeIfAbsent(lane, this::newConnection)
+        : newConnection(lane);
   }
 
   private LaneConnection newConnection(int lane) {
@@ -170,16 +173,25 @@ public final class Sender {
     directoryHeardNs = nowNs();
     if (newCluster) {
       for (Session session : sessions) {
-        session.detach();
+        session.disconnect();
         awaitLane(session);
       }
     }
     withoutLane.removeIf(this::place);
   }
 
+  /** Has connections follow their lanes without waiting for their next tick. */
+  void lanesMoved() {
+    for (Session session : List.copyOf(sessions)) {
+      if (session.connection != null) {
+        session.connection.followMove();
+      }
+    }
+  }
+
   /** Has a session whose lane never took it wait for a fresh directory, and then pick again. */
   void pickAnotherLane(Session session) {
-    session.detach();
+    session.disconnect();
     session.spool().bind("", Spool.NO_LANE);
     awaitLane(session);
   }

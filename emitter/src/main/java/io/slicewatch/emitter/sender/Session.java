@@ -2,12 +2,11 @@ package io.slicewatch.emitter.sender;
 
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
+import io.slicewatch.emitter.spool.Visits;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -15,23 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One source's conversation with its lane, over however many connections it takes: hello, then a
- * frame each tick, then close. The public methods are for any thread, and the rest run on the
- * sender's.
+ * frame each tick, then close. An {@link OtherVisit} takes it to another lane. The public methods
+ * are for any thread, and the rest run on the sender's.
  */
-public final class Session {
+public final class Session extends Party {
   private static final long ACK_INTERVAL_NS = 900_000_000;
   private static final long MAX_PAUSE_NS = 2_000_000_000;
   private static final long HELLO_RETRY_NS = 500_000_000;
-
-  private enum State {
-    APART,
-    GREETING,
-    OPEN,
-    CLOSING,
-    ENDED
-  }
-
-  private record Flush(long mark, CompletableFuture<Totals> done) {}
 
   private final Sender sender;
   private final Spool spool;
@@ -40,16 +29,15 @@ public final class Session {
   private final Outbox outbox;
   private final SendWindow window = new SendWindow();
   private final boolean sharesConnection;
-  private final Deque<Flush> flushes = new ArrayDeque<>(1);
+  private final Flushes flushes;
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();
   private final CompletableFuture<Totals> ended = new CompletableFuture<>();
   private volatile Totals totals = new Totals(0, 0, 0);
   private volatile String problem = "";
   private volatile @Nullable List<?> complaint;
 
-  private State state = State.APART;
-  private @Nullable LaneConnection connection;
-  private int handle;
+  private @Nullable OtherVisit other;
+  private long refusedByEarlierLanes;
   private boolean wantsToClose;
   private long pausedUntilNs;
   private long answeredNs;
@@ -65,6 +53,7 @@ public final class Session {
     this.clock = clock;
     this.ring = ring;
     this.outbox = new Outbox(spool, clock, ring);
+    this.flushes = new Flushes(outbox);
     this.sharesConnection = shares;
     this.wantsToClose = ring == null;
     this.pausedUntilNs = sender.nowNs();
@@ -126,6 +115,9 @@ public final class Session {
       if (state == State.APART && isUnheardOf()) {
         end(null);
       } else {
+        if (other != null) {
+          other.part();
+        }
         send(false);
       }
     });
@@ -136,41 +128,62 @@ public final class Session {
     return spool;
   }
 
-  boolean sharesConnection() {
-    return sharesConnection;
-  }
-
   /** Returns how long it is since its lane last answered, on the sender's thread. */
   public long unansweredNs() {
-    return state == State.ENDED ? 0 : sender.nowNs() - answeredNs;
+    return ended.isDone() ? 0 : sender.nowNs() - answeredNs;
   }
 
   /** Stops sending an adopted spool, and leaves it whole for another adopter. */
   public void abandon() {
-    if (state != State.ENDED) {
-      state = State.ENDED;
-      detach();
+    if (!ended.isDone()) {
+      state = State.CLOSED;
+      disconnect();
       sender.forget(this);
       ended.cancel(false);
     }
   }
 
-  void attach(LaneConnection newConnection, int newHandle) {
-    connection = newConnection;
-    handle = newHandle;
-    state = State.APART;
-  }
-
-  /** Leaves its connection, in order to pick a lane again or because it has ended. */
-  void detach() {
-    if (connection != null) {
-      connection.remove(handle);
-      connection = null;
+  /** Joins the lanes that its spool names. */
+  void connect() {
+    Visits visits = spool.visits();
+    sender.connectionTo(visits.lane(), sharesConnection).add(this);
+    if (visits.otherLane() != Spool.NO_LANE) {
+      visitOtherLane(false);
     }
   }
 
+  private void visitOtherLane(boolean arriving) {
+    other = new OtherVisit(sender, this, outbox, arriving);
+    sender.connectionTo(spool.visits().otherLane(), sharesConnection).add(other);
+  }
+
+  /** Leaves both of its lanes' connections. */
+  void disconnect() {
+    detach();
+    if (other != null) {
+      other.detach();
+      other = null;
+    }
+  }
+
+  /** Finishes a move if it can, and sends what is due either way. */
+  void moveOn(boolean owesFrame) {
+    if (other != null && other.swapIfDue()) {
+      refusedByEarlierLanes = totals.refused();
+    }
+    send(owesFrame);
+  }
+
+  void parted() {
+    other = null;
+    if (state == State.CLOSED) {
+      end(null);
+    }
+  }
+
+  @Override
   void disconnected(String reason) {
-    state = State.APART;
+    super.disconnected(reason);
     problem = reason;
   }
 
@@ -178,7 +191,7 @@ public final class Session {
     outbox.settleClock();
   }
 
-  /** Does the upkeep that is due whether or not there is a connection. */
+  @Override
   void tend() {
     List<?> words = complaint;
     if (words != null) {
@@ -196,7 +209,7 @@ public final class Session {
     }
   }
 
-  /** Sends what is due. On a tick that is at least a promise. */
+  @Override
   void send(boolean tick) {
     LaneConnection lane = connection;
     if (lane == null || !lane.isOpen()) {
@@ -204,9 +217,7 @@ public final class Session {
     }
     if (state == State.APART && !isPaused()) {
       outbox.rewind(0);
-      long first = outbox.nextSequence();
-      long earliestNs = outbox.promiseNs() + 1;
-      lane.ask(new Request.Hello(sender.nowNs(), handle, spool.source(), first, earliestNs));
+      lane.ask(hello(handle, spool.visits().number(), outbox.nextSequence()));
       state = State.GREETING;
     } else if (state == State.OPEN && wantsToClose && isFinished()) {
       long end = Math.max(outbox.nextSequence(), lostUpToSequence);
@@ -219,6 +230,15 @@ public final class Session {
         owesFrame = false;
       }
     }
+  }
+
+  Request.Hello hello(int asHandle, int visit, long first) {
+    long earliestNs = outbox.promiseNs() + 1;
+    return new Request.Hello(sender.nowNs(), asHandle, spool.source(), visit, first, earliestNs);
+  }
+
+  boolean hasLostRecords() {
+    return ring == null && outbox.isBlind();
   }
 
   /** Returns whether the source has emitted nothing, and no lane can know of it. */
@@ -242,7 +262,8 @@ public final class Session {
   }
 
   private int budgetBytes() {
-    return isPaused() ? 0 : window.nextBlockBytes(outbox.bytesInFlight());
+    boolean waits = isPaused() || (other != null && other.takesTheRest());
+    return waits ? 0 : window.nextBlockBytes(outbox.bytesInFlight());
   }
 
   private void sendFrame(LaneConnection lane) {
@@ -251,11 +272,7 @@ public final class Session {
     long first = outbox.nextSequence();
     DataFrame frame = sender.frame().begin(bytes, 0, nowNs, handle, first);
     int blockEnd = outbox.writeBlock(bytes, frame.blockOffset(), budgetBytes());
-    boolean urgent =
-        wantsToClose
-            || !flushes.isEmpty()
-            || window.isHalfUsed(outbox.bytesInFlight())
-            || (ring != null && ring.isFilling());
+    boolean urgent = isAwaited() || window.isHalfUsed(outbox.bytesInFlight());
     boolean wantsAck =
         (urgent && outbox.nextSequence() > ackAskedSequence)
             || nowNs - ackAskedNs >= ACK_INTERVAL_NS;
@@ -267,27 +284,56 @@ public final class Session {
     lane.send(bytes, frame.finish(blockEnd, count, outbox.promiseNs(), wantsAck), wantsAck);
   }
 
+  /** Returns whether something waits for the next acknowledgement. */
+  private boolean isAwaited() {
+    return wantsToClose
+        || !flushes.isEmpty()
+        || (other != null && other.isArriving())
+        || (ring != null && ring.isFilling());
+  }
+
   private void startFlush(CompletableFuture<Totals> done) {
-    if (state == State.ENDED) {
+    if (ended.isDone()) {
       done.complete(totals);
       return;
     }
-    flushes.removeIf(flush -> flush.done().isDone());
-    flushes.add(new Flush(outbox.mark(), done));
-    completeFlushes();
+    flushes.add(done);
+    flushes.completeAcknowledged(totals);
     send(true);
   }
 
-  private void completeFlushes() {
-    while (!flushes.isEmpty() && outbox.isAcknowledged(flushes.element().mark())) {
-      flushes.remove().done().complete(totals);
+  @Override
+  void receive(Reply.ToSource reply) {
+    if (reply instanceof Reply.Ack ack && state == State.OPEN) {
+      onAck(ack);
+    } else if (reply instanceof Reply.Welcome welcome && state == State.GREETING) {
+      onWelcome(welcome);
+    } else if (reply instanceof Reply.Backpressure backpressure && state == State.OPEN) {
+      onBackpressure(backpressure);
+    } else if (reply instanceof Reply.Move move && state == State.OPEN) {
+      onMove(move.lane());
+    } else if (reply instanceof Reply.Refused refused) {
+      warn("the cluster refused events as " + refused.reason() + ", which makes a gap");
+    } else if (reply instanceof Reply.Rejected rejected) {
+      onRejected(rejected);
+    } else if (reply instanceof Reply.Closed && state == State.CLOSING) {
+      state = State.CLOSED;
+      detach();
+      if (other == null) {
+        end(null);
+      }
     }
   }
 
-  void onWelcome(Reply.Welcome welcome) {
-    if (state != State.GREETING) {
-      return;
+  /** An adopter never moves, since it cannot know what was sent before it. */
+  private void onMove(int lane) {
+    if (other == null && !wantsToClose && lane != spool.lane() && lane <= Visits.MAX_LANE) {
+      spool.setVisits(spool.visits().approaching(lane));
+      visitOtherLane(true);
     }
+  }
+
+  private void onWelcome(Reply.Welcome welcome) {
     state = State.OPEN;
     problem = "";
     clock.stayAbove(welcome.floorNs());
@@ -310,36 +356,27 @@ public final class Session {
     send(true);
   }
 
-  void onAck(Reply.Ack ack) {
-    if (state != State.OPEN) {
-      return;
-    }
+  private void onAck(Reply.Ack ack) {
     if (ack.nextSequence() > outbox.acknowledgedSequence() && !isPaused()) {
       window.grow();
       problem = "";
     }
     acknowledge(ack.nextSequence(), ack.refusedCount());
-    if (wantsToClose
-        || !flushes.isEmpty()
-        || window.canGrow()
-        || (ring != null && ring.isFilling())) {
-      send(false);
+    if (isAwaited() || window.canGrow()) {
+      moveOn(false);
     }
   }
 
   private void acknowledge(long nextSequence, long refusedCount) {
     answeredNs = sender.nowNs();
     outbox.acknowledge(nextSequence);
-    long refused = Math.max(refusedCount, totals.refused());
+    long refused = Math.max(refusedByEarlierLanes + refusedCount, totals.refused());
     long accepted = Math.max(0, outbox.acknowledgedEvents() - refused);
     totals = new Totals(accepted, outbox.drops(), refused);
-    completeFlushes();
+    flushes.completeAcknowledged(totals);
   }
 
-  void onBackpressure(Reply.Backpressure backpressure) {
-    if (state != State.OPEN) {
-      return;
-    }
+  private void onBackpressure(Reply.Backpressure backpressure) {
     problem = "the cluster is applying backpressure";
     window.shrink(outbox.bytesInFlight());
     outbox.rewind(backpressure.fromSequence());
@@ -349,11 +386,7 @@ public final class Session {
     sender.schedule(delayNs, () -> send(false));
   }
 
-  void onRefused(Reply.Refused refused) {
-    warn("the cluster refused events as " + refused.reason() + ", which makes a gap");
-  }
-
-  void onRejected(Reply.Rejected rejected) {
+  private void onRejected(Reply.Rejected rejected) {
     disconnected(rejected.message());
     pausedUntilNs = sender.nowNs() + HELLO_RETRY_NS;
     if (rejected.reason() == Reply.Rejection.INVALID) {
@@ -365,34 +398,20 @@ public final class Session {
     }
   }
 
-  void onClosed() {
-    if (state == State.CLOSING) {
-      end(null);
-    }
-  }
-
   private void end(@Nullable Exception failure) {
-    state = State.ENDED;
+    state = State.CLOSED;
     totals = new Totals(totals.accepted(), outbox.drops(), totals.refused());
     if (ring != null) {
       ring.close();
     }
     tend();
-    detach();
+    disconnect();
     sender.forget(this);
     spool.delete();
     welcomed.completeExceptionally(
         failure == null ? new IllegalStateException("the emitter was closed") : failure);
-    flushes.forEach(flush -> settle(flush.done(), failure));
-    settle(ended, failure);
-  }
-
-  private void settle(CompletableFuture<Totals> future, @Nullable Throwable failure) {
-    if (failure == null) {
-      future.complete(totals);
-    } else {
-      future.completeExceptionally(failure);
-    }
+    flushes.add(ended);
+    flushes.completeAll(totals, failure);
   }
 
   private void warn(String message) {

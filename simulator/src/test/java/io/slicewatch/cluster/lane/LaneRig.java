@@ -220,7 +220,7 @@ final class LaneRig implements Log {
 
     private FakeConnection open(long earliestNs) {
       FakeConnection opened = world.network().connect(application, node.endpoint(), 0, this);
-      opened.send(new Request.Hello(0, 0, info, 0, earliestNs).encode());
+      opened.send(new Request.Hello(0, 0, info, 0, 0, earliestNs).encode());
       return opened;
     }
 

@@ -1,0 +1,87 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Measures what each source costs its lane, and picks those that should move to another.
+ *
+ * <p>Each move is a new connection, so the dearest sources go first, and only a few at a time. A
+ * lane shares its thread, so costs are estimated from the events and frames that it has handled.
+ */
+final class Shedder {
+  private static final long EVENT_COST_NS = 300;
+  private static final long FRAME_COST_NS = 8_000;
+  private static final long NS_BETWEEN_MOVES = 2_500_000;
+  private static final int MOST_MOVES_AT_ONCE = 40;
+
+  /** A source that has just moved here stays for this long, so that none goes back and forth. */
+  private static final long SETTLING_NS = Duration.ofSeconds(10).toNanos();
+
+  private final LaneState state;
+  private final ClusterClock clock;
+  private final SequencedMap<Source, Integer> leaving = new LinkedHashMap<>();
+  private double cores;
+  private long advisedNs;
+
+  Shedder(LaneState state, ClusterClock clock) {
+    this.state = state;
+    this.clock = clock;
+  }
+
+  /** Gives the cores that the lane's sources have taken since the last call. */
+  double measure(long elapsedNs) {
+    cores = 0;
+    for (Source source : state.sources()) {
+      long costNs = source.events * EVENT_COST_NS + source.frames * FRAME_COST_NS;
+      source.cores = (double) costNs / elapsedNs;
+      source.events = 0;
+      source.frames = 0;
+      cores += source.cores;
+    }
+    return cores;
+  }
+
+  /** Picks sources that make up the share. One that would overshoot it by over half stays. */
+  void plan(LaneMessage.Shed shed) {
+    leaving.values().removeIf(lane -> lane == shed.toLane());
+    List<Source> dearestFirst =
+        state.sources().stream()
+            .filter(source -> canMove(source) && !leaving.containsKey(source))
+            .sorted(Comparator.comparingDouble(source -> -source.cores))
+            .toList();
+
+    double leftCores = shed.share() * cores;
+    for (Source source : dearestFirst) {
+      if (source.cores <= 1.5 * leftCores && leftCores > 0) {
+        leaving.put(source, shed.toLane());
+        leftCores -= source.cores;
+      }
+    }
+  }
+
+  /** Names the sources whose turn has come, each with its new lane. */
+  void advise(ObjIntConsumer<Source> mover) {
+    long nowNs = clock.nowNs();
+    long turns = Math.min((nowNs - advisedNs) / NS_BETWEEN_MOVES, MOST_MOVES_AT_ONCE);
+    advisedNs = nowNs;
+    for (; turns > 0 && !leaving.isEmpty(); turns--) {
+      Map.Entry<Source, Integer> next = leaving.pollFirstEntry();
+      if (canMove(next.getKey())) {
+        mover.accept(next.getKey(), next.getValue());
+      }
+    }
+  }
+
+  private boolean canMove(Source source) {
+    return source.session != null
+        && source.phase == Note.Phase.WATCHED
+        && (source.visit == 0 || clock.nowNs() - source.greetedNs > SETTLING_NS);
+  }
+}
