@@ -27,7 +27,6 @@ final class Shedder {
   private final LaneState state;
   private final ClusterClock clock;
   private final SequencedMap<Source, Integer> leaving = new LinkedHashMap<>();
-  private double cores;
   private long advisedNs;
 
   Shedder(LaneState state, ClusterClock clock) {
@@ -37,7 +36,7 @@ final class Shedder {
 
   /** Gives the cores that the lane's sources have taken since the last call. */
   double measure(long elapsedNs) {
-    cores = 0;
+    double cores = 0;
     for (Source source : state.sources()) {
       long costNs = source.events * EVENT_COST_NS + source.frames * FRAME_COST_NS;
       source.cores = (double) costNs / elapsedNs;
@@ -57,11 +56,13 @@ final class Shedder {
             .sorted(Comparator.comparingDouble(source -> -source.cores))
             .toList();
 
-    double leftCores = shed.share() * cores;
+    double leftCores =
+        shed.share()
+            * state.sources().stream().filter(s -> !s.ended()).mapToDouble(Shedder::coresOf).sum();
     for (Source source : dearestFirst) {
-      if (source.cores <= 1.5 * leftCores && leftCores > 0) {
+      if (coresOf(source) <= 1.5 * leftCores) {
         leaving.put(source, shed.toLane());
-        leftCores -= source.cores;
+        leftCores -= coresOf(source);
       }
     }
   }
@@ -77,6 +78,11 @@ final class Shedder {
         mover.accept(next.getKey(), next.getValue());
       }
     }
+  }
+
+  /** A source that has not been measured yet costs at least its promises. */
+  private static double coresOf(Source source) {
+    return Math.max(source.cores, FRAME_COST_NS / 1e9);
   }
 
   private boolean canMove(Source source) {

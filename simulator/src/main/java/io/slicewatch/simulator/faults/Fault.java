@@ -36,6 +36,10 @@ public enum Fault {
   MOVE_SHARD,
   MOVE_LOG,
   ADD_LANE,
+
+  /** Lanes send their sources to other lanes, and another fault strikes in mid-move. */
+  MOVE_SOURCES,
+
   RULE_CHANGE,
   /** A source closes, and another opens under its name. */
   SOURCE_RESTART,

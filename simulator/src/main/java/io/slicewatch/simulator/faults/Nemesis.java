@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.log.LogActor;
 import io.slicewatch.cluster.log.LogStatus;
 import io.slicewatch.cluster.map.LogChain;
@@ -28,6 +29,7 @@ import java.util.random.RandomGenerator;
  */
 public final class Nemesis {
   private static final int MOST_JOINS = 2;
+  private static final long MOVE_LASTS_NS = MILLISECONDS.toNanos(300);
 
   private final SimulatedCluster cluster;
   private final Operator operator;
@@ -130,7 +132,11 @@ public final class Nemesis {
     if (stopped) {
       return;
     }
-    Fault fault = schedule.pick(faults);
+    strike(schedule.pick(faults));
+    start();
+  }
+
+  private void strike(Fault fault) {
     struck.merge(fault, 1, Integer::sum);
     switch (fault) {
       case NODE_LOSS -> loseNode();
@@ -140,6 +146,7 @@ public final class Nemesis {
           request(
               fault,
               new Request.Shuffle(Request.Shuffle.Move.valueOf(fault.name()), random.nextLong()));
+      case MOVE_SOURCES -> moveSources();
       case RULE_CHANGE -> changeRules();
       case SOURCE_RESTART,
           SOURCE_CRASH,
@@ -150,7 +157,26 @@ public final class Nemesis {
           sources.strike(fault);
       default -> strikeNode(fault);
     }
-    start();
+  }
+
+  private void moveSources() {
+    schedule.note("MOVE_SOURCES");
+    List<LogChain> lanes = cluster.map().lanes();
+    for (LogChain lane : lanes) {
+      LaneMessage shed =
+          new LaneMessage.Shed(schedule.pick(lanes).id(), Math.min(1, random.nextDouble(2)));
+      operator.ask(lane.primary(), shed, _ -> {});
+    }
+    Fault next = schedule.pick(faults);
+    cluster
+        .world()
+        .schedule(
+            random.nextLong(MOVE_LASTS_NS),
+            () -> {
+              if (!stopped && next != Fault.MOVE_SOURCES) {
+                strike(next);
+              }
+            });
   }
 
   private void strikeNode(Fault fault) {

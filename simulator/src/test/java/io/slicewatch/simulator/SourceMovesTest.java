@@ -1,0 +1,192 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.EventSchema;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Sources that go from one lane to another while they emit. */
+class SourceMovesTest {
+  private static final String RULES =
+      """
+      event tick(counter: key, n: int)
+      event audit(counter: key, n: int)
+      rule counts per counter {
+        var seen: int = 0
+        state start { on tick if n == seen + 1 set seen = n
+                      on tick fail "out of order"
+                      on audit if n == seen fail "exact" -> done
+                      on audit fail "wrong" -> done }
+      }
+      """;
+
+  enum Mishap {
+    NONE,
+    SOURCE_KILLED,
+    CONNECTIONS_RESET,
+    OLD_PRIMARY_LOST,
+    NEW_PRIMARY_LOST
+  }
+
+  private static final class Rig {
+    final World world;
+    final SimulatedCluster cluster;
+    final Subscriber subscriber;
+    final Operator operator;
+    int ticks;
+
+    Rig(long seed) {
+      world = new World(seed);
+      cluster =
+          new SimulatedCluster(
+              world, new Shape(4, 4, 2, 1, 1L << 30, Duration.ofSeconds(6)), Map.of("all", RULES));
+      subscriber = new Subscriber(cluster);
+      operator = new Operator(cluster);
+      world.runUntil(cluster::isReady, Duration.ofSeconds(5));
+    }
+
+    Application connect(String name) {
+      List<EventSchema> schemas = List.copyOf(RuleSet.compile(RULES).events().values());
+      Application source = new Application(cluster, name, schemas, 256 << 10, 100);
+      assertThat(world.runUntil(source::isWatched, Duration.ofSeconds(10))).isTrue();
+      return source;
+    }
+
+    /** Emits a tick every 5 ms. */
+    void count(Application source, int ms) {
+      for (int i = 0; i < ms / 5; i++) {
+        source.emit("tick", Map.of("counter", "c", "n", (long) ++ticks));
+        world.runFor(Duration.ofMillis(5));
+      }
+    }
+
+    void shed(int lane, double share) {
+      operator.ask(
+          cluster.map().log(lane).primary(), new LaneMessage.Shed(1 - lane, share), _ -> {});
+    }
+
+    LaneStatus status(int lane) {
+      return (LaneStatus)
+          operator
+              .await(
+                  cluster.map().log(lane).primary(),
+                  new LaneMessage.Query(true),
+                  Duration.ofSeconds(1))
+              .orElseThrow();
+    }
+
+    int laneOfOnlySource() {
+      assertThat(status(0).openSources() + status(1).openSources()).isEqualTo(1);
+      return status(1).openSources();
+    }
+
+    void losePrimary(int lane) {
+      Host host = world.host(cluster.map().log(lane).primary().node());
+      host.losePower();
+      world.schedule(Duration.ofSeconds(3).toNanos(), () -> cluster.boot(host));
+    }
+
+    void assertCountedExactly(Application source) {
+      source.emit("audit", Map.of("counter", "c", "n", (long) ticks));
+      source.close();
+      world.runFor(Duration.ofSeconds(12));
+
+      assertThat(source.isFinished()).isTrue();
+      assertThat(status(0).openSources() + status(1).openSources()).isZero();
+      assertThat(status(0).accepted() + status(1).accepted()).isEqualTo(ticks + 1);
+      assertThat(subscriber.verdicts())
+          .allMatch(Verdict::isViolation)
+          .map(Verdict::message)
+          .containsExactly("exact");
+      world.shutDown();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyEventCountsOnceAndInOrderWhateverInterruptsTheMove(Mishap mishap) {
+    for (int afterMs = 0; afterMs < 200; afterMs += 10) {
+      Rig rig = new Rig(afterMs);
+      Application source = rig.connect("mover");
+      rig.count(source, 300);
+      int from = rig.laneOfOnlySource();
+      rig.shed(from, 1);
+      rig.count(source, afterMs);
+
+      switch (mishap) {
+        case NONE -> {}
+        case SOURCE_KILLED -> {
+          source.kill();
+          source.boot();
+          rig.world.runUntil(source::isWatched, Duration.ofSeconds(10));
+        }
+        case CONNECTIONS_RESET -> rig.world.network().resetConnectionsOf(source.host());
+        case OLD_PRIMARY_LOST -> rig.losePrimary(from);
+        case NEW_PRIMARY_LOST -> rig.losePrimary(1 - from);
+      }
+      rig.count(source, 1_000);
+
+      if (mishap == Mishap.NONE) {
+        assertThat(rig.laneOfOnlySource()).isEqualTo(1 - from);
+      }
+      rig.assertCountedExactly(source);
+    }
+  }
+
+  @Test
+  void aSourceSettlesBeforeItMovesBack() {
+    Rig rig = new Rig(1);
+    Application source = rig.connect("mover");
+    rig.count(source, 3_000);
+    int first = rig.laneOfOnlySource();
+    rig.shed(first, 1);
+    rig.count(source, 3_000);
+
+    rig.shed(1 - first, 1);
+    rig.count(source, 9_000);
+    assertThat(rig.laneOfOnlySource()).isEqualTo(1 - first);
+    rig.shed(1 - first, 1);
+    rig.count(source, 1_000);
+
+    assertThat(rig.laneOfOnlySource()).isEqualTo(first);
+    rig.assertCountedExactly(source);
+  }
+
+  @Test
+  void aLaneShedsItsShareAndKeepsASourceThatIsTooLargeForIt() {
+    Rig rig = new Rig(1);
+    Application busy = rig.connect("busy");
+    int lane = rig.laneOfOnlySource();
+    IntStream.range(0, 40).forEach(i -> rig.connect("idle-" + i));
+    for (int ms = 0; ms < 4_000; ms += 5) {
+      IntStream.range(0, 10)
+          .forEach(_ -> busy.emit("tick", Map.of("counter", "c", "n", (long) ++rig.ticks)));
+      rig.world.runFor(Duration.ofMillis(5));
+    }
+    int idle = rig.status(lane).openSources() - 1;
+
+    rig.shed(lane, 0.25);
+    rig.count(busy, 1_000);
+
+    assertThat(rig.status(lane).sources()).anyMatch(source -> source.name().equals("busy"));
+    assertThat(rig.status(lane).openSources() - 1).isBetween(idle / 4, 3 * idle / 4);
+    rig.world.shutDown();
+  }
+}
