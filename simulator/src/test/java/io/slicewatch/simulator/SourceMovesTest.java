@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EventType;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -11,6 +13,7 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
@@ -148,6 +151,32 @@ class SourceMovesTest {
       }
       rig.assertCountedExactly(source);
     }
+  }
+
+  @Test
+  void eventsThatAreOlderThanTheNewLanesFrontierStillGoToTheOldLane() {
+    Rig rig = new Rig(1);
+    EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
+    EmitterHost host = new EmitterHost(rig.world, rig.world.addHost(100), rig.cluster.endpoints());
+    Emitter laggard = host.start(EmitterHost.small("laggard").ownTimes().declare(tick));
+    rig.world.runUntil(laggard.connected()::isDone, Duration.ofSeconds(10));
+    long timeNs = laggard.clusterTimeNs();
+    int from = rig.laneOfOnlySource();
+    rig.world.runFor(Duration.ofSeconds(2));
+
+    rig.shed(from, 1);
+    for (int n = 1; n <= 400; n++) {
+      timeNs += 10_000_000;
+      var _ = laggard.event(tick).set("counter", "c").set("n", n).at(timeNs).emit();
+      rig.world.runFor(Duration.ofMillis(10));
+    }
+    var _ = laggard.flushAsync();
+    rig.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(rig.laneOfOnlySource()).isEqualTo(1 - from);
+    assertThat(laggard.stats().accepted()).isEqualTo(400);
+    assertThat(rig.subscriber.verdicts()).isEmpty();
+    rig.world.shutDown();
   }
 
   @Test
