@@ -1,8 +1,6 @@
 package io.slicewatch.engine;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -129,10 +127,12 @@ public final class VerdictCodec {
   }
 
   private static Map<String, String> readMap(ByteReader in) {
-    Map<String, String> map = new LinkedHashMap<>();
+    List<String> names = new ArrayList<>();
+    List<String> texts = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
-      map.put(in.readString(), in.readString());
+      names.add(in.readString());
+      texts.add(in.readString());
     }
-    return Collections.unmodifiableMap(map);
+    return new TextMap(names.toArray(String[]::new), texts.toArray(String[]::new));
   }
 }

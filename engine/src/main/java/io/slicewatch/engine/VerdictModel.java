@@ -3,11 +3,10 @@ package io.slicewatch.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ public final class VerdictModel {
     if (!verdict.message().equals(model.message())
         || story.size() != model.evidence().size()
         || verdict.kind() != model.kind()
-        || !verdict.rule().equals(model.rule())
+        || !Objects.equals(verdict.rule(), model.rule())
         || !verdict.reason().equals(model.reason())
         || !verdict.gaps().equals(model.gaps())
         || !writeValues(verdict.binding(), model.binding(), out)) {
@@ -131,25 +130,23 @@ public final class VerdictModel {
   }
 
   private static boolean writeValues(
-      Map<String, String> map, Map<String, String> usual, ByteWriter out) {
-    if (map.size() != usual.size() || map.isEmpty()) {
-      return map.size() == usual.size();
+      Map<String, String> values, Map<String, String> usualValues, ByteWriter out) {
+    TextMap map = TextMap.of(values);
+    TextMap usual = TextMap.of(usualValues);
+    if (!Arrays.equals(map.names, usual.names)) {
+      return false;
     }
-    Iterator<Map.Entry<String, String>> usualEntries = usual.entrySet().iterator();
-    for (Map.Entry<String, String> entry : map.entrySet()) {
-      Map.Entry<String, String> like = usualEntries.next();
-      if (!entry.getKey().equals(like.getKey())) {
-        return false;
-      }
-      writeText(entry.getValue(), like.getValue(), out);
+    for (int i = 0; i < map.texts.length; i++) {
+      writeText(map.texts[i], usual.texts[i], out);
     }
     return true;
   }
 
-  private static Map<String, String> readValues(Map<String, String> usual, ByteReader in) {
-    Map<String, String> map = new LinkedHashMap<>();
-    usual.forEach((name, value) -> map.put(name, readText(value, in)));
-    return Collections.unmodifiableMap(map);
+  private static TextMap readValues(Map<String, String> usualValues, ByteReader in) {
+    TextMap usual = TextMap.of(usualValues);
+    String[] texts = new String[usual.size()];
+    Arrays.setAll(texts, i -> readText(usual.texts[i], in));
+    return new TextMap(usual.names, texts);
   }
 
   private static void writeText(String text, String usual, ByteWriter out) {

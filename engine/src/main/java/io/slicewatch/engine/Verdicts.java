@@ -17,7 +17,6 @@ import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,7 +125,7 @@ public final class Verdicts {
         fields.put(type.schema().fields().get(i).name(), text(types[i], bytes, offsets[i]));
       }
     }
-    return Collections.unmodifiableMap(fields);
+    return TextMap.of(fields);
   }
 
   private static String text(FieldType type, byte[] bytes, int offset) {

@@ -25,6 +25,7 @@ final class Reporter {
   private final Inspector inspector;
   private final Watchers watchers;
   private final VerdictSink sink;
+  private @Nullable LastVerdict last;
   private EventBlock block = new EventBlock(0);
   private int event;
 
@@ -87,21 +88,21 @@ final class Reporter {
     }
     Binding binding = keys.toBinding(table.mask);
     List<Evidence> evidence = inspector.evidence(table, row);
-    VerdictId id;
-    if (route == null) {
-      id = Verdicts.id(outcome.kind(), binding, rule, timeNs);
-      evidence.add(Verdicts.evidence(rule, timeNs, row.state, outcome.target()));
-    } else {
-      id = Verdicts.id(outcome.kind(), binding, route, engine.sources(), block, event);
-      evidence.add(
-          Verdicts.evidence(route, engine.sources(), block, event, row.state, outcome.target()));
+    if (last == null || !last.rule.equals(rule)) {
+      last = new LastVerdict(engine, rule);
     }
+    LastVerdict.Step step = last.step(route, block, event, timeNs, row.state, outcome.target());
+    evidence.add(step.evidence());
+    VerdictId id =
+        route == null
+            ? Verdicts.id(outcome.kind(), binding, rule, timeNs)
+            : Verdicts.id(outcome.kind(), binding, route, engine.sources(), block, event);
     Verdict verdict =
         new Verdict(
             id,
             outcome.kind(),
-            Verdicts.rule(engine.program(), rule, timeNs),
-            binding.toMap(rule),
+            step.rule(),
+            last.keysOf(binding),
             timeNs,
             timeNs,
             outcome.message(),
