@@ -32,9 +32,9 @@ public interface Context {
 
   Timer schedule(long delayNs, Runnable task);
 
-  /** Runs a task again and again, with a pause of {@code periodNs} before each run. */
+  /** Runs a task again and again, about every {@code periodNs}, and never twice in half of that. */
   default Timer every(long periodNs, Runnable task) {
-    return new RepeatingTimer(this, periodNs, task);
+    return new RepeatingTimer(this, () -> periodNs, task);
   }
 
   /** The node's data folder. Callbacks run as part of this actor. */

@@ -1,21 +1,23 @@
 package io.slicewatch.cluster.runtime;
 
+import java.util.function.LongSupplier;
+
 /** Schedules a task again each time that it has run. */
-final class RepeatingTimer implements Context.Timer {
+public final class RepeatingTimer implements Context.Timer {
   private final Context context;
-  private final long periodNs;
+  private final LongSupplier pausesNs;
   private final Runnable task;
   private Context.Timer next;
 
-  RepeatingTimer(Context context, long periodNs, Runnable task) {
+  public RepeatingTimer(Context context, LongSupplier pausesNs, Runnable task) {
     this.context = context;
-    this.periodNs = periodNs;
+    this.pausesNs = pausesNs;
     this.task = task;
-    this.next = context.schedule(periodNs, this::run);
+    this.next = context.schedule(pausesNs.getAsLong(), this::run);
   }
 
   private void run() {
-    next = context.schedule(periodNs, this::run);
+    next = context.schedule(pausesNs.getAsLong(), this::run);
     task.run();
   }
 

@@ -9,6 +9,7 @@ import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.RepeatingTimer;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.server.net.IoLoop;
 import io.slicewatch.server.net.Listening;
@@ -151,6 +152,16 @@ final class ActorContext implements Context {
   public Timer schedule(long delayNs, Runnable task) {
     Future<?> scheduled = thread.schedule(() -> takeTurn(task), delayNs, NANOSECONDS);
     return () -> scheduled.cancel(false);
+  }
+
+  /**
+   * Runs at the multiples of the period on the machine's clock, and at least half a period apart.
+   * Waking is most of what an idle node does, and this way its heartbeats share their wake-ups.
+   */
+  @Override
+  public Timer every(long periodNs, Runnable task) {
+    return new RepeatingTimer(
+        this, () -> periodNs * 3 / 2 - Math.floorMod(monotonicNs() + periodNs / 2, periodNs), task);
   }
 
   @Override
