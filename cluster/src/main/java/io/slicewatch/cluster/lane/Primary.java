@@ -17,7 +17,6 @@ import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Reply;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A lane during one term as primary: it serves emitters, and decides when to write an entry.
@@ -32,8 +31,6 @@ final class Primary implements ClientListener {
   private static final int MEMBERS_PER_TICK = 48;
   private static final long QUIET_NS = 100_000_000;
   private static final long IDLE_NS = 250_000_000;
-  private static final long PROMPT_NS = 1_000_000;
-  private static final int MAX_REPLIES_A_TICK_TO_BE_PROMPT = 24;
   private static final long MIN_RETRY_NS = 100_000_000;
   private static final long MAX_RETRY_NS = 700_000_000;
   private static final long RETRY_NS_A_SOURCE = 500_000;
@@ -46,6 +43,7 @@ final class Primary implements ClientListener {
   private final int lane;
   private final LaneState committed;
   private final Draft draft;
+  private final Prompter prompter;
   private final SourceGaps gaps;
   private final Watch watch;
   private final Registry registry;
@@ -60,11 +58,8 @@ final class Primary implements ClientListener {
   private final Runnable stopListening;
   private final Context.Timer reporting;
   private Context.Timer ticking;
-  private Context.@Nullable Timer prompting;
   private ClusterMap map;
   private long advancedAtNs;
-  private int repliesThisTick;
-  private int repliesLastTick;
   private int connections;
   private long heldBackFrames;
   private long reportedEvents;
@@ -85,6 +80,7 @@ final class Primary implements ClientListener {
     this.reportedEvents = committed.accepted();
     boolean newLane = log.committedEnd() == 0;
     draft = new Draft(log, committed);
+    prompter = new Prompter(context, draft);
     gaps = new SourceGaps(draft, clock, context.random());
     watch = new Watch(draft.state(), gaps, clock, newLane);
     registry = new Registry(draft, watch, gaps);
@@ -109,6 +105,7 @@ final class Primary implements ClientListener {
     watch.committed();
     feed.committed(offset, entry);
     draft.committed(offset);
+    prompter.committed();
     marks.report(map, committed);
   }
 
@@ -126,7 +123,8 @@ final class Primary implements ClientListener {
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case Post post -> {
         LaneMessage answer = posts.take(post, clock.nowNs(), admission.horizonNs());
-        afterCommit(() -> context.send(from, answer));
+        draft.afterCommit(() -> context.send(from, answer));
+        prompter.postWaits();
       }
       case LogMessage.AtHome _ -> delays.heard(from.node());
       case MapUpdate update -> {
@@ -141,9 +139,7 @@ final class Primary implements ClientListener {
     resigned = true;
     ticking.cancel();
     reporting.cancel();
-    if (prompting != null) {
-      prompting.cancel();
-    }
+    prompter.close();
     stopListening.run();
     feed.close();
   }
@@ -206,18 +202,7 @@ final class Primary implements ClientListener {
 
   void afterCommit(Runnable reply) {
     draft.afterCommit(reply);
-    boolean quiet = Math.max(++repliesThisTick, repliesLastTick) <= MAX_REPLIES_A_TICK_TO_BE_PROMPT;
-    if (quiet && prompting == null && draft.hasRecords()) {
-      prompting =
-          context.schedule(
-              PROMPT_NS,
-              () -> {
-                prompting = null;
-                if (draft.hasRecords() && draft.entriesInFlight() == 0) {
-                  draft.frontier(draft.state().frontier());
-                }
-              });
-    }
+    prompter.replyWaits();
   }
 
   private void follow(ClusterMap newer) {
@@ -235,8 +220,7 @@ final class Primary implements ClientListener {
     long busyTickNs =
         Math.min(MAX_TICK_NS, TICK_NS * (1 + map.members().size() / MEMBERS_PER_TICK));
     ticking = context.schedule(idle ? IDLE_NS : busyTickNs, this::tick);
-    repliesLastTick = repliesThisTick;
-    repliesThisTick = 0;
+    prompter.tick();
     shedder.advise(this::move);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     boolean due =
