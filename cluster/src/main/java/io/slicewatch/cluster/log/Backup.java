@@ -8,27 +8,16 @@ import io.slicewatch.cluster.log.LogMessage.SaveHead;
 import io.slicewatch.cluster.log.LogMessage.Synced;
 
 /** Writes what the primary sends, and tells it how much is synced. */
-final class Backup implements Replica {
-  private final LogSite site;
-  private final OpenCopy copy;
-  private final Tail tail;
-  private final long epoch;
-  private final int primary;
-  private final PeerWatch watch;
+final class Backup extends Replica {
 
   Backup(LogSite site, OpenCopy copy) {
-    this.site = site;
-    this.watch = new PeerWatch(site);
-    this.copy = copy;
-    this.tail = copy.tail();
-    this.epoch = copy.segment().epoch();
-    this.primary = site.peer();
+    super(site, copy);
     copy.onSynced(this::report);
     report();
   }
 
   @Override
-  public void receive(InSegment message) {
+  void receive(InSegment message) {
     watch.heard();
     switch (message) {
       case Append append -> {
@@ -41,7 +30,7 @@ final class Backup implements Replica {
         watch.heard(beat.hearsYou());
         tail.commitTo(beat.committed());
         if (beat.end() > tail.end()) {
-          site.send(primary, new Resend(epoch, tail.end()));
+          tell(new Resend(epoch, tail.end()));
         }
       }
       case SaveHead save -> {
@@ -55,37 +44,25 @@ final class Backup implements Replica {
   }
 
   @Override
-  public void tick() {
-    watch.tick();
-    copy.tick();
+  void tick() {
+    super.tick();
     report();
-  }
-
-  @Override
-  public Tail tail() {
-    return tail;
-  }
-
-  @Override
-  public PeerWatch watch() {
-    return watch;
   }
 
   /** The primary may have committed any entry of the tail, so all of it is kept. */
   @Override
-  public Remains fence() {
+  Remains fence() {
     stop();
     return new Remains(copy.head(), tail);
   }
 
   @Override
-  public void stop() {
+  void stop() {
     copy.onSynced(() -> {});
   }
 
   private void report() {
     long freeBytes = site.roomBytes();
-    site.send(
-        primary, new Synced(epoch, copy.synced(), copy.syncTicks(), freeBytes, watch.hearsPeer()));
+    tell(new Synced(epoch, copy.synced(), copy.syncTicks(), freeBytes, watch.hearsPeer()));
   }
 }

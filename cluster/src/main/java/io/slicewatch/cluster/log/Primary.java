@@ -15,21 +15,15 @@ import java.util.function.Consumer;
  * <p>A fence only suspends it. If this node then opens the next segment as its primary, the same
  * owner goes on, so a lane that loses its backup keeps its connections.
  */
-final class Primary implements Replica, Log {
+final class Primary extends Replica implements Log {
   /** A failover replays at most about this much. */
   private static final long HEAD_EVERY_BYTES = 16 << 20;
 
   private static final int HEAD_EVERY_ENTRIES = 128;
   private static final int RESEND_EVERY_TICKS = 3;
 
-  private final LogSite site;
   private final LogReader reader;
   private final LogOwner owner;
-  private OpenCopy copy;
-  private Tail tail;
-  private long epoch;
-  private int backup;
-  private PeerWatch watch;
   private DiskWatch disks;
   private boolean fenced;
   private long backupSynced;
@@ -39,10 +33,10 @@ final class Primary implements Replica, Log {
   private boolean leading = true;
 
   Primary(LogSite site, LogReader reader, OpenCopy copy) {
-    this.site = site;
+    super(site, copy);
     this.reader = reader;
     this.owner = site.newOwner(copy.head());
-    writeTo(copy);
+    begin();
   }
 
   /** The segment was opened only after both copies had synced its start. */
@@ -58,22 +52,18 @@ final class Primary implements Replica, Log {
     }
     List<byte[]> uncommitted = tail.entries();
     copy.onSynced(() -> {});
-    writeTo(next);
+    enter(next);
+    begin();
     uncommitted.forEach(this::append);
   }
 
-  private void writeTo(OpenCopy next) {
-    copy = next;
-    tail = next.tail();
-    epoch = next.segment().epoch();
-    backup = site.peer();
-    watch = new PeerWatch(site);
+  private void begin() {
     disks = new DiskWatch();
     fenced = false;
     backupSynced = tail.end();
     backupFreeBytes = Long.MAX_VALUE;
     bytesSinceHead = 0;
-    next.onSynced(this::commit);
+    copy.onSynced(this::commit);
   }
 
   LogOwner owner() {
@@ -97,7 +87,7 @@ final class Primary implements Replica, Log {
     if (fenced) {
       tail.add(entry);
     } else {
-      site.send(backup, new Append(epoch, offset, tail.committed(), entry));
+      tell(new Append(epoch, offset, tail.committed(), entry));
       copy.append(entry);
     }
     return offset;
@@ -132,7 +122,7 @@ final class Primary implements Replica, Log {
   }
 
   @Override
-  public void receive(InSegment message) {
+  void receive(InSegment message) {
     if (message instanceof Synced synced) {
       watch.heard(synced.hearsYou());
       backupSynced = Math.max(backupSynced, synced.end());
@@ -144,7 +134,7 @@ final class Primary implements Replica, Log {
       long offset = tail.committed();
       for (byte[] entry : tail.entries()) {
         if (offset >= resend.offset()) {
-          site.send(backup, new Append(epoch, offset, tail.committed(), entry));
+          tell(new Append(epoch, offset, tail.committed(), entry));
         }
         offset++;
       }
@@ -152,34 +142,23 @@ final class Primary implements Replica, Log {
   }
 
   @Override
-  public void tick() {
+  void tick() {
     ticksSinceResend = Math.min(ticksSinceResend + 1, RESEND_EVERY_TICKS);
-    watch.tick();
-    copy.tick();
+    super.tick();
     disks.tick(copy, backupSynced, watch.hearsPeer(), site.unrest().patienceWithDisks());
-    site.send(backup, new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
-  }
-
-  @Override
-  public Tail tail() {
-    return tail;
-  }
-
-  @Override
-  public PeerWatch watch() {
-    return watch;
+    tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
   }
 
   /** Only the primary knows that nobody was told of the uncommitted entries, so they can wait. */
   @Override
-  public Remains fence() {
+  Remains fence() {
     Head head = new Head(tail.committed(), owner.head());
     fenced = true;
     return new Remains(head, new Tail(head.offset()));
   }
 
   @Override
-  public void stop() {
+  void stop() {
     if (leading) {
       leading = false;
       owner.resign();
@@ -195,7 +174,7 @@ final class Primary implements Replica, Log {
       Head head = new Head(tail.committed(), owner.head());
       bytesSinceHead = 0;
       copy.saveHead(head);
-      site.send(backup, new SaveHead(epoch, head));
+      tell(new SaveHead(epoch, head));
     }
   }
 

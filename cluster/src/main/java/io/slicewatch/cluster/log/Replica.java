@@ -3,18 +3,50 @@ package io.slicewatch.cluster.log;
 import io.slicewatch.cluster.log.LogMessage.InSegment;
 
 /** A copy of the open segment that has been written by this process from its start. */
-sealed interface Replica permits Primary, Backup {
-  void receive(InSegment message);
+abstract sealed class Replica permits Primary, Backup {
+  final LogSite site;
+  OpenCopy copy;
+  Tail tail;
+  long epoch;
+  PeerWatch watch;
+  private int peer;
 
-  void tick();
+  Replica(LogSite site, OpenCopy copy) {
+    this.site = site;
+    enter(copy);
+  }
 
-  Tail tail();
+  /** Starts to serve a segment, with the other copy that the map names for it. */
+  final void enter(OpenCopy next) {
+    copy = next;
+    tail = next.tail();
+    epoch = next.segment().epoch();
+    peer = site.peer();
+    watch = new PeerWatch(site);
+  }
 
-  PeerWatch watch();
+  final void tell(InSegment message) {
+    site.send(peer, message);
+  }
+
+  final Tail tail() {
+    return tail;
+  }
+
+  final PeerWatch watch() {
+    return watch;
+  }
+
+  void tick() {
+    watch.tick();
+    copy.tick();
+  }
+
+  abstract void receive(InSegment message);
 
   /** Takes no more entries, and gives what the next segment must start with. */
-  Remains fence();
+  abstract Remains fence();
 
   /** Ends without a part in what follows. */
-  void stop();
+  abstract void stop();
 }
