@@ -7,6 +7,7 @@ import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Leadership;
 import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.consensus.Consensus;
+import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command;
 import io.slicewatch.cluster.map.LogChain;
@@ -31,6 +32,9 @@ final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final long TICK_NS = Duration.ofSeconds(1).toNanos();
 
+  /** The lanes send their samples at about the same moment, and are judged together. */
+  private static final long GATHER_NS = Duration.ofMillis(120).toNanos();
+
   private final Context context;
   private final Consensus consensus;
   private final SlewedClock clock;
@@ -45,6 +49,7 @@ final class Leader {
   private final Upkeep upkeep;
   private final Requests requests;
   private Context.@Nullable Timer ticks;
+  private boolean gathering;
 
   Leader(Context context, Consensus consensus, SlewedClock clock, ClusterMap map) {
     int self = context.self().node();
@@ -98,6 +103,10 @@ final class Leader {
       case Command.LaneMarked mark -> draft.set(changes.record(map, mark));
       case Command.LanePast past -> draft.set(changes.record(map, past, history.loads()));
       case LogCommand command -> apply(command);
+      case RouteSample sample -> {
+        hear(sample);
+        return;
+      }
       default -> {
         return;
       }
@@ -141,6 +150,23 @@ final class Leader {
     long clusterNs = clock.isSet() ? clock.nowNs() : 0;
     context.send(
         from, feed.pulse(leadership(), heartbeat, clusterNs, !history.lowDisks().isEmpty()));
+  }
+
+  private void hear(RouteSample sample) {
+    history.demand().record(sample);
+    if (!gathering) {
+      gathering = true;
+      context.schedule(
+          GATHER_NS,
+          () -> {
+            gathering = false;
+            ClusterMap map = isActive() ? upkeep.cutSurges(draft.map()) : null;
+            if (map != null) {
+              draft.set(map);
+              draft.propose();
+            }
+          });
+    }
   }
 
   private void admit(Member known, Member now) {

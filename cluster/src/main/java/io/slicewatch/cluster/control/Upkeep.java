@@ -5,6 +5,7 @@ import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.balance.Plan;
 import io.slicewatch.cluster.control.balance.Repair;
 import io.slicewatch.cluster.control.balance.Sizing;
+import io.slicewatch.cluster.control.balance.Surges;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +61,17 @@ final class Upkeep {
       map = round % ROUNDS_BETWEEN_RETIREMENTS == 0 ? retireRules(map) : map;
     }
     return seatVoters(removeDrained(map));
+  }
+
+  /** The one decision that cannot wait for the next second. Gives null if there is none. */
+  @Nullable ClusterMap cutSurges(ClusterMap map) {
+    Surges surges = new Surges(map, history.demand());
+    if (surges.isEmpty() || !history.lowDisks().isEmpty()) {
+      return null;
+    }
+    Plan plan = new Plan(map, history.loads());
+    surges.cut(plan);
+    return accept(plan);
   }
 
   List<String> notes() {

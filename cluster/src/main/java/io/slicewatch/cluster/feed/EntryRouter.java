@@ -40,9 +40,10 @@ final class EntryRouter implements LaneRecords {
       SourceNames names,
       Mismatches undeclaredEvents,
       Mismatches undeclaredFields,
-      Mismatches malformedEvents) {
-    Shared() {
-      this(new SourceNames(), new Mismatches(), new Mismatches(), new Mismatches());
+      Mismatches malformedEvents,
+      RouteSampler sampler) {
+    Shared(RouteSampler sampler) {
+      this(new SourceNames(), new Mismatches(), new Mismatches(), new Mismatches(), sampler);
     }
   }
 
@@ -148,6 +149,7 @@ final class EntryRouter implements LaneRecords {
     for (Conversion conversion : plan.conversions) {
       int type = conversion.type.index();
       if (conversion.verbatim) {
+        sample(conversion.type, flags, timeNs, source, sequence, bytes, offset);
         router.route(
             type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset);
         continue;
@@ -170,7 +172,17 @@ final class EntryRouter implements LaneRecords {
       }
       int trace = traceOffset >= 0 ? size : -1;
       byte[] fields = converted.array();
+      sample(conversion.type, newFlags, timeNs, source, sequence, fields, 0);
       router.route(type, newFlags, timeNs, originalNs, source, sequence, fields, 0, size, trace);
+    }
+  }
+
+  private void sample(
+      EventType type, int flags, long timeNs, int source, long sequence, byte[] bytes, int offset) {
+    if (counting && shared.sampler.wantsNext()) {
+      // Readers lie anywhere in their key's range, so any well-mixed hash stands for theirs.
+      long hash = Positions.eventHash(source, sequence);
+      shared.sampler.add(Step.of(program, type, timeNs, hash, bytes, offset, flags != 0));
     }
   }
 

@@ -48,20 +48,6 @@ public final class Feed {
   private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
   private static final long TAKEN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /**
-   * Waking a shard and warming its caches cost as much as hundreds of events, so every feed sends
-   * at the same multiples of this in cluster time, and a shard gets all its lanes at once.
-   */
-  private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** The tick grows by its own length for this many nodes, which caps the frames of a feed. */
-  private static final int NODES_PER_TICK = 300;
-
-  /** It also grows with the rules, since a shard pays for each rule's cold state once a tick. */
-  private static final int RULES_PER_TICK = 700;
-
-  private static final int MOST_TICKS_FOR_RULES = 3;
-
   private final Context context;
   private final NodeServices services;
   private final int lane;
@@ -69,7 +55,7 @@ public final class Feed {
   private final LaneEntries entries;
   private final RecentEntries recent;
   private final Subscribers subscribers = new Subscribers();
-  private final EntryRouter.Shared shared = new EntryRouter.Shared();
+  private final EntryRouter.Shared shared;
   private final Map<Integer, EntryRouter> routersByChange = new TreeMap<>();
   private final Context.Timer upkeep;
   private ClusterMap map;
@@ -97,6 +83,7 @@ public final class Feed {
     this.lane = lane;
     this.log = log;
     this.entries = entries;
+    this.shared = new EntryRouter.Shared(new RouteSampler(context, lane));
     this.liveOffset = log.committedEnd();
     this.countedOffset = liveOffset;
     this.recent =
@@ -119,8 +106,7 @@ public final class Feed {
 
   private long tickNs() {
     int rules = services.programs().of(map, map.inForce().number()).latest().rules().size();
-    int byRules = Math.min(rules / RULES_PER_TICK, MOST_TICKS_FOR_RULES);
-    return TICK_NS * (1 + Math.max(byRules, map.members().size() / NODES_PER_TICK));
+    return FeedTick.of(map, rules);
   }
 
   public void receive(Address from, Message message) {
@@ -169,6 +155,7 @@ public final class Feed {
   private void tick() {
     tick = null;
     serveLive();
+    shared.sampler().report(map.lanes().size());
   }
 
   private void serveLive() {

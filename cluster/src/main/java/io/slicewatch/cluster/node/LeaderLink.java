@@ -7,6 +7,7 @@ import io.slicewatch.cluster.control.ControlMessage.Redirect;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.map.Command;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,8 +88,13 @@ final class LeaderLink {
     if (commands.size() > MOST_COMMANDS_KEPT) {
       commands.pollFirstEntry();
     }
+    sendOnce(command);
+  }
+
+  /** Sends what will be out of date by the time that there is another leader. */
+  void sendOnce(Message message) {
     if (leadership != null) {
-      context.send(Consensus.address(leadership.node()), command);
+      context.send(Consensus.address(leadership.node()), message);
     }
   }
 

@@ -17,6 +17,7 @@ import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.control.consensus.Consensus;
+import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.lane.Directory;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.Change;
@@ -133,6 +134,7 @@ public final class NodeAgent implements Actor {
       case CopyCheckpointed report -> takeCheckpoint(report);
       case ShardLoad load -> shardLoads.put(load.copy(), load);
       case LaneLoad load -> laneLoads.put(load.lane(), load);
+      case RouteSample sample -> link.sendOnce(sample);
       case Command command -> link.send(command);
       case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
       case Request request -> takeRequest(from, request, context.monotonicNs());

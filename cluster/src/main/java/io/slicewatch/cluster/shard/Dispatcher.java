@@ -4,6 +4,7 @@ import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
+import io.slicewatch.cluster.feed.FeedTick;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
@@ -32,22 +33,20 @@ import org.jspecify.annotations.Nullable;
 public final class Dispatcher implements Actor {
   private static final long SERVICE_ID = 50;
   private static final long URGENT_NS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final long ROUTINE_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int TICKS_FOR_ROUTINE = 2;
   private static final long RENEWAL_NS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A new primary may take a moment to listen, so it is asked often until it answers. */
-  private static final long SEEKING_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** How long the deliveries of one tick wait for a lane that is idle, slow or down. */
   private static final long GATHER_NS = TimeUnit.MILLISECONDS.toNanos(30);
-
-  private static final int NODES_PER_PERIOD = 200;
 
   private final Context context;
   private final Map<Long, Following> byCopy = new TreeMap<>();
 
   /** Where each lane's last delivery came from. */
   private final Map<Integer, Address> feeds = new TreeMap<>();
+
+  /** When each lane must next be told the subscriptions. Only those that need it soon are. */
+  private final Map<Integer, Long> dueNsByLane = new TreeMap<>();
 
   private final Map<Long, List<Delivery>> gathered = new TreeMap<>();
   private final BitSet lanesGathered = new BitSet();
@@ -72,13 +71,25 @@ public final class Dispatcher implements Actor {
   public void receive(Address from, Message message) {
     switch (message) {
       case Delivery delivery -> gather(from, delivery);
-      case Following following -> {
-        byCopy.put(following.copy(), following);
-        subscribeWithin(following.urgent() ? URGENT_NS : stretched(ROUTINE_NS));
-      }
+      case Following following -> take(following);
       case MapUpdate update -> follow(update.map());
       default -> {}
     }
+  }
+
+  private void take(Following following) {
+    Following before = byCopy.put(following.copy(), following);
+    long routineNs = TICKS_FOR_ROUTINE * FeedTick.of(map);
+    following
+        .byLane()
+        .forEach((lane, now) -> {
+          Subscription old = before == null ? null : before.byLane().get(lane);
+          boolean news =
+              old == null
+                  || old.session() != now.session()
+                  || old.ackedOffset() != now.ackedOffset();
+          subscribeWithin(lane, following.urgent() && news ? URGENT_NS : routineNs);
+        });
   }
 
   private void gather(Address from, Delivery delivery) {
@@ -112,43 +123,56 @@ public final class Dispatcher implements Actor {
     for (LogChain lane : map.lanes()) {
       if (lane.open().epoch() != next.log(lane.id()).open().epoch()) {
         feeds.remove(lane.id());
-        subscribeWithin(0);
+        subscribeWithin(lane.id(), 0);
       }
     }
+    // A copy may have had this map first, and have asked for a lane that was not known here.
+    next.lanes().stream().skip(map.lanes().size()).forEach(lane -> subscribeWithin(lane.id(), 0));
     map = next;
   }
 
-  /** Every node talks to every feed, so in a large cluster each does so less often. */
-  private long stretched(long periodNs) {
-    return periodNs + periodNs * map.members().size() / NODES_PER_PERIOD;
+  private void subscribeWithin(int lane, long delayNs) {
+    long atNs = context.monotonicNs() + delayNs;
+    dueNsByLane.merge(lane, atNs, (old, now) -> old - now < 0 ? old : now);
+    wakeBy(atNs);
   }
 
-  private void subscribeWithin(long delayNs) {
-    long nowNs = context.monotonicNs();
-    if (timer == null || dueNs - nowNs > delayNs) {
+  private void wakeBy(long atNs) {
+    if (timer == null || dueNs - atNs > 0) {
       if (timer != null) {
         timer.cancel();
       }
-      dueNs = nowNs + delayNs;
-      timer = context.schedule(delayNs, this::subscribe);
+      dueNs = atNs;
+      timer = context.schedule(Math.max(0, atNs - context.monotonicNs()), this::subscribe);
     }
   }
 
   private void subscribe() {
     timer = null;
     byCopy.keySet().removeIf(copy -> map.shard(copy) == null);
+    long untilNs = context.monotonicNs() + URGENT_NS;
     for (LogChain lane : map.lanes()) {
-      List<Subscription> subscriptions =
-          byCopy.values().stream()
-              .map(following -> following.byLane().get(lane.id()))
-              .filter(Objects::nonNull)
-              .toList();
-      if (!subscriptions.isEmpty()) {
-        context.send(lane.primary(), new FeedMessage.Subscribe(subscriptions));
-        boolean answers = lane.primary().equals(feeds.get(lane.id()));
-        subscribeWithin(
-            answers ? Math.max(RENEWAL_NS, stretched(ROUTINE_NS)) : stretched(SEEKING_NS));
+      Long atNs = dueNsByLane.get(lane.id());
+      if (atNs != null && atNs - untilNs <= 0) {
+        dueNsByLane.remove(lane.id());
+        subscribe(lane);
+      } else if (atNs != null) {
+        wakeBy(atNs);
       }
+    }
+  }
+
+  private void subscribe(LogChain lane) {
+    List<Subscription> subscriptions =
+        byCopy.values().stream()
+            .map(following -> following.byLane().get(lane.id()))
+            .filter(Objects::nonNull)
+            .toList();
+    if (!subscriptions.isEmpty()) {
+      context.send(lane.primary(), new FeedMessage.Subscribe(subscriptions));
+      // A new primary may take a moment to listen, so it is asked often until it answers.
+      boolean answers = lane.primary().equals(feeds.get(lane.id()));
+      subscribeWithin(lane.id(), answers ? RENEWAL_NS : FeedTick.of(map) / 2);
     }
   }
 }

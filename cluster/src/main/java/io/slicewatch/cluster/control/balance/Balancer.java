@@ -35,9 +35,11 @@ public final class Balancer {
   /** Sockets, the compiler and the collector take CPU that no shard or lane reports. */
   private static final double USABLE_SHARE = 0.75;
 
-  private static final int NODES_FOR_A_SPLIT = 3;
+  private static final long FEW_BYTES = 16 << 20;
+  private static final int MOST_PIECES_FOR_NEW_NODES = 16;
   private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
   private static final double LEAST_CORES_TO_SPLIT = 0.15;
+  private static final double MOST_CORES_MERGED = 0.11;
   private static final double SEQUENTIAL_SHARE = 0.5;
   private static final double LEAST_CORES_BESIDE_A_SLICE = 0.03;
   static final double TOO_BUSY = 1.2;
@@ -104,10 +106,11 @@ public final class Balancer {
       }
       if (!cuts.isEmpty()
           && idleCores >= CORES_FOR_A_PIECE
-          && count < 8 * leastRanges
+          && count < Sizing.mostRanges(plan.map())
           && cuts.stream().allMatch(range::canSplitAfter)
           && range.runningCopies(plan.map()) > 0) {
-        plan.scatter(range, cuts);
+        // Its true load is unknown, so each piece is taken to be busy.
+        plan.scatter(range, cuts, MOST_CORES);
         plan.note(
             "split shard %s in %d, because it cannot keep up"
                 .formatted(range.name(), cuts.size() + 1));
@@ -149,7 +152,7 @@ public final class Balancer {
               && load.rowsPerSecond() * SECONDS_OF_GROWTH_FORESEEN > (double) mostRows;
       // Each new copy has the lanes route their recent log again, so these go a few at a time.
       boolean canWait = load.rows() < 2 * mostRows;
-      if (canWait && underWay > plan.nodes.size() / NODES_FOR_A_SPLIT) {
+      if (canWait && underWay >= plan.nodes.size()) {
         return;
       }
       if ((full || filling) && split(range, load.rowSplit())) {
@@ -171,9 +174,18 @@ public final class Balancer {
             r -> r.positions().last() - r.positions().first(), Long::compareUnsigned);
     List<Range> widest = ranges.stream().sorted(byWidth.reversed()).toList();
     for (Range range : widest.subList(0, Math.min(count, leastRanges - count))) {
-      if (split(range, range.middle())) {
-        plan.note("split shard %s, because the cluster has grown".formatted(range.name()));
+      // A shard with next to no state goes straight to the width that it should have.
+      int most = load(range).bytes() < FEW_BYTES ? MOST_PIECES_FOR_NEW_NODES : 2;
+      int wanted = Math.clamp(Math.round(range.share() * leastRanges), 2, most);
+      int pieces = Math.min(wanted, leastRanges - count + 1);
+      if (pieces > 2 && plan.isFree(range)) {
+        plan.scatter(range, range.evenCuts(pieces), load(range).cores() / pieces);
+        count += pieces - 1;
+      } else if (pieces < 2 || !split(range, range.middle())) {
+        continue;
       }
+      plan.note(
+          "split shard %s in %d, because the cluster has grown".formatted(range.name(), pieces));
     }
   }
 
@@ -194,8 +206,10 @@ public final class Balancer {
     for (int i = 1; i < ranges.size() && count > leastRanges; i++) {
       Range lower = ranges.get(i - 1);
       Range upper = ranges.get(i);
-      if (isCold(lower)
-          && isCold(upper)
+      if ((isCold(lower) || isCold(upper))
+          && mayGrow(lower)
+          && mayGrow(upper)
+          && load(lower).cores() + load(upper).cores() < MOST_CORES_MERGED
           && load(lower).rows() + load(upper).rows() < mostRows * 2 / 5
           && plan.merge(lower, upper)) {
         count--;
@@ -205,7 +219,13 @@ public final class Balancer {
   }
 
   private boolean isCold(Range range) {
-    return load(range).coldSeconds() >= SECONDS_COLD_TO_MERGE && plan.isFree(range);
+    return load(range).coldSeconds() >= SECONDS_COLD_TO_MERGE;
+  }
+
+  private boolean mayGrow(Range range) {
+    return load(range).measuredSeconds() >= SECONDS_TO_JUDGE
+        && !load(range).inDemand()
+        && plan.isFree(range);
   }
 
   private boolean splitByLoad(Range range) {

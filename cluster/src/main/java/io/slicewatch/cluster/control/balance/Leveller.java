@@ -31,7 +31,7 @@ final class Leveller {
   /** A new copy of a shard this busy might never catch up. It is split, or others move away. */
   private static final double NO_ROOM_TO_CATCH_UP_CORES = 0.7;
 
-  private static final int CALM_SECONDS = 60;
+  private static final int CALM_SECONDS = 55;
   private static final double BUSY_SHARE = 0.25;
   private static final int MANY_CONNECTIONS = 9_000;
   private static final int TAKERS_TRIED = 12;

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.control.balance;
 
 import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+import io.slicewatch.cluster.feed.WorkProfile.Point;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.LogChain;
@@ -41,6 +42,7 @@ public final class LoadHistory {
   private final Set<Integer> lowDisks = new TreeSet<>();
   private final Laggards laggards = new Laggards();
   private Map<PositionRange, List<Long>> overwhelmed = Map.of();
+  private final Demand demand = new Demand();
   private final Speeds speeds = new Speeds();
   private Map<PositionRange, RangeLoad> ranges = Map.of();
   private List<Long> lastEpochs = List.of();
@@ -79,6 +81,10 @@ public final class LoadHistory {
     }
   }
 
+  public Demand demand() {
+    return demand;
+  }
+
   /** The nodes whose logs are short of room. */
   public Set<Integer> lowDisks() {
     return Collections.unmodifiableSet(lowDisks);
@@ -98,13 +104,20 @@ public final class LoadHistory {
         lagging * BEHIND_ONE_IN > reports.size()
             ? SECONDS_TO_RECOVER
             : Math.max(0, secondsToRecover - 1);
+    demand.advance();
+    Map<PositionRange, List<Point>> sent = demand.of(current);
+    double mostStepsMerged = Surges.pieceSteps(map, demand);
     Map<PositionRange, RangeLoad> next = new LinkedHashMap<>();
     for (Range range : current) {
       RangeLoad old = ranges.get(range.positions());
-      RangeLoad known = old != null ? old : inherit(range.positions(), current);
+      double steps = Demand.sum(sent.getOrDefault(range.positions(), List.of()));
+      RangeLoad known = old != null ? old : inherit(range.positions(), current, steps);
+      boolean inDemand = steps > mostStepsMerged / 2;
       next.put(
           range.positions(),
-          cheapest(range).map(copy -> update(known, reportOf(copy), work(copy))).orElse(known));
+          cheapest(range)
+              .map(copy -> update(known, reportOf(copy), work(copy), inDemand))
+              .orElse(known));
     }
     ranges = next;
 
@@ -172,22 +185,25 @@ public final class LoadHistory {
     return reportOf(copy).cores() * unusualSpeeds.getOrDefault(copy.node(), 1.0);
   }
 
-  private RangeLoad inherit(PositionRange positions, List<Range> current) {
+  private RangeLoad inherit(PositionRange positions, List<Range> current, double steps) {
     double cores = 0;
     long rows = 0;
     long bytes = 0;
+    int coldSeconds = ranges.isEmpty() ? 0 : Balancer.SECONDS_COLD_TO_MERGE;
     for (Map.Entry<PositionRange, RangeLoad> old : ranges.entrySet()) {
       if (old.getKey().overlaps(positions)) {
         long heirs = current.stream().filter(r -> r.positions().overlaps(old.getKey())).count();
         cores += old.getValue().cores() / (double) heirs;
         rows += old.getValue().rows() / heirs;
         bytes += old.getValue().bytes() / heirs;
+        coldSeconds = Math.min(coldSeconds, heirs > 1 ? 0 : old.getValue().coldSeconds());
       }
     }
-    return RangeLoad.guess(cores, rows, bytes);
+    return RangeLoad.guess(
+        Math.max(cores, Demand.CORES_A_STEP_A_SECOND * steps), rows, bytes, coldSeconds);
   }
 
-  private static RangeLoad update(RangeLoad old, ShardLoad now, double work) {
+  private static RangeLoad update(RangeLoad old, ShardLoad now, double work, boolean inDemand) {
     // A guess is far worse than one report.
     double cores = old.measuredSeconds() == 0 ? work : smooth(old.cores(), work);
     return new RangeLoad(
@@ -203,7 +219,8 @@ public final class LoadHistory {
         now.hotPositionShare(),
         old.measuredSeconds() + 1,
         cores > Balancer.MOST_CORES && !Laggards.lags(now) ? old.hotSeconds() + 1 : 0,
-        cores < COLD_CORES ? old.coldSeconds() + 1 : 0);
+        cores < COLD_CORES ? old.coldSeconds() + 1 : 0,
+        inDemand);
   }
 
   private static double smooth(double old, double newest) {

@@ -35,6 +35,7 @@ public record Loads(
    * @param measuredSeconds 0 while this is a guess from the ranges that it was made from
    * @param hotSeconds for how long it has had too much work for one thread
    * @param coldSeconds for how long it has had next to no work
+   * @param inDemand whether it is sent so much that, with a neighbour, it might be a surge
    */
   public record RangeLoad(
       double cores,
@@ -47,10 +48,15 @@ public record Loads(
       double hotShare,
       int measuredSeconds,
       int hotSeconds,
-      int coldSeconds) {
+      int coldSeconds,
+      boolean inDemand) {
 
     static RangeLoad guess(double cores, long rows, long bytes) {
-      return new RangeLoad(cores, rows, 0, bytes, 0, 0, 0, 0, 0, 0, 0);
+      return guess(cores, rows, bytes, 0);
+    }
+
+    static RangeLoad guess(double cores, long rows, long bytes, int coldSeconds) {
+      return new RangeLoad(cores, rows, 0, bytes, 0, 0, 0, 0, 0, 0, coldSeconds, false);
     }
   }
 

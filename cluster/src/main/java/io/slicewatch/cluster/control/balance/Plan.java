@@ -219,14 +219,14 @@ public final class Plan {
 
   /**
    * Cuts a range into several on the least pressed nodes, whatever else they are loading and even
-   * if a move of it is under way. Its true load is unknown, so each piece is taken to be busy.
+   * if a move of it is under way.
    */
-  void scatter(Range range, List<Long> cuts) {
+  void scatter(Range range, List<Long> cuts, double pieceCores) {
     range.copies().forEach(this::letGo);
     Weight piece =
         Weight.of(
             RangeLoad.guess(
-                Balancer.MOST_CORES, 0, loads.of(range.positions()).bytes() / (cuts.size() + 1)));
+                pieceCores, 0, loads.of(range.positions()).bytes() / (cuts.size() + 1)));
     // The old copies keep their threads busy until the pieces have caught up.
     range.copies().stream()
         .filter(ShardCopy::live)

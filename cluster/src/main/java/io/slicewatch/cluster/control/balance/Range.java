@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -66,6 +67,17 @@ public record Range(PositionRange positions, List<ShardCopy> copies, List<ShardC
   /** Whether a split after this position leaves two ranges. */
   boolean canSplitAfter(long position) {
     return positions.contains(position) && position != positions.last();
+  }
+
+  /** Its part of all positions, from 0 to 1. */
+  double share() {
+    return ((positions.last() - positions.first()) >>> 1) / (double) Long.MAX_VALUE;
+  }
+
+  /** Cuts into pieces of one width, for a range that has many more positions than pieces. */
+  List<Long> evenCuts(int pieces) {
+    long width = Long.divideUnsigned(positions.last() - positions.first(), pieces);
+    return LongStream.range(1, pieces).mapToObj(i -> positions.first() + i * width).toList();
   }
 
   long middle() {

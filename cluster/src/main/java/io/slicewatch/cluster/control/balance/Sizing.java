@@ -9,9 +9,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * How many lanes and shards a cluster has before it has any load. A source never leaves its lane,
- * so a cluster must start with enough; but every lane talks to every node, so their number grows
- * only with the square root of the cluster.
+ * How many lanes and shards a cluster has before it has any load. Every lane talks to every node
+ * that has a shard, so past a few hundred nodes only load adds more of either.
  */
 public final class Sizing {
   /** The setting that fixes the least number of lanes. */
@@ -23,7 +22,8 @@ public final class Sizing {
   static final int MOST_LANES = 1_024;
 
   private static final int MOST_SHARDS_SET = 65_536;
-  private static final int MOST_FIRST_LANES = 64;
+  private static final int MOST_FIRST_LANES = 128;
+  private static final int MOST_FIRST_RANGES = 128;
   private static final int SMALL_CLUSTER = 16;
   private static final int MOST_FIRST_COPIES_A_NODE = 8;
   private static final double CORES_A_LANE = 0.5;
@@ -81,7 +81,8 @@ public final class Sizing {
     List<Member> nodes = working(map);
     int count = Math.max(1, nodes.size());
     int room = nodes.stream().mapToInt(node -> Math.min(node.cores(), 2)).sum();
-    int lanes = Math.min(MOST_FIRST_LANES, (int) Math.ceil(4 * Math.sqrt(count)));
+    int lanes =
+        Math.min(MOST_FIRST_LANES, Math.max(count / 2, (int) Math.ceil(4 * Math.sqrt(count))));
     int even = count <= SMALL_CLUSTER ? Math.ceilDiv(lanes, count) * count : lanes;
     return setting(map, LANES, Math.min(room, even), MOST_LANES);
   }
@@ -91,7 +92,12 @@ public final class Sizing {
     List<Member> nodes = working(map);
     int copies = nodes.stream().mapToInt(n -> Math.min(n.cores(), MOST_FIRST_COPIES_A_NODE)).sum();
     int ranges = Math.max(Math.ceilDiv(copies, 2), Math.min(nodes.size(), SMALL_CLUSTER));
-    return setting(map, SHARDS, ranges, MOST_SHARDS_SET);
+    return setting(map, SHARDS, Math.min(MOST_FIRST_RANGES, ranges), MOST_SHARDS_SET);
+  }
+
+  /** The number past which no range is cut into many, in case cuts do not share its work out. */
+  static int mostRanges(ClusterMap map) {
+    return Math.max(8 * leastRanges(map), 2 * working(map).size());
   }
 
   private static List<Member> working(ClusterMap map) {

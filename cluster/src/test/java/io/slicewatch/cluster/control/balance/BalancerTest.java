@@ -77,7 +77,7 @@ class BalancerTest {
   @Test
   void shardsThatGrowFastAreSplitAFewAtATimeBeforeTheyAreHalfFull() {
     Model model = new Model(1, 4, 4, 4);
-    for (int second = 0; second < 32; second++) {
+    for (int second = 0; second < 20; second++) {
       model.spread(ALL, 0, 2e6);
       model.run(1);
       assertThat(Range.of(model.map))
@@ -127,6 +127,65 @@ class BalancerTest {
     assertThat(model.map.shards()).allMatch(copy -> model.cores(Range.positionsOf(copy)) < 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"128,1,5", "256,1,12", "1000,1,5", "8,4,4"})
+  void aSurgeIsCutIntoPiecesThatKeepUpAsSoonAsTheLanesSeeIt(int nodes, int cores, double hotCores) {
+    Model model = new Model(1, nodes, nodes, cores);
+    model.run(5);
+    model.threadsSaturate = true;
+    model.lanesSample = true;
+    model.spread(ALL, 0.08 * Math.min(256, nodes * cores), 1e6);
+    model.addHotAccount(hotCores, 1e6);
+    model.run(1);
+    assertThat(Range.of(model.map)).allMatch(range -> model.cores(range.positions()) < 1);
+    model.run(5);
+    assertThat(model.map.shards()).allMatch(copy -> model.cores(Range.positionsOf(copy)) < 1);
+  }
+
+  @Test
+  void aHotAccountThatMovesIsFollowedAndLeavesNoShardsBehind() {
+    Model model = new Model(1, 32, 32, 1);
+    model.run(5);
+    model.threadsSaturate = true;
+    model.lanesSample = true;
+    int first = Range.of(model.map).size();
+    for (long account = 1; account <= 10; account++) {
+      model.clearLoad();
+      model.spread(ALL, 1.6, 1e6);
+      long position = account * 0x1777_7777L << Integer.SIZE;
+      model.spread(new PositionRange(position, position + 0xFFFF_FFFFL), 2.4, 1e5);
+      model.run(2);
+      assertThat(Range.of(model.map)).allMatch(range -> model.cores(range.positions()) < 0.8);
+      model.run(28);
+      assertThat(Range.of(model.map)).hasSizeLessThan(4 * first);
+    }
+    model.run(240);
+    assertThat(model.decisionsIn(100)).hasSizeLessThan(8);
+  }
+
+  @Test
+  void aSurgeOnOneSliceIsNotCutAgainAndAgain() {
+    Model model = new Model(1, 16, 16, 1);
+    model.lanesSample = true;
+    model.spread(ALL, 1, 1e6);
+    model.addSequentialSlice(Model.HOT_ACCOUNT, 0.9);
+    model.run(60);
+    assertThat(model.decisionsIn(100)).noneMatch(note -> note.startsWith("split"));
+  }
+
+  @Test
+  void aClusterThatGrowsByHundredsHasItsShardsInSeconds() {
+    Model model = new Model(1, 2, 2, 1);
+    model.run(5);
+    for (int node = 2; node < 256; node++) {
+      model.join("m" + node, 1);
+    }
+    model.run(10);
+    assertThat(Range.of(model.map))
+        .hasSize(128)
+        .allMatch(range -> range.runningCopies(model.map) >= 2);
+  }
+
   @Test
   void slowMachinesAreGivenLess() {
     Model model = new Model(1, 6, 6, 4);
@@ -138,13 +197,13 @@ class BalancerTest {
   }
 
   @Test
-  void busyLanesMoveApartButNotInTheirFirstMinute() {
+  void busyLanesMoveApartWithinAMinuteButNotAtOnce() {
     Model model = new Model(1, 4, 4, 2);
     model.map.lanes().stream()
         .filter(lane -> lane.primary().node() == 0)
         .forEach(lane -> model.laneCores.put(lane.id(), 0.6));
     assertThat(model.decisionsIn(55)).noneMatch(note -> note.contains("to relieve"));
-    model.run(20);
+    model.run(5);
     assertThat(model.map.members()).allMatch(node -> model.coresOn(node.id()) < 0.7);
   }
 

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.control.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
@@ -18,10 +19,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
 
 /**
  * A cluster reduced to what the balancer sees. Work and rows lie at points among the positions,
@@ -53,6 +56,9 @@ final class Model {
    * Whether a copy with more than a core of work falls ever further behind, and so never goes live.
    */
   boolean threadsSaturate;
+
+  /** Whether the lanes report where their events go. */
+  boolean lanesSample;
 
   ClusterMap map;
 
@@ -138,12 +144,38 @@ final class Model {
       double cores = laneCores.getOrDefault(log.id(), 0.0);
       history.record(new LaneLoad(log.id(), noisy(cores), 0, cores > 0 ? 100 : 0));
     }
+    if (lanesSample) {
+      cutSurges();
+    }
     history.advance(map);
     Plan plan = new Plan(map, history.loads());
     Repair.finishMoves(plan, _ -> true);
     if (!Repair.replaceCopies(plan, node -> !map.isUp(node))) {
       Balancer.balance(plan);
     }
+    accept(plan);
+  }
+
+  private void cutSurges() {
+    double cores = cores(PositionRange.ALL);
+    PrimitiveIterator.OfDouble picks = random.doubles(8_000, 0, cores).sorted().iterator();
+    LongStream.Builder positions = LongStream.builder();
+    double pick = picks.nextDouble();
+    double below = 0;
+    for (Map.Entry<Long, Point> point : points.entrySet()) {
+      below += point.getValue().cores;
+      for (; pick < below && picks.hasNext(); pick = picks.nextDouble()) {
+        positions.add(point.getKey());
+      }
+    }
+    double steps = cores / Demand.CORES_A_STEP_A_SECOND;
+    history.demand().record(new RouteSample(0, steps, positions.build().toArray()));
+    Plan plan = new Plan(map, history.loads());
+    new Surges(map, history.demand()).cut(plan);
+    accept(plan);
+  }
+
+  private void accept(Plan plan) {
     check(plan.map());
     notes.addAll(plan.notes());
     map = plan.map();
