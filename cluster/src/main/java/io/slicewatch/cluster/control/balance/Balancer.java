@@ -210,12 +210,17 @@ public final class Balancer {
           && mayGrow(lower)
           && mayGrow(upper)
           && load(lower).cores() + load(upper).cores() < MOST_CORES_MERGED
-          && load(lower).rows() + load(upper).rows() < mostRows * 2 / 5
+          && foreseenRows(lower) + foreseenRows(upper) < 0.4 * (double) mostRows
           && plan.merge(lower, upper)) {
         count--;
         plan.note("merge shards %s and %s, which are cold".formatted(lower.name(), upper.name()));
       }
     }
+  }
+
+  private double foreseenRows(Range range) {
+    RangeLoad load = load(range);
+    return (double) load.rows() + Math.max(0, load.rowsPerSecond()) * SECONDS_OF_GROWTH_FORESEEN;
   }
 
   private boolean isCold(Range range) {

@@ -14,12 +14,15 @@ import java.util.Map;
  * <p>A node's share of CPU, of memory and of connections are each scaled so that the mean is 1, and
  * its <em>strain</em> is the sum of their squares. Every move that the balancer makes lowers the
  * total strain, so under a steady load it cannot go round in circles, as it could with one rule for
- * CPU and another for memory. Memory and connections count for little while they are plentiful.
+ * CPU and another for memory. Each counts for little while it is plentiful.
  */
 final class Pressure {
   private static final double PLENTIFUL_MEMORY_SHARE = 0.2;
   private static final double PLENTIFUL_CONNECTIONS = 4_000;
   private static final double LEAST_CPU_SHARE = 1e-4;
+
+  /** Under this, nodes differ more by their compilers' progress than by their work. */
+  private static final double PLENTIFUL_CORES_A_NODE = 0.25;
 
   private final Map<Integer, Weight> byNode = new HashMap<>();
   private final Loads loads;
@@ -46,7 +49,10 @@ final class Pressure {
     double bytes = Math.max(1, nodes.stream().mapToDouble(Member::memoryBytes).sum());
     int count = Math.max(1, nodes.size());
     meanCores = cores / count;
-    cpuScale = Math.max(LEAST_CPU_SHARE, total.cores() / cores);
+    // With no sources a move costs nothing, and idle weights spread the cluster by count.
+    double leastShare =
+        loads.isInUse(LogChain.VERDICTS) ? PLENTIFUL_CORES_A_NODE / meanCores : LEAST_CPU_SHARE;
+    cpuScale = Math.max(leastShare, total.cores() / cores);
     memoryScale = Math.max(PLENTIFUL_MEMORY_SHARE, total.bytes() / bytes);
     connectionScale = Math.max(PLENTIFUL_CONNECTIONS, total.connections() / count);
   }

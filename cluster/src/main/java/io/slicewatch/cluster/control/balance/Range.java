@@ -74,10 +74,12 @@ public record Range(PositionRange positions, List<ShardCopy> copies, List<ShardC
     return ((positions.last() - positions.first()) >>> 1) / (double) Long.MAX_VALUE;
   }
 
-  /** Cuts into pieces of one width, for a range that has many more positions than pieces. */
+  /** Cuts between keys into pieces of one width, for a range with many more keys than pieces. */
   List<Long> evenCuts(int pieces) {
     long width = Long.divideUnsigned(positions.last() - positions.first(), pieces);
-    return LongStream.range(1, pieces).mapToObj(i -> positions.first() + i * width).toList();
+    return LongStream.range(1, pieces)
+        .mapToObj(i -> (positions.first() + i * width) | 0xFFFF_FFFFL)
+        .toList();
   }
 
   long middle() {
