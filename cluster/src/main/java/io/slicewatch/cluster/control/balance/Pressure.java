@@ -24,6 +24,13 @@ final class Pressure {
   /** Under this, nodes differ more by their compilers' progress than by their work. */
   private static final double PLENTIFUL_CORES_A_NODE = 0.25;
 
+  /**
+   * Every rule waits for every lane, so where there are nodes enough, a lane gets one to itself.
+   */
+  private static final Weight ELBOW_ROOM = new Weight(0.05, 0, 0);
+
+  private static final int MANY_NODES = 48;
+
   private final Map<Integer, Weight> byNode = new HashMap<>();
   private final Loads loads;
   private final double meanCores;
@@ -40,6 +47,9 @@ final class Pressure {
     }
     for (LogChain log : map.logs()) {
       add(log.candidates().getFirst(), Weight.ofPrimary(loads.ofLog(log.id())));
+      if (nodes.size() >= MANY_NODES && map.lanes().size() <= 0.6 * nodes.size()) {
+        add(log.candidates().getFirst(), ELBOW_ROOM);
+      }
       if (log.candidates().size() > 1) {
         add(log.candidates().get(1), Weight.ofBackup(loads.ofLog(log.id())));
       }
