@@ -5,6 +5,7 @@ import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Leadership;
+import io.slicewatch.cluster.control.balance.LaneLeveller;
 import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.feed.RouteSample;
@@ -45,6 +46,7 @@ final class Leader {
   private final Liveness liveness;
   private final Checkpoints checkpoints = new Checkpoints();
   private final LoadHistory history = new LoadHistory();
+  private final LaneLeveller lanes = new LaneLeveller();
   private final Changes changes = new Changes();
   private final Upkeep upkeep;
   private final Requests requests;
@@ -145,6 +147,7 @@ final class Leader {
       }
       heartbeat.shards().forEach(load -> history.record(draft.map(), load));
       heartbeat.lanes().forEach(history::record);
+      heartbeat.lanes().forEach(lanes::record);
       history.recordRoom(member.id(), heartbeat.roomBytes());
     }
     long clusterNs = clock.isSet() ? clock.nowNs() : 0;
@@ -186,6 +189,9 @@ final class Leader {
     long nowNs = context.monotonicNs();
     keeper.lean(nowNs);
     draft.set(upkeep.run(liveness.review(draft.map(), nowNs, TICK_NS)));
+    for (LaneLeveller.Order order : lanes.advance(feed.map())) {
+      context.send(feed.map().log(order.lane()).primary(), order.shed());
+    }
     requests.retryWaiting();
     draft.propose();
   }

@@ -26,8 +26,8 @@ public final class Balancer {
 
   static final int SECONDS_COLD_TO_MERGE = 60;
 
-  /** A node holds a dozen full shards, so that it has room to split or take in a few. */
-  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 1_024;
+  /** A node holds half a dozen full shards, so that it has room to split or take in a few. */
+  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 512;
 
   /** Each of its twins needs a whole core while it catches up. */
   private static final int CORES_FOR_A_PIECE = 2;
@@ -35,6 +35,8 @@ public final class Balancer {
   /** Sockets, the compiler and the collector take CPU that no shard or lane reports. */
   private static final double USABLE_SHARE = 0.75;
 
+  private static final int LEAST_HALVES_AT_ONCE = 4;
+  private static final int NODES_FOR_A_HALF = 4;
   private static final long FEW_BYTES = 16 << 20;
   private static final int MOST_PIECES_FOR_NEW_NODES = 16;
   private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
@@ -152,7 +154,8 @@ public final class Balancer {
               && load.rowsPerSecond() * SECONDS_OF_GROWTH_FORESEEN > (double) mostRows;
       // Each new copy has the lanes route their recent log again, so these go a few at a time.
       boolean canWait = load.rows() < 2 * mostRows;
-      if (canWait && underWay >= plan.nodes.size()) {
+      if (canWait
+          && underWay >= Math.max(LEAST_HALVES_AT_ONCE, plan.nodes.size() / NODES_FOR_A_HALF)) {
         return;
       }
       if ((full || filling) && split(range, load.rowSplit())) {

@@ -68,9 +68,10 @@ public final class Sizing {
     int connections = loads.lanes().values().stream().mapToInt(LaneLoad::connections).sum();
     double byLoad = Math.max(cores / CORES_A_LANE, (double) connections / CONNECTIONS_A_LANE);
     int affordable = 4 * working(map).stream().mapToInt(Member::cores).sum();
-    // Sources that are already connected stay where they are, so further lanes would stand empty.
+    // Sources move only for a load that matters, and lanes that stand empty slow the frontier.
+    boolean light = cores < LaneLeveller.LEAST_CORES * map.lanes().size();
     int least =
-        loads.isInUse(LogChain.VERDICTS)
+        loads.isInUse(LogChain.VERDICTS) && light
             ? Math.min(leastLanes(map), working(map).size())
             : leastLanes(map);
     int wanted = Math.max(least, forLoad ? Math.min(affordable, (int) Math.round(byLoad)) : 0);

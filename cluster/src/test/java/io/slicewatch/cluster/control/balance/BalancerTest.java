@@ -152,7 +152,7 @@ class BalancerTest {
     for (long account = 1; account <= 10; account++) {
       model.clearLoad();
       model.spread(ALL, 1.6, 1e6);
-      long position = account * 0x1777_7777L << Integer.SIZE;
+      long position = (account * 0x1777_7777L) << Integer.SIZE;
       model.spread(new PositionRange(position, position + 0xFFFF_FFFFL), 2.4, 1e5);
       model.run(2);
       assertThat(Range.of(model.map)).allMatch(range -> model.cores(range.positions()) < 0.8);

@@ -1,0 +1,56 @@
+package io.slicewatch.cluster.control.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.balance.LaneLeveller.Order;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LaneLoad;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LaneLevellerTest {
+  private final ClusterMap map = new Model(1, 4, 4, 2).map;
+  private final LaneLeveller leveller = new LaneLeveller();
+
+  @Test
+  void newLanesAreFilledInOneRoundAndThenLeftAlone() {
+    double[] cores = {0.4, 0.3, 0.5, 0.4, 0, 0, 0, 0};
+
+    for (Order order : ordersIn(2, cores.clone())) {
+      double moved = order.shed().share() * new double[] {0.4, 0.3, 0.5, 0.4}[order.lane()];
+      cores[order.lane()] -= moved;
+      cores[order.shed().toLane()] += moved;
+    }
+
+    assertThat(Arrays.stream(cores)).allMatch(each -> Math.abs(each - 0.2) < 0.03);
+    assertThat(ordersIn(30, cores)).isEmpty();
+  }
+
+  @Test
+  void anOrderIsNotRepeatedBeforeAReportCanShowIt() {
+    double[] cores = {0.4, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1};
+
+    assertThat(ordersIn(1, cores)).as("the load has only just come").isEmpty();
+    assertThat(ordersIn(1, cores)).isNotEmpty().allMatch(order -> order.lane() == 0);
+    assertThat(ordersIn(4, cores)).isEmpty();
+  }
+
+  @Test
+  void noSourceMovesForASmallLoadOrASmallDifference() {
+    assertThat(ordersIn(10, new double[] {0.01, 0, 0, 0, 0, 0, 0, 0})).isEmpty();
+    assertThat(ordersIn(10, new double[] {0.24, 0.16, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2})).isEmpty();
+  }
+
+  private List<Order> ordersIn(int seconds, double[] cores) {
+    List<Order> orders = new ArrayList<>();
+    for (int second = 0; second < seconds; second++) {
+      for (int lane = 0; lane < cores.length; lane++) {
+        leveller.record(new LaneLoad(lane, cores[lane], 0, 100));
+      }
+      orders.addAll(leveller.advance(map));
+    }
+    return orders;
+  }
+}
