@@ -14,7 +14,12 @@ import java.util.function.Consumer;
  */
 final class DiskSpill implements Spill {
   private static final String PREFIX = "spill-";
-  private static final int FILE_BYTES = 32 << 20;
+
+  /** A disk flushes a long run of writes to one file, so files start shorter than that. */
+  private static final int SMALL_FILE_BYTES = 7 << 20;
+
+  private static final int SMALL_FILES = 32;
+  private static final int LARGE_FILE_BYTES = 64 << 20;
 
   private static final class Scratch {
     final DiskFile file;
@@ -55,7 +60,8 @@ final class DiskSpill implements Spill {
     unwrittenBytes += page.length;
     // Operations finish in order, so a read of nothing tells when the write is done.
     scratch.file.read(position, 0, _ -> written(page.length));
-    if (position + page.length >= FILE_BYTES) {
+    if (position + page.length
+        >= (files.size() <= SMALL_FILES ? SMALL_FILE_BYTES : LARGE_FILE_BYTES)) {
       current++;
     }
     return handle;

@@ -36,19 +36,26 @@ final class Scouting {
 
   /** Looks a little further ahead of the stalled rules, and tells whether there is more to do. */
   boolean turn(Parts parts, Inbox current, Frontiers frontiers) {
-    boolean mayScout = isChosen && parts.isWhole();
+    // A new copy that takes over the choice has yet to read what this one has.
+    boolean mayScout = (isChosen || isOut()) && parts.isWhole();
     if (scout != null && !(mayScout && current.equals(inbox) && scout.serves(parts.whole()))) {
       close();
       current.setLatecomers(null);
     }
     if (scout == null && mayScout) {
-      scout =
-          new Scout(
-              parts.whole(), home::publish, Scout.PATIENCE_NS, home.services.rowBudget()::lend);
+      scout = new Scout(parts.whole(), home::publish, Scout.PATIENCE_NS, this::borrow);
       inbox = current;
       current.setLatecomers(scout);
     }
     return scout != null && scout.advance(current, frontiers.commonNs(), frontiers.overdue());
+  }
+
+  private boolean borrow(long changeBytes) {
+    boolean fits = home.services.rowBudget().lend(changeBytes);
+    if (!fits && changeBytes > 0) {
+      Shard.LOG.info("{} has no memory to look further ahead of an overdue source", home);
+    }
+    return fits;
   }
 
   /** Whether the scout is ahead of some rule. */

@@ -53,7 +53,7 @@ final class Backlog {
     List<Page> run = new ArrayList<>();
     BatchWriter writer = new BatchWriter();
     for (int rank = 0; rank < sorted.size(); rank++) {
-      writer.copy(sorted.batch(rank), sorted.event(rank));
+      writer.copy(sorted.events, sorted.event(rank));
       if (writer.sizeBytes() >= PAGE_BYTES || rank == sorted.size() - 1) {
         byte[] page = writer.buildAll();
         writer.clear();

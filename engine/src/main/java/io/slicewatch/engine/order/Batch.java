@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  * A view of a routed batch: events in order of time, for one range of positions.
  *
  * <p>An event crosses the network about four times in this form, so all but its fields is packed in
- * {@link Column}s, at about 12 bytes an event. An inbox picks what is due without parsing or
+ * {@link Column}s, at about 10 bytes an event. An inbox picks what is due without parsing or
  * copying anything, and an engine reads the fields where they arrived. Whatever carries or stores a
  * batch adds the checksum.
  *
  * <pre>
  * header    version (1), and as varints the number of events and the sizes of notices and names
- * columns   times, types with flags, sources, sequence numbers, and where each row starts and ends
+ * columns   times, types, flags, sources, sequence numbers, and the rows' lengths
  * rows      [original time (8)], [trace ID (16)], fields
  * notices   each a varint length and an encoded {@link GapNotice}
  * names     see {@link SourceNames}
@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Batch {
-  static final byte VERSION = 2;
+  static final byte VERSION = 3;
 
   /** A flag beside {@link EventBlock#LOST} and {@link EventBlock#LATE}. */
   static final int TRACED = 4;
 
-  static final int FLAG_BITS = 3;
-  private static final int FLAGS = (1 << FLAG_BITS) - 1;
+  static final int COLUMNS = 6;
+  private static final int LINE_BYTES = 64;
 
   final byte[] bytes;
   final int count;
@@ -40,15 +40,19 @@ final class Batch {
   private final int noticeBytes;
   private final int nameBytes;
   private final Column timesNs;
-  private final Column kinds;
+  private final Column types;
+  private final Column flags;
   private final Column sources;
   private final Column sequences;
-  private final Column starts;
+  private final Column lengths;
   private final int rowsAt;
   private final @Nullable SourceRefs refs;
 
   /** Where the last window ended, which is nearly always where the next one starts. */
   private int lastEnd;
+
+  /** Where that event's row starts. */
+  private int lastEndAt;
 
   /** Without {@code refs}, events carry this process's own numbers for their sources. */
   Batch(byte[] bytes, @Nullable SourceRefs refs) {
@@ -62,16 +66,18 @@ final class Batch {
     this.noticeBytes = header.readCount();
     this.nameBytes = header.readCount();
     this.timesNs = new Column(bytes, header.position());
-    this.kinds = new Column(bytes, timesNs.end(count));
-    this.sources = new Column(bytes, kinds.end(count));
+    this.types = new Column(bytes, timesNs.end(count));
+    this.flags = new Column(bytes, types.end(count));
+    this.sources = new Column(bytes, flags.end(count));
     this.sequences = new Column(bytes, sources.end(count));
-    this.starts = new Column(bytes, sequences.end(count));
-    this.rowsAt = starts.end(count + 1);
+    this.lengths = new Column(bytes, sequences.end(count));
+    this.rowsAt = lengths.end(count);
+    this.lastEndAt = rowsAt;
     this.minNs = count == 0 ? Long.MAX_VALUE : timesNs.get(0);
     this.maxNs = count == 0 ? Long.MIN_VALUE : timesNs.get(count - 1);
   }
 
-  long timeNs(int event) {
+  private long timeNs(int event) {
     return timesNs.get(event);
   }
 
@@ -90,58 +96,36 @@ final class Batch {
     return low;
   }
 
-  /** Notes where a window ended. */
-  void endedAt(int event) {
-    lastEnd = event;
-  }
-
-  /** Reads both ends of a row, which brings it into the cache. */
-  int touch(int event) {
-    return bytes[rowStart(event)] + bytes[rowStart(event + 1)];
-  }
-
-  /** The type's index, above the flags. */
-  int kind(int event) {
-    return (int) kinds.get(event);
-  }
-
-  int type(int event) {
-    return kind(event) >>> FLAG_BITS;
-  }
-
-  int rowStart(int event) {
-    return rowsAt + (int) starts.get(event);
-  }
-
-  int source(int event) {
-    int ref = (int) sources.get(event);
-    return refs == null ? ref : refs.source(ref);
-  }
-
-  long sequence(int event) {
-    return sequences.get(event);
-  }
-
-  /** Appends a view of one event to a block. */
-  void addTo(EventBlock block, int event, long timeNs) {
-    int kind = kind(event);
-    int at = rowStart(event);
-    if ((kind & FLAGS) == 0) {
-      block.add(kind >>> FLAG_BITS, timeNs, source(event), sequence(event), bytes, at);
-      return;
+  /** Unpacks a run of events, and reads their rows, which arrived long ago, into the cache. */
+  void unpack(int from, int to, Unpacked into) {
+    int events = to - from;
+    int at = into.reserve(bytes, events);
+    timesNs.read(from, events, into.timesNs, at);
+    types.read(from, events, into.types, at);
+    flags.read(from, events, into.flags, at);
+    sources.read(from, events, into.sources, at);
+    sequences.read(from, events, into.sequences, at);
+    lengths.read(from, events, into.rows, at);
+    if (refs != null) {
+      refs.translate(into.sources, at, at + events);
     }
-    int traceAt = at + ((kind & EventBlock.LATE) != 0 ? Long.BYTES : 0);
-    int fieldsAt = traceAt + ((kind & TRACED) != 0 ? EventBlock.TRACE_ID_BYTES : 0);
-    int added = block.add(type(event), timeNs, source(event), sequence(event), bytes, fieldsAt);
-    if ((kind & EventBlock.LOST) != 0) {
-      block.markLost(added);
+    int start = rowStart(from);
+    lastEnd = to;
+    lastEndAt = into.place(at, events, start);
+    int sum = 0;
+    for (int line = start; line < lastEndAt; line += LINE_BYTES) {
+      sum += bytes[line];
     }
-    if ((kind & EventBlock.LATE) != 0) {
-      block.markLate(added, new ByteReader(bytes, at, Long.BYTES).readLong());
+    into.touched = sum;
+  }
+
+  private int rowStart(int event) {
+    boolean isNearer = event >= lastEnd / 2;
+    int at = isNearer ? lastEndAt : rowsAt;
+    for (int i = isNearer ? lastEnd : 0; i != event; ) {
+      at += (int) (i < event ? lengths.get(i++) : -lengths.get(--i));
     }
-    if ((kind & TRACED) != 0) {
-      block.setTraceOffset(added, traceAt);
-    }
+    return at;
   }
 
   List<GapNotice> notices() {

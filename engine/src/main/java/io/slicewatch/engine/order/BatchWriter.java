@@ -7,21 +7,23 @@ import java.util.stream.Stream;
 
 /** Holds each event once, and then builds a {@link Batch} from any selection of them. */
 final class BatchWriter {
-  private static final int TYPICAL_COLUMN_BYTES = 12;
+  private static final int TYPICAL_COLUMN_BYTES = 10;
 
-  /** An event's time, kind and source, sequence number, and row's start and length. */
-  private static final int WORDS = 4;
+  /** An event's type, flags and source, its sequence number, and its row's start and length. */
+  private static final int WORDS = 3;
+
+  private static final int FLAG_BITS = 3;
 
   private final ByteWriter rows = new ByteWriter(4096);
   private final ByteWriter header = new ByteWriter(16);
-  private final TimeSort sorted = new TimeSort(Long::compare);
+  private final TimeSort sorted = new TimeSort(Integer::compare);
   private final Column.Writer[] columns =
-      Stream.generate(Column.Writer::new).limit(5).toArray(Column.Writer[]::new);
+      Stream.generate(Column.Writer::new).limit(Batch.COLUMNS).toArray(Column.Writer[]::new);
 
   /** Events are picked in another order than they came in, so each is kept in one place. */
   private long[] events = new long[64 * WORDS];
 
-  private int[] rowStarts = new int[64];
+  private long[] timesNs = new long[64];
   private int count;
 
   /** Adds an event. The parameters are those of {@link Router#route}. */
@@ -37,7 +39,7 @@ final class BatchWriter {
       int length,
       int traceOffset) {
     int start = rows.size();
-    int kind = type << Batch.FLAG_BITS | flags;
+    int kind = type << FLAG_BITS | flags;
     if ((flags & EventBlock.LATE) != 0) {
       rows.writeLong(originalNs);
     }
@@ -50,23 +52,23 @@ final class BatchWriter {
   }
 
   /** Adds an event of another batch, under this process's number for its source. */
-  void copy(Batch batch, int event) {
+  void copy(Unpacked from, int event) {
     int start = rows.size();
-    int from = batch.rowStart(event);
-    rows.writeRaw(batch.bytes, from, batch.rowStart(event + 1) - from);
-    endRow(
-        start, batch.timeNs(event), batch.kind(event), batch.source(event), batch.sequence(event));
+    rows.writeRaw(from.bytes(event), from.rowStart(event), (int) from.rows[event]);
+    int kind = (int) (from.types[event] << FLAG_BITS | from.flags[event]);
+    endRow(start, from.timesNs[event], kind, (int) from.sources[event], from.sequences[event]);
   }
 
   private void endRow(int start, long timeNs, int kind, int source, long sequence) {
-    int at = count++ * WORDS;
-    if (at == events.length) {
-      events = Arrays.copyOf(events, at * 2);
+    if (count == timesNs.length) {
+      timesNs = Arrays.copyOf(timesNs, 2 * count);
+      events = Arrays.copyOf(events, 2 * count * WORDS);
     }
-    events[at] = timeNs;
-    events[at + 1] = (long) kind << 32 | source;
-    events[at + 2] = sequence;
-    events[at + 3] = (long) start << 32 | (rows.size() - start);
+    int at = count * WORDS;
+    timesNs[count++] = timeNs;
+    events[at] = (long) kind << 32 | source;
+    events[at + 1] = sequence;
+    events[at + 2] = (long) start << 32 | (rows.size() - start);
   }
 
   int count() {
@@ -74,7 +76,7 @@ final class BatchWriter {
   }
 
   int source(int event) {
-    return (int) events[event * WORDS + 1];
+    return (int) events[event * WORDS];
   }
 
   /** About the size of a batch of all the events. */
@@ -84,12 +86,9 @@ final class BatchWriter {
 
   /** Builds a batch of the first {@code selected} of some indexes, and encoded extras. */
   byte[] build(int[] indexes, int selected, ByteWriter notices, ByteWriter names) {
-    sorted.clear();
-    for (int i = 0; i < selected; i++) {
-      sorted.add(events[indexes[i] * WORDS], indexes[i]);
-    }
-    sorted.sort();
-    long[] starts = fillColumns(selected);
+    System.arraycopy(indexes, 0, sorted.start(selected), 0, selected);
+    sorted.sort(timesNs, selected);
+    int rowBytes = fillColumns(selected);
     header.clear();
     header.writeByte(Batch.VERSION);
     header.writeVarint(selected);
@@ -99,7 +98,7 @@ final class BatchWriter {
     for (Column.Writer column : columns) {
       rowsAt += column.measure();
     }
-    int rowsEnd = Math.addExact(rowsAt, (int) starts[selected]);
+    int rowsEnd = Math.addExact(rowsAt, rowBytes);
     byte[] batch = new byte[rowsEnd + notices.size() + names.size() + Long.BYTES];
     int at = append(header, batch, 0);
     for (Column.Writer column : columns) {
@@ -107,36 +106,35 @@ final class BatchWriter {
     }
     byte[] from = rows.array();
     for (int i = 0; i < selected; i++) {
-      int length = (int) (starts[i + 1] - starts[i]);
-      System.arraycopy(from, rowStarts[i], batch, rowsAt + (int) starts[i], length);
+      long row = events[sorted.index(i) * WORDS + 2];
+      System.arraycopy(from, (int) (row >>> 32), batch, at, (int) row);
+      at += (int) row;
     }
     append(names, batch, append(notices, batch, rowsEnd));
     return batch;
   }
 
-  /** Returns where each row will start, counted from the first. */
-  private long[] fillColumns(int selected) {
-    long[] timesNs = columns[0].start(selected);
-    long[] kinds = columns[1].start(selected);
-    long[] sources = columns[2].start(selected);
-    long[] sequences = columns[3].start(selected);
-    long[] starts = columns[4].start(selected + 1);
-    if (rowStarts.length < selected) {
-      rowStarts = new int[Math.max(selected, rowStarts.length * 2)];
-    }
-    long end = 0;
+  /** Returns the size of the rows. */
+  private int fillColumns(int selected) {
+    long[] times = columns[0].start(selected);
+    long[] types = columns[1].start(selected);
+    long[] flags = columns[2].start(selected);
+    long[] sources = columns[3].start(selected);
+    long[] sequences = columns[4].start(selected);
+    long[] lengths = columns[5].start(selected);
+    int rowBytes = 0;
     for (int i = 0; i < selected; i++) {
-      int at = (int) sorted.ref(i) * WORDS;
-      timesNs[i] = events[at];
-      kinds[i] = events[at + 1] >>> 32;
-      sources[i] = (int) events[at + 1];
-      sequences[i] = events[at + 2];
-      rowStarts[i] = (int) (events[at + 3] >>> 32);
-      starts[i] = end;
-      end += (int) events[at + 3];
+      int event = sorted.index(i);
+      int at = event * WORDS;
+      times[i] = timesNs[event];
+      types[i] = events[at] >>> (32 + FLAG_BITS);
+      flags[i] = (events[at] >>> 32) & ((1 << FLAG_BITS) - 1);
+      sources[i] = (int) events[at];
+      sequences[i] = events[at + 1];
+      lengths[i] = (int) events[at + 2];
+      rowBytes += (int) events[at + 2];
     }
-    starts[selected] = end;
-    return starts;
+    return rowBytes;
   }
 
   private static int append(ByteWriter part, byte[] target, int offset) {

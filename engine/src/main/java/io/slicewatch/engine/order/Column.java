@@ -3,6 +3,7 @@ package io.slicewatch.engine.order;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Numbers in a batch, each as its distance from the least of them, in as many bits as the greatest
@@ -38,6 +39,18 @@ final class Column {
   long get(int index) {
     long bit = (long) index * bits;
     return least + (((long) LONG.get(bytes, start + (int) (bit >>> 3)) >>> (bit & 7)) & mask);
+  }
+
+  /** Reads some numbers into an array, from an index of it on. */
+  void read(int from, int count, long[] into, int at) {
+    if (bits == 0) {
+      Arrays.fill(into, at, at + count, least);
+      return;
+    }
+    long bit = (long) from * bits;
+    for (int i = at; i < at + count; i++, bit += bits) {
+      into[i] = least + (((long) LONG.get(bytes, start + (int) (bit >>> 3)) >>> (bit & 7)) & mask);
+    }
   }
 
   /** The offset after a column of this many numbers. */
@@ -86,7 +99,7 @@ final class Column {
       int at = offset + HEAD_BYTES;
       long pending = 0;
       int pendingBits = 0;
-      for (int i = 0; i < count; i++) {
+      for (int i = 0; bits != 0 && i < count; i++) {
         pending |= (values[i] - least) << pendingBits;
         LONG.set(target, at, pending);
         int filled = pendingBits + bits;

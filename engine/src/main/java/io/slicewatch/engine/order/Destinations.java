@@ -6,10 +6,13 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /**
  * Where the events of one type go. Routes that compute the same positions are kept once, and each
@@ -33,7 +36,10 @@ final class Destinations {
   /** What a route makes of arbitrary hashes, which tells its arithmetic from any other's. */
   private record Signature(Route.Kind kind, String fields, long first, long last) {}
 
-  final Destination[] all;
+  /** The destinations that share a leading field, or with -1 those that lead nowhere. */
+  record Lead(int field, Destination[] destinations) {}
+
+  final Lead[] leads;
   final long[] hashByField;
   private final Program program;
   private final FieldType[] fieldTypes;
@@ -60,7 +66,17 @@ final class Destinations {
         end = Math.max(end, field + 1);
       }
     }
-    this.all = distinct.values().toArray(new Destination[0]);
+    Map<Integer, List<Destination>> byLead = new TreeMap<>();
+    for (Destination destination : distinct.values()) {
+      int[] fields = destination.route.leadingFields();
+      byLead
+          .computeIfAbsent(fields.length == 0 ? -1 : fields[0], _ -> new ArrayList<>())
+          .add(destination);
+    }
+    this.leads =
+        byLead.entrySet().stream()
+            .map(lead -> new Lead(lead.getKey(), lead.getValue().toArray(Destination[]::new)))
+            .toArray(Lead[]::new);
     this.hashed = Arrays.copyOf(wanted, end);
   }
 

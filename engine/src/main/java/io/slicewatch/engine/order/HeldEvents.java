@@ -67,12 +67,12 @@ final class HeldEvents {
   }
 
   /** Fills a window with a stretch that is in memory. See {@link Window#pick}. */
-  void pick(Window window, long afterNs, long untilNs, long @Nullable [] afterNsByType) {
+  void pick(Window window, long afterNs, long untilNs) {
     for (Batch batch : batches) {
-      window.pick(batch, afterNs, untilNs, afterNsByType);
+      window.pick(batch, afterNs, untilNs);
     }
     if (backlog != null && !backlog.isEmpty()) {
-      backlog.take(afterNs, untilNs, page -> window.pick(page, afterNs, untilNs, afterNsByType));
+      backlog.take(afterNs, untilNs, page -> window.pick(page, afterNs, untilNs));
     }
   }
 
@@ -114,13 +114,10 @@ final class HeldEvents {
       behindBytes += batch.maxNs <= leadNs ? cost(batch) : 0;
     }
     long untilNs = behindBytes >= memoryBytes / 4 ? leadNs : Long.MAX_VALUE;
-    long[] neededAfterNs = afterNsByType.get();
-    for (Batch batch : batches) {
-      if (batch.maxNs <= untilNs) {
-        scratch.pick(batch, Long.MIN_VALUE, untilNs, neededAfterNs);
-      }
-    }
-    scratch.sort();
+    List<Batch> going = batches.stream().filter(batch -> batch.maxNs <= untilNs).toList();
+    scratch.events.grow(going.stream().mapToInt(batch -> batch.count).sum());
+    going.forEach(batch -> scratch.pick(batch, Long.MIN_VALUE, untilNs));
+    scratch.sort(afterNsByType.get());
     backlog.add(scratch);
     remove(untilNs);
   }

@@ -45,11 +45,13 @@ public final class Inbox {
    */
   private static final int BLOCK_EVENTS_PER_RULE = 256;
 
+  private static final int LEAST_BLOCK_EVENTS = 4096;
+
   /** Reads ahead of the frontiers, so that input may arrive for times that it has passed. */
   public interface Latecomers {
     long passedNs();
 
-    /** Takes, in no order, new events of which some may be at or before {@link #passedNs}. */
+    /** Takes, in no order, new events that are at or before {@link #passedNs}. */
     void take(EventBlock events);
 
     /** Takes every new notice. */
@@ -137,19 +139,29 @@ public final class Inbox {
     return batch.count;
   }
 
+  /**
+   * Takes a batch of events that was routed in this process, under the numbers of this inbox's own
+   * {@link Sources}. It need name no source, so such batches may be added in any order.
+   */
+  public void addLocal(byte[] bytes) {
+    held.add(new Batch(bytes, null));
+  }
+
   /** Sets who is shown new input that it has already read past, or nobody. */
   public void setLatecomers(@Nullable Latecomers reader) {
     latecomers = reader;
   }
 
   private void show(Batch batch, Latecomers reader) {
-    for (int event = 0; event < batch.count; event++) {
-      batch.addTo(block, event, batch.timeNs(event));
-      if (block.isFull() || event == batch.count - 1) {
+    window.pick(batch, Long.MIN_VALUE, reader.passedNs());
+    for (int event = 0; event < window.events.size(); event++) {
+      window.events.addTo(block, event);
+      if (block.isFull() || event == window.events.size() - 1) {
         reader.take(block);
         block.clear();
       }
     }
+    window.clear();
   }
 
   /**
@@ -201,8 +213,8 @@ public final class Inbox {
         rules.cardinality() == program.rules().size()
             ? null
             : afterNsByType(rule -> rules.get(rule) ? cutNs : Long.MAX_VALUE);
-    held.pick(window, cutNs, untilNs, afterNsByType);
-    window.sort();
+    held.pick(window, cutNs, untilNs);
+    window.sort(afterNsByType);
     if (!noticesSorted) {
       notices.sort(GapNotice.ORDER);
       noticesSorted = true;
@@ -222,7 +234,11 @@ public final class Inbox {
   /** Applies the window from a rank up to a time, and returns the rank after that. */
   private int applyEvents(TraceSink sink, BitSet rules, int from, long untilNs) {
     int end = window.firstAfter(untilNs, from);
-    int most = Math.min(WINDOW_EVENTS, BLOCK_EVENTS_PER_RULE * program.rules().size());
+    int most =
+        Math.clamp(
+            (long) BLOCK_EVENTS_PER_RULE * program.rules().size(),
+            LEAST_BLOCK_EVENTS,
+            WINDOW_EVENTS);
     if (block.capacity() < Math.min(most, end - from)) {
       block = new EventBlock(Math.min(most, 2 * (end - from)));
     }

@@ -38,7 +38,7 @@ final class RangeIndex {
         rangesByPiece[piece] = longer;
       }
     }
-    int topBits = Math.min(16, 3 + Integer.SIZE - Integer.numberOfLeadingZeros(starts.length));
+    int topBits = Math.min(16, 5 + Integer.SIZE - Integer.numberOfLeadingZeros(starts.length));
     shift = Long.SIZE - topBits;
     firstPiece = new int[(1 << topBits) + 1];
     for (int top = 0; top < 1 << topBits; top++) {
@@ -50,6 +50,12 @@ final class RangeIndex {
   int pieceOf(long position) {
     int top = (int) (position >>> shift);
     return search(position, firstPiece[top], firstPiece[top + 1]);
+  }
+
+  /** The piece of all positions with the same top half as this one, or -1 if that is not sure. */
+  int pieceAround(long position) {
+    int top = (int) (position >>> shift);
+    return firstPiece[top] == firstPiece[top + 1] ? firstPiece[top] : -1;
   }
 
   /** Indexes in the list of ranges. The caller must not change the array. */

@@ -6,6 +6,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Destinations.Destination;
+import io.slicewatch.engine.order.Destinations.Lead;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import java.util.Arrays;
@@ -88,13 +89,18 @@ public final class Router {
     destinations.hashKeys(bytes, offset, flags != 0);
     int event = writer.count();
     boolean wanted = false;
-    for (Destination destination : destinations.all) {
-      if (timeNs >= destination.fromNs() && timeNs < destination.untilNs()) {
-        Route route = destination.route();
-        long eventHash =
-            route.isReader() ? Positions.eventHash(names.incarnation(source), sequence) : 0;
-        long first = route.firstPosition(destinations.hashByField, eventHash);
-        wanted |= select(event, first, route.lastPosition(first));
+    for (Lead lead : destinations.leads) {
+      // Nearly always, all the positions of the leading key are in one piece.
+      int piece = lead.field() < 0 ? -1 : index.pieceAround(destinations.hashByField[lead.field()]);
+      for (Destination destination : lead.destinations()) {
+        if (timeNs < destination.fromNs() || timeNs >= destination.untilNs()) {
+          continue;
+        }
+        if (piece >= 0) {
+          wanted |= select(event, piece);
+          break;
+        }
+        wanted |= select(event, destination.route(), destinations.hashByField, source, sequence);
       }
     }
     if (wanted) {
@@ -103,17 +109,26 @@ public final class Router {
     }
   }
 
-  private boolean select(int event, long first, long last) {
-    boolean wanted = false;
+  private boolean select(int event, Route route, long[] hashByField, int source, long sequence) {
+    long eventHash =
+        route.isReader() ? Positions.eventHash(names.incarnation(source), sequence) : 0;
+    long first = route.firstPosition(hashByField, eventHash);
+    long last = route.lastPosition(first);
     int firstPiece = index.pieceOf(first);
     int lastPiece = last == first ? firstPiece : index.pieceOf(last);
+    boolean wanted = false;
     for (int piece = firstPiece; piece <= lastPiece; piece++) {
-      for (int range : index.rangesOver(piece)) {
-        selections[range].add(event);
-        wanted = true;
-      }
+      wanted |= select(event, piece);
     }
     return wanted;
+  }
+
+  private boolean select(int event, int piece) {
+    int[] ranges = index.rangesOver(piece);
+    for (int range : ranges) {
+      selections[range].add(event);
+    }
+    return ranges.length > 0;
   }
 
   /** Sends a notice to every range. */

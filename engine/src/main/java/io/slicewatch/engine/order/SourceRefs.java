@@ -38,11 +38,15 @@ final class SourceRefs {
     NUMBER.setRelease(known, ref, source + 1);
   }
 
-  int source(int ref) {
-    int number = numbers[ref];
-    if (number == 0) {
-      throw new IllegalStateException("a batch uses source " + ref + ", which none has named");
+  /** Replaces some of the input's numbers by this process's. */
+  void translate(long[] sources, int from, int to) {
+    int[] known = numbers;
+    for (int i = from; i < to; i++) {
+      int number = known[(int) sources[i]];
+      if (number == 0) {
+        throw new IllegalStateException("a batch uses source " + sources[i] + ", which is unnamed");
+      }
+      sources[i] = number - 1L;
     }
-    return number - 1;
   }
 }

@@ -3,7 +3,7 @@ package io.slicewatch.engine.order;
 import java.util.Arrays;
 
 /**
- * A list of references to events, which it sorts by their times.
+ * Sorts indexes of events by their times.
  *
  * <p>Two counting passes sort by the top bits of the time, with enough bits that few events share
  * them, so the cost does not depend on how many sources there are. Events that do share them are
@@ -13,16 +13,18 @@ final class TimeSort {
   private static final int INSERTION_SORT_EVENTS = 24;
   private static final int MAX_DIGIT_BITS = 12;
 
-  /** Orders two references with the same time. */
+  /** Orders two events with the same time. */
   interface Ties {
-    int compare(long ref, long other);
+    int compare(int event, int other);
   }
 
   private final Ties ties;
-  private long[] timesNs = new long[64];
-  private long[] refs = new long[64];
-  private long[] spareTimesNs = new long[64];
-  private long[] spareRefs = new long[64];
+  private int[] indexes = new int[64];
+
+  /** While they move, the top bits of an event's time are above its index. */
+  private long[] keyed = new long[64];
+
+  private long[] spare = new long[64];
   private int[] counts = new int[0];
   private int size;
 
@@ -30,74 +32,76 @@ final class TimeSort {
     this.ties = ties;
   }
 
-  void add(long timeNs, long ref) {
-    if (size == refs.length) {
-      grow();
+  /** Returns the array in which to put up to this many indexes. */
+  int[] start(int most) {
+    if (indexes.length < most) {
+      int capacity = Math.max(most, 2 * indexes.length);
+      indexes = new int[capacity];
+      keyed = new long[capacity];
+      spare = new long[capacity];
     }
-    timesNs[size] = timeNs;
-    refs[size++] = ref;
+    return indexes;
   }
 
-  private void grow() {
-    timesNs = Arrays.copyOf(timesNs, size * 2);
-    refs = Arrays.copyOf(refs, size * 2);
-    spareTimesNs = new long[size * 2];
-    spareRefs = new long[size * 2];
+  void sort(long[] timesNs, int count) {
+    size = count;
+    sort(timesNs, 0, count);
   }
 
   int size() {
     return size;
   }
 
-  long timeNs(int rank) {
-    return timesNs[rank];
+  int index(int rank) {
+    return indexes[rank];
   }
 
-  long ref(int rank) {
-    return refs[rank];
-  }
-
-  void clear() {
-    size = 0;
-  }
-
-  void sort() {
-    sort(0, size);
-  }
-
-  private void sort(int from, int to) {
-    if (to - from <= INSERTION_SORT_EVENTS || isRising(from, to)) {
-      insertionSort(from, to);
+  private void sort(long[] timesNs, int from, int to) {
+    if (to - from <= INSERTION_SORT_EVENTS) {
+      insertionSort(timesNs, from, to);
+      return;
+    }
+    if (isRising(timesNs, from, to)) {
       return;
     }
     long minNs = Long.MAX_VALUE;
     long maxNs = Long.MIN_VALUE;
     for (int i = from; i < to; i++) {
-      minNs = Math.min(minNs, timesNs[i]);
-      maxNs = Math.max(maxNs, timesNs[i]);
+      minNs = Math.min(minNs, timesNs[indexes[i]]);
+      maxNs = Math.max(maxNs, timesNs[indexes[i]]);
     }
     if (minNs == maxNs) {
-      mergeSortTies(from, to);
+      mergeSortTies(timesNs, from, to);
       return;
     }
-    int digitBits = Math.min(MAX_DIGIT_BITS, (bits(to - from) + 6) / 2);
+    int digitBits = Math.min(MAX_DIGIT_BITS, (bits(to - from) + 7) / 2);
     int shift = Math.max(0, bits(maxNs - minNs) - 2 * digitBits);
-    radixSort(from, to, minNs, shift, digitBits);
-    for (int start = from, end; start < to; start = end) {
-      long prefix = (timesNs[start] - minNs) >>> shift;
-      end = start + 1;
-      while (end < to && (timesNs[end] - minNs) >>> shift == prefix) {
-        end++;
-      }
-      if (end - start > 1) {
-        sort(start, end);
+    for (int i = from; i < to; i++) {
+      keyed[i] = (timesNs[indexes[i]] - minNs) >>> shift << 32 | indexes[i];
+    }
+    radixSort(from, to, digitBits);
+    for (int i = from; i < to; i++) {
+      indexes[i] = (int) keyed[i];
+    }
+    sortEqualKeys(timesNs, from, to);
+  }
+
+  private void sortEqualKeys(long[] timesNs, int from, int to) {
+    for (int next = from + 1; next < to; next++) {
+      long key = keyed[next] >>> 32;
+      if (key == keyed[next - 1] >>> 32) {
+        int start = next - 1;
+        while (next < to && keyed[next] >>> 32 == key) {
+          next++;
+        }
+        sort(timesNs, start, next);
       }
     }
   }
 
-  private boolean isRising(int from, int to) {
+  private boolean isRising(long[] timesNs, int from, int to) {
     for (int i = from + 1; i < to; i++) {
-      if (timesNs[i - 1] >= timesNs[i]) {
+      if (timesNs[indexes[i - 1]] >= timesNs[indexes[i]]) {
         return false;
       }
     }
@@ -108,17 +112,18 @@ final class TimeSort {
     return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
   }
 
-  /** Sorts by the two digits of {@code (time - minNs) >>> shift}. */
-  private void radixSort(int from, int to, long minNs, int shift, int digitBits) {
+  private void radixSort(int from, int to, int digitBits) {
     int radix = 1 << digitBits;
     int mask = radix - 1;
     if (counts.length < 2 * radix) {
       counts = new int[2 * radix];
     }
     int[] next = counts;
+    long[] keys = keyed;
+    long[] between = spare;
     Arrays.fill(next, 0, 2 * radix, 0);
     for (int i = from; i < to; i++) {
-      int digits = (int) ((timesNs[i] - minNs) >>> shift);
+      int digits = (int) (keys[i] >>> 32);
       next[digits & mask]++;
       next[radix + (digits >>> digitBits)]++;
     }
@@ -131,51 +136,47 @@ final class TimeSort {
       high += highCount;
     }
     for (int i = from; i < to; i++) {
-      int place = next[(int) ((timesNs[i] - minNs) >>> shift) & mask]++;
-      spareTimesNs[place] = timesNs[i];
-      spareRefs[place] = refs[i];
+      between[next[(int) (keys[i] >>> 32) & mask]++] = keys[i];
     }
     for (int i = from; i < to; i++) {
-      int place = next[radix + (int) ((spareTimesNs[i] - minNs) >>> shift >>> digitBits)]++;
-      timesNs[place] = spareTimesNs[i];
-      refs[place] = spareRefs[i];
+      keys[next[radix + (int) (between[i] >>> (32 + digitBits))]++] = between[i];
     }
   }
 
-  private void insertionSort(int from, int to) {
+  private void insertionSort(long[] timesNs, int from, int to) {
     for (int i = from + 1; i < to; i++) {
-      long timeNs = timesNs[i];
-      long ref = refs[i];
+      int event = indexes[i];
       int j = i;
-      for (; j > from && isAfter(j - 1, timeNs, ref); j--) {
-        timesNs[j] = timesNs[j - 1];
-        refs[j] = refs[j - 1];
+      for (; j > from && isAfter(timesNs, indexes[j - 1], event); j--) {
+        indexes[j] = indexes[j - 1];
       }
-      timesNs[j] = timeNs;
-      refs[j] = ref;
+      indexes[j] = event;
     }
   }
 
-  private boolean isAfter(int rank, long timeNs, long ref) {
-    return timesNs[rank] > timeNs || (timesNs[rank] == timeNs && ties.compare(refs[rank], ref) > 0);
+  private boolean isAfter(long[] timesNs, int event, int other) {
+    return timesNs[event] > timesNs[other]
+        || (timesNs[event] == timesNs[other] && ties.compare(event, other) > 0);
   }
 
   /** Sorts events that all have one time. */
-  private void mergeSortTies(int from, int to) {
+  private void mergeSortTies(long[] timesNs, int from, int to) {
     if (to - from <= INSERTION_SORT_EVENTS) {
-      insertionSort(from, to);
+      insertionSort(timesNs, from, to);
       return;
     }
     int middle = (from + to) >>> 1;
-    mergeSortTies(from, middle);
-    mergeSortTies(middle, to);
-    if (ties.compare(refs[middle - 1], refs[middle]) <= 0) {
+    mergeSortTies(timesNs, from, middle);
+    mergeSortTies(timesNs, middle, to);
+    if (ties.compare(indexes[middle - 1], indexes[middle]) <= 0) {
       return;
     }
-    System.arraycopy(refs, from, spareRefs, from, middle - from);
+    for (int i = from; i < middle; i++) {
+      spare[i] = indexes[i];
+    }
     for (int left = from, right = middle, place = from; left < middle; place++) {
-      boolean takeLeft = right == to || ties.compare(spareRefs[left], refs[right]) <= 0;
-      refs[place] = takeLeft ? spareRefs[left++] : refs[right++];
+      boolean takeLeft = right == to || ties.compare((int) spare[left], indexes[right]) <= 0;
+      indexes[place] = takeLeft ? (int) spare[left++] : indexes[right++];
     }
   }
 }

@@ -123,6 +123,19 @@ class RouterTest {
     assertThat(namesASource(router.take(0, List.of(first, new BitSet())))).isTrue();
   }
 
+  @Test
+  void sourcesThatHaveComeAndGoneAreForgotten() {
+    SourceNames many = new SourceNames();
+    for (int ref = 0; ref < 200_000; ref++) {
+      many.put(ref, "job", ref);
+      many.forgetIfMany();
+      assertThat(many.size()).isLessThanOrEqualTo(65_536);
+    }
+    many.put(7, "job", 7);
+
+    assertThat(many.incarnation(7)).isEqualTo(7);
+  }
+
   private static boolean namesASource(byte @Nullable [] batch) {
     return new Batch(Objects.requireNonNull(batch), null).names().hasMore();
   }
@@ -139,8 +152,11 @@ class RouterTest {
 
     Batch batch = new Batch(Objects.requireNonNull(router.take(0)), null);
     EventBlock block = new EventBlock(2);
-    batch.addTo(block, 0, batch.timeNs(0));
-    batch.addTo(block, 1, batch.timeNs(1));
+    Unpacked events = new Unpacked();
+    batch.unpack(1, 2, events);
+    batch.unpack(0, 1, events);
+    events.addTo(block, 1);
+    events.addTo(block, 0);
 
     assertThat(block.flags(0)).isEqualTo(EventBlock.LATE);
     assertThat(block.originalTimeNs(0)).isEqualTo(10);

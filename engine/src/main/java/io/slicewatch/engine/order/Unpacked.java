@@ -1,0 +1,113 @@
+package io.slicewatch.engine.order;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.EventBlock;
+import java.util.Arrays;
+
+/**
+ * The columns of events from several batches, as plain arrays. Unpacking a column at a time is
+ * quicker than picking each event's numbers out in the trace's order. The rows stay in their
+ * batches.
+ */
+final class Unpacked {
+  private static final byte[] NOTHING = {};
+
+  long[] timesNs = new long[64];
+  long[] types = new long[64];
+  long[] flags = new long[64];
+  long[] sources = new long[64];
+  long[] sequences = new long[64];
+
+  /** Where a row starts in its batch, above its length. */
+  long[] rows = new long[64];
+
+  /** Keeps the compiler from dropping reads whose only purpose is to fill the cache. */
+  int touched;
+
+  private int[] batchByEvent = new int[64];
+  private byte[][] batches = new byte[16][];
+  private int batchCount;
+  private int size;
+
+  /** Makes room for some events of a batch, and returns the index of the first. */
+  int reserve(byte[] batch, int events) {
+    if (size + events > timesNs.length) {
+      grow(Math.max(size + events, 2 * size));
+    }
+    if (batchCount == batches.length) {
+      batches = Arrays.copyOf(batches, 2 * batchCount);
+    }
+    Arrays.fill(batchByEvent, size, size + events, batchCount);
+    batches[batchCount++] = batch;
+    size += events;
+    return size - events;
+  }
+
+  /** Makes room for this many events in all. */
+  void grow(int capacity) {
+    timesNs = Arrays.copyOf(timesNs, capacity);
+    types = Arrays.copyOf(types, capacity);
+    flags = Arrays.copyOf(flags, capacity);
+    sources = Arrays.copyOf(sources, capacity);
+    sequences = Arrays.copyOf(sequences, capacity);
+    rows = Arrays.copyOf(rows, capacity);
+    batchByEvent = Arrays.copyOf(batchByEvent, capacity);
+  }
+
+  /** Adds their starts to the lengths of rows that follow each other, and returns their end. */
+  int place(int from, int events, int start) {
+    long at = start;
+    for (int event = from; event < from + events; event++) {
+      long length = rows[event];
+      rows[event] = at << 32 | length;
+      at += length;
+    }
+    return (int) at;
+  }
+
+  int size() {
+    return size;
+  }
+
+  byte[] bytes(int event) {
+    return batches[batchByEvent[event]];
+  }
+
+  int rowStart(int event) {
+    return (int) (rows[event] >>> 32);
+  }
+
+  /** Appends a view of one event to a block. */
+  void addTo(EventBlock block, int event) {
+    int flagged = (int) flags[event];
+    int at = rowStart(event);
+    int traceAt = at + ((flagged & EventBlock.LATE) != 0 ? Long.BYTES : 0);
+    int fieldsAt = traceAt + ((flagged & Batch.TRACED) != 0 ? EventBlock.TRACE_ID_BYTES : 0);
+    int added =
+        block.add(
+            (int) types[event],
+            timesNs[event],
+            (int) sources[event],
+            sequences[event],
+            bytes(event),
+            fieldsAt);
+    if (flagged == 0) {
+      return;
+    }
+    if ((flagged & EventBlock.LOST) != 0) {
+      block.markLost(added);
+    }
+    if ((flagged & EventBlock.LATE) != 0) {
+      block.markLate(added, new ByteReader(bytes(event), at, Long.BYTES).readLong());
+    }
+    if ((flagged & Batch.TRACED) != 0) {
+      block.setTraceOffset(added, traceAt);
+    }
+  }
+
+  void clear() {
+    Arrays.fill(batches, 0, batchCount, NOTHING);
+    batchCount = 0;
+    size = 0;
+  }
+}
