@@ -4,6 +4,7 @@ import io.slicewatch.cluster.feed.Mismatches.Counter;
 import io.slicewatch.cluster.lane.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneRecords;
 import io.slicewatch.cluster.lane.LaneSource;
+import io.slicewatch.cluster.lane.RefusedEvent;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
@@ -114,19 +115,19 @@ final class EntryRouter implements LaneRecords {
   }
 
   @Override
-  public void refused(
-      LaneSource source,
-      long sequence,
-      long placeNs,
-      long originalNs,
-      int schemaIndex,
-      byte[] keys,
-      int offset,
-      int length) {
-    Plan plan = declarations(source).plans[schemaIndex];
-    int ref = source.ref();
-    route(plan, EventBlock.LATE, placeNs, originalNs, ref, sequence, keys, offset, length, -1);
-    routeKeyless(source, originalNs);
+  public void refused(LaneSource source, RefusedEvent event) {
+    route(
+        declarations(source).plans[event.schemaIndex()],
+        EventBlock.LATE,
+        event.placeNs(),
+        event.originalNs(),
+        source.ref(),
+        event.sequence(),
+        event.keys(),
+        0,
+        event.keys().length,
+        -1);
+    routeKeyless(source, event.originalNs());
   }
 
   /** Routes an event as each declaration of its name has it. See {@link Router#route}. */

@@ -22,25 +22,8 @@ record CommittedEntries(LaneState state) implements LaneEntries {
           }
 
           @Override
-          public void refused(
-              int ref,
-              long sequence,
-              boolean wasEvent,
-              long placeNs,
-              long originalNs,
-              int schemaIndex,
-              byte[] keys,
-              int offset,
-              int length) {
-            visitor.refused(
-                state.source(ref).view,
-                sequence,
-                placeNs,
-                originalNs,
-                schemaIndex,
-                keys,
-                offset,
-                length);
+          public void refused(int ref, RefusedEvent event) {
+            visitor.refused(state.source(ref).view, event);
           }
 
           @Override

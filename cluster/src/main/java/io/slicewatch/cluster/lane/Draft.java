@@ -81,18 +81,9 @@ final class Draft implements RecordSink {
   }
 
   @Override
-  public void refused(
-      int ref,
-      long sequence,
-      boolean wasEvent,
-      long placeNs,
-      long originalNs,
-      int schemaIndex,
-      byte[] keys,
-      int from,
-      int length) {
-    writer.refused(ref, sequence, wasEvent, placeNs, originalNs, schemaIndex, keys, from, length);
-    state.refused(ref, sequence, wasEvent, placeNs, originalNs, schemaIndex, keys, from, length);
+  public void refused(int ref, RefusedEvent event) {
+    writer.refused(ref, event);
+    state.refused(ref, event);
   }
 
   @Override

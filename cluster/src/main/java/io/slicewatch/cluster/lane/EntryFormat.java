@@ -55,23 +55,13 @@ final class EntryFormat {
     }
 
     @Override
-    public void refused(
-        int ref,
-        long sequence,
-        boolean wasEvent,
-        long placeNs,
-        long originalNs,
-        int schemaIndex,
-        byte[] keys,
-        int offset,
-        int length) {
-      begin(REFUSED, ref, sequence);
-      out.writeByte(wasEvent ? 1 : 0);
-      out.writeLong(placeNs);
-      out.writeLong(originalNs);
-      out.writeVarint(schemaIndex);
-      out.writeVarint(length);
-      out.writeRaw(keys, offset, length);
+    public void refused(int ref, RefusedEvent event) {
+      begin(REFUSED, ref, event.sequence());
+      out.writeByte(event.wasEvent() ? 1 : 0);
+      out.writeLong(event.placeNs());
+      out.writeLong(event.originalNs());
+      out.writeVarint(event.schemaIndex());
+      out.writeBytes(event.keys());
     }
 
     @Override
@@ -119,7 +109,7 @@ final class EntryFormat {
       int tag = in.readByte();
       switch (tag) {
         case EVENTS -> readEvents(in, sink);
-        case REFUSED -> readRefused(in, sink);
+        case REFUSED -> sink.refused(in.readCount(), readRefused(in));
         case NOTE -> {
           Class<? extends Note> kind = Note.KINDS.get(in.readByte());
           sink.note(Codec.decode(in.readBytes(), kind));
@@ -143,24 +133,14 @@ final class EntryFormat {
     sink.events(ref, firstSequence, count, lastNs, in.array(), in.skip(length), length);
   }
 
-  private static void readRefused(ByteReader in, RecordSink sink) {
-    int ref = in.readCount();
-    long sequence = in.readVarint();
-    boolean wasEvent = in.readByte() != 0;
-    long placeNs = in.readLong();
-    long originalNs = in.readLong();
-    int schemaIndex = in.readCount();
-    int length = in.readCount();
-    sink.refused(
-        ref,
-        sequence,
-        wasEvent,
-        placeNs,
-        originalNs,
-        schemaIndex,
-        in.array(),
-        in.skip(length),
-        length);
+  private static RefusedEvent readRefused(ByteReader in) {
+    return new RefusedEvent(
+        in.readVarint(),
+        in.readByte() != 0,
+        in.readLong(),
+        in.readLong(),
+        in.readCount(),
+        in.readBytes());
   }
 
   private static LaneFrontier readFrontier(ByteReader in) {

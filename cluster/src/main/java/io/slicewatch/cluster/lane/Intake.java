@@ -8,6 +8,7 @@ import io.slicewatch.wire.EventCursor;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Varints;
 import io.slicewatch.wire.WireException;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -181,17 +182,10 @@ final class Intake {
     boolean wasEvent = cursor.kind() == EventCursor.Kind.EVENT;
     noteUse(source.declarations, schema, originalNs);
     reserve(cursor.valuesLength());
-    int length = cursor.copyKeys(scratch, 0);
+    byte[] keys = Arrays.copyOf(scratch, cursor.copyKeys(scratch, 0));
+    long placeNs = Math.max(openNs, originalNs);
     draft.refused(
-        source.ref(),
-        sequence,
-        wasEvent,
-        Math.max(openNs, originalNs),
-        originalNs,
-        schema,
-        scratch,
-        0,
-        length);
+        source.ref(), new RefusedEvent(sequence, wasEvent, placeNs, originalNs, schema, keys));
     if (wasEvent) {
       refusals.refused(sequence, 1, reason);
     }

@@ -9,21 +9,7 @@ public interface LaneRecords {
   void events(
       LaneSource source, long firstSequence, int count, byte[] bytes, int offset, int length);
 
-  /**
-   * An event that the lane refused, with the values of its keys.
-   *
-   * @param placeNs its place in time, after its type's frontier
-   * @param originalNs when it happened, which is no later
-   */
-  void refused(
-      LaneSource source,
-      long sequence,
-      long placeNs,
-      long originalNs,
-      int schemaIndex,
-      byte[] keys,
-      int offset,
-      int length);
+  void refused(LaneSource source, RefusedEvent event);
 
   void gap(GapNotice notice);
 

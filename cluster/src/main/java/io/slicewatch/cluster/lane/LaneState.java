@@ -213,21 +213,12 @@ final class LaneState implements RecordSink {
   }
 
   @Override
-  public void refused(
-      int ref,
-      long sequence,
-      boolean wasEvent,
-      long placeNs,
-      long originalNs,
-      int schemaIndex,
-      byte[] keys,
-      int from,
-      int length) {
+  public void refused(int ref, RefusedEvent event) {
     Source source = source(ref);
-    source.nextSequence = sequence + 1;
-    source.refused += wasEvent ? 1 : 0;
-    source.lastNs = Math.max(source.lastNs, originalNs);
-    greatestNs = Math.max(greatestNs, placeNs);
+    source.nextSequence = event.sequence() + 1;
+    source.refused += event.wasEvent() ? 1 : 0;
+    source.lastNs = Math.max(source.lastNs, event.originalNs());
+    greatestNs = Math.max(greatestNs, event.placeNs());
   }
 
   @Override

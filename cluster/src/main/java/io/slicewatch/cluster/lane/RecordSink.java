@@ -11,21 +11,8 @@ interface RecordSink {
   void events(
       int ref, long firstSequence, int count, long lastNs, byte[] bytes, int offset, int length);
 
-  /**
-   * A source's next record, which came too late or too early to keep its time.
-   *
-   * @param wasEvent false if the emitter had dropped it already, so that it counts as no refusal
-   */
-  void refused(
-      int ref,
-      long sequence,
-      boolean wasEvent,
-      long placeNs,
-      long originalNs,
-      int schemaIndex,
-      byte[] keys,
-      int offset,
-      int length);
+  /** A source's next record. */
+  void refused(int ref, RefusedEvent event);
 
   void note(Note note);
 

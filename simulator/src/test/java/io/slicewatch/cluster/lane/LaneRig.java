@@ -174,17 +174,10 @@ final class LaneRig implements Log {
     }
 
     @Override
-    public void refused(
-        LaneSource source,
-        long sequence,
-        long placeNs,
-        long originalNs,
-        int schemaIndex,
-        byte[] keys,
-        int offset,
-        int length) {
-      assertThat(placeNs).isGreaterThan(frontier.ofType(source.schemas().getFirst().name()));
-      transcript.add("refused " + Keys.unpack(keys, offset));
+    public void refused(LaneSource source, RefusedEvent event) {
+      assertThat(event.placeNs())
+          .isGreaterThan(frontier.ofType(source.schemas().getFirst().name()));
+      transcript.add("refused " + Keys.unpack(event.keys(), 0));
     }
 
     @Override

@@ -1,0 +1,12 @@
+package io.slicewatch.cluster.lane;
+
+/**
+ * A record that came too late or too early to keep its time.
+ *
+ * @param wasEvent false if the emitter had dropped it already, so that it counts as no refusal
+ * @param placeNs its place in time, after its type's frontier
+ * @param originalNs when it happened, which is no later
+ * @param keys the values of its keys
+ */
+public record RefusedEvent(
+    long sequence, boolean wasEvent, long placeNs, long originalNs, int schemaIndex, byte[] keys) {}
