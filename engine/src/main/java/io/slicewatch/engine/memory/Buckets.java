@@ -51,15 +51,19 @@ public final class Buckets {
     return (int) (entry >>> 32) == hash >>> 8 ? (int) entry : 0;
   }
 
-  /** Returns the value of some entry with this hash, or 0. */
+  /**
+   * Returns the value of some entry with this hash, or 0. Whether there is one cannot be predicted,
+   * so this branches only where several tags match.
+   */
   public static int anyValue(long home, int hash) {
-    for (long bits = candidates(home, hash); bits != 0; bits &= bits - 1) {
-      int value = value(home, hash, bits);
-      if (value != 0) {
-        return value;
-      }
+    long bits = candidates(home, hash);
+    while ((bits & (bits - 1)) != 0 && value(home, hash, bits) == 0) {
+      bits &= bits - 1;
     }
-    return 0;
+    int bit = Long.numberOfTrailingZeros(bits);
+    long entry = Memory.getLong(entryWord(bucketOf(home, hash, bit), (bit >>> 3) & 7)) >>> 8;
+    int mismatch = ((int) (entry >>> 32) ^ (hash >>> 8)) | (bit >>> 6);
+    return (int) entry & ((mismatch - 1) >> 31);
   }
 
   /** Adds an entry. If the block is too full, returns some {@link #pair} that was left out. */
@@ -69,7 +73,7 @@ public final class Buckets {
 
   static void replace(long home, int hash, int value, int newValue) {
     int bit = locate(home, hash, value);
-    setEntry(bucketOf(home, hash, bit), bit >>> 3, hash, newValue);
+    Memory.putInt(entryWord(bucketOf(home, hash, bit), bit >>> 3) + 1, newValue);
   }
 
   static void remove(long home, int hash, int value) {

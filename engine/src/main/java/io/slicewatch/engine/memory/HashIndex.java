@@ -1,5 +1,7 @@
 package io.slicewatch.engine.memory;
 
+import java.lang.foreign.Arena;
+
 /**
  * Maps 32-bit hashes to non-zero 32-bit values. Equal hashes may repeat: the caller compares keys.
  *
@@ -17,7 +19,12 @@ public final class HashIndex {
   private static final int REBUILT_AT = Buckets.SLOTS * 3 / 5;
   private static final int SHRINK_AT = Buckets.SLOTS * 3 / 8;
   private static final int[] NO_BLOCKS = {};
-  private static final long[] NO_ADDRESSES = {};
+
+  /** An index with no blocks of its own reads this one, in which nothing is ever found. */
+  private static final long EMPTY_BLOCK =
+      Arena.global().allocate(Slabs.BLOCK_BYTES, Slabs.BLOCK_BYTES).address();
+
+  private static final long[] NO_ADDRESSES = {EMPTY_BLOCK};
 
   private final Slabs slabs;
   private int[] blocks = NO_BLOCKS;
@@ -44,11 +51,12 @@ public final class HashIndex {
     this.slabs = slabs;
   }
 
-  public boolean isEmpty() {
-    return size == 0;
+  /** Returns a home bucket that has no candidates. */
+  public static long emptyHome(int hash) {
+    return Buckets.home(EMPTY_BLOCK, hash);
   }
 
-  /** Returns a hash's home bucket, which is good until the index changes. It must not be empty. */
+  /** Returns a hash's home bucket, which is good until the index changes. */
   public long home(int hash) {
     int at = blockOf(hash, addresses.length);
     return at < drained ? rebuiltHome(hash) : Buckets.home(addresses[at], hash);

@@ -6,6 +6,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Maps aligned 2 MiB pieces and asks Linux to back each with one huge page. Most systems give huge
@@ -27,9 +29,31 @@ final class HugePages {
   private static final MethodHandle MADVISE =
       link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
+  private static final int MAX_SPARE = 64;
+  private static final Deque<Long> spare = new ArrayDeque<>();
+  private static int taken;
+
   private HugePages() {}
 
-  static long map() {
+  /** Returns a piece with any contents. */
+  static synchronized long take() {
+    taken++;
+    return spare.isEmpty() ? map() : spare.removeLast();
+  }
+
+  /**
+   * A fresh piece costs the system milliseconds to clear, and each snapshot takes some for a
+   * moment. So a few are kept, in proportion to those in use.
+   */
+  static synchronized void giveBack(long address) {
+    taken--;
+    spare.addLast(address);
+    while (spare.size() > Math.min(MAX_SPARE, taken / 4)) {
+      unmap(spare.removeFirst());
+    }
+  }
+
+  private static long map() {
     long start;
     try {
       start = (long) MMAP.invokeExact(0L, 2L * BYTES, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
@@ -49,7 +73,7 @@ final class HugePages {
     throw new OutOfMemoryError("the system has no memory for more rows");
   }
 
-  static void unmap(long address) {
+  private static void unmap(long address) {
     try {
       MUNMAP.invokeExact(address, (long) BYTES);
     } catch (Throwable e) {

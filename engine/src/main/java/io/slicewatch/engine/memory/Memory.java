@@ -21,40 +21,49 @@ public final class Memory {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Up to this size, three words that may overlap cover a value with no loop. */
-  private static final int THREE_WORDS = 3 * Long.BYTES;
-
   /** Up to this size a loop over words beats a call to the bulk copy. */
-  private static final int SHORT_COPY_BYTES = 64;
+  private static final int SHORT_COPY_BYTES = 128;
+
+  /** No address has more bits. Saying so lets the compiler drop the segment's bounds check. */
+  private static final long ADDRESS = (1L << 48) - 1;
 
   private Memory() {}
 
   public static byte getByte(long address) {
-    return ALL.get(JAVA_BYTE, address);
+    return ALL.get(JAVA_BYTE, address & ADDRESS);
   }
 
   public static int getInt(long address) {
-    return ALL.get(JAVA_INT_UNALIGNED, address);
+    return ALL.get(JAVA_INT_UNALIGNED, address & ADDRESS);
   }
 
   public static void putInt(long address, int value) {
-    ALL.set(JAVA_INT_UNALIGNED, address, value);
+    ALL.set(JAVA_INT_UNALIGNED, address & ADDRESS, value);
   }
 
   public static long getLong(long address) {
-    return ALL.get(LONG, address);
+    return ALL.get(LONG, address & ADDRESS);
   }
 
   public static void putLong(long address, long value) {
-    ALL.set(LONG, address, value);
+    ALL.set(LONG, address & ADDRESS, value);
   }
 
   public static void zero(long address, int length) {
     ALL.asSlice(address, length).fill((byte) 0);
   }
 
+  /** Copies at least a word. */
   public static void copy(long from, long to, int length) {
-    MemorySegment.copy(ALL, from, ALL, to, length);
+    if (length > SHORT_COPY_BYTES) {
+      MemorySegment.copy(ALL, from, ALL, to, length);
+      return;
+    }
+    int last = length - Long.BYTES;
+    for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
+      putLong(to + at, getLong(from + at));
+    }
+    putLong(to + last, getLong(from + last));
   }
 
   /** Copies from memory into an array. */
@@ -64,37 +73,37 @@ public final class Memory {
       readAnyLength(address, bytes, offset, length);
       return;
     }
-    int start = 0;
-    for (; length - start > THREE_WORDS; start += Long.BYTES) {
-      WORD.set(bytes, offset + start, getLong(address + start));
+    for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
+      WORD.set(bytes, offset + at, getLong(address + at));
     }
-    int middle = (start + last) >>> 1;
-    WORD.set(bytes, offset + start, getLong(address + start));
-    WORD.set(bytes, offset + middle, getLong(address + middle));
     WORD.set(bytes, offset + last, getLong(address + last));
   }
 
   /** Copies from an array into memory. */
   public static void write(long address, byte[] bytes, int offset, int length) {
     int last = length - Long.BYTES;
-    if (last < 0 || length > THREE_WORDS) {
+    if (last < 0 || length > SHORT_COPY_BYTES) {
       writeAnyLength(address, bytes, offset, length);
       return;
     }
-    putLong(address, word(bytes, offset));
-    putLong(address + (last >>> 1), word(bytes, offset + (last >>> 1)));
+    for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
+      putLong(address + at, word(bytes, offset + at));
+    }
     putLong(address + last, word(bytes, offset + last));
   }
 
   /** Compares from the front, and reads at most seven bytes past the first that differs. */
   public static boolean matches(long address, byte[] bytes, int offset, int length) {
     int last = length - Long.BYTES;
-    if (last < 0 || length > THREE_WORDS) {
-      return matchesAnyLength(address, bytes, offset, length);
+    if (last < 0) {
+      return matchesShort(address, bytes, offset, length);
     }
-    return getLong(address) == word(bytes, offset)
-        && getLong(address + (last >>> 1)) == word(bytes, offset + (last >>> 1))
-        && getLong(address + last) == word(bytes, offset + last);
+    for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
+      if (getLong(address + at) != word(bytes, offset + at)) {
+        return false;
+      }
+    }
+    return getLong(address + last) == word(bytes, offset + last);
   }
 
   private static void readAnyLength(long address, byte[] bytes, int offset, int length) {
@@ -117,14 +126,11 @@ public final class Memory {
     }
   }
 
-  private static boolean matchesAnyLength(long address, byte[] bytes, int offset, int length) {
-    int i = 0;
-    for (; i + Long.BYTES <= length; i += Long.BYTES) {
-      if (getLong(address + i) != word(bytes, offset + i)) {
-        return false;
-      }
+  private static boolean matchesShort(long address, byte[] bytes, int offset, int length) {
+    if (offset <= bytes.length - Long.BYTES) {
+      return ((getLong(address) ^ word(bytes, offset)) & ~(-1L << (length * Byte.SIZE))) == 0;
     }
-    for (; i < length; i++) {
+    for (int i = 0; i < length; i++) {
       if (getByte(address + i) != bytes[offset + i]) {
         return false;
       }

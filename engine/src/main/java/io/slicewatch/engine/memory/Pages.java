@@ -29,6 +29,7 @@ public final class Pages implements AutoCloseable {
   private static final int NO_BLOCK = -1;
   private static final long COUNT = 0xFF;
   private static final long TOUCHED = 0x100;
+  private static final long NOTED = 0x200;
   private static final int LABEL_SHIFT = 48;
   private static final long ADDRESS = (1L << LABEL_SHIFT) - Slabs.BLOCK_BYTES;
 
@@ -38,7 +39,7 @@ public final class Pages implements AutoCloseable {
   private final Map<Integer, MemorySegment> large = new HashMap<>();
   private final Map<Integer, Integer> coldLargeBytes = new HashMap<>();
 
-  /** For each page: its address, or 0 if it is cold, plus its label, TOUCHED and its count. */
+  /** For each page: its address, or 0 if it is cold, plus its label, flags and count. */
   private long[] table = new long[8];
 
   /** For each page in memory: its block, unless it is large. */
@@ -80,6 +81,7 @@ public final class Pages implements AutoCloseable {
     } else {
       displace(page);
     }
+    table[page] = 0;
     used.clear(page);
     lowestFree = Math.min(lowestFree, page);
   }
@@ -93,6 +95,21 @@ public final class Pages implements AutoCloseable {
   /** Returns where a page is if it is in memory, and otherwise 0. */
   public long addressIfNear(int page) {
     return table[page] & ADDRESS;
+  }
+
+  /** Does the same, and counts a page in memory as touched, and as noted for what follows. */
+  public long note(int page) {
+    long entry = table[page];
+    if ((~entry & (NOTED | TOUCHED)) != 0 && (entry & ADDRESS) != 0) {
+      table[page] = entry | NOTED | TOUCHED;
+    }
+    return entry & ADDRESS;
+  }
+
+  /** Returns where a page is if it is in memory and has not been freed since it was noted, or 0. */
+  public long addressIfNoted(int page) {
+    long entry = table[page];
+    return (entry & NOTED) == 0 ? 0 : entry & ADDRESS;
   }
 
   /** Returns where a page can be read until the next call of this. A cold page stays cold. */

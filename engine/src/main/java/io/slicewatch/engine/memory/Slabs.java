@@ -138,8 +138,8 @@ public final class Slabs implements AutoCloseable {
     Slab slab = new Slab();
     int bytes = blocksOf(index) * BLOCK_BYTES;
     if (LINUX && bytes == HugePages.BYTES) {
-      long address = HugePages.map();
-      slab.mapped = Unmapper.CLEANER.register(slab, () -> HugePages.unmap(address));
+      long address = HugePages.take();
+      slab.mapped = Unmapper.CLEANER.register(slab, () -> HugePages.giveBack(address));
       bases[index] = address;
     } else {
       slab.collected = Arena.ofAuto().allocate(bytes, BLOCK_BYTES);

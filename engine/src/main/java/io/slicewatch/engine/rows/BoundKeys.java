@@ -8,125 +8,180 @@ import io.slicewatch.wire.Keys;
 import java.util.Arrays;
 
 /**
- * A reusable binding: a view of packed keys in an event, or a copy of those in a row, with their
- * hashes. Arrays are indexed by parameter, and each method takes the mask of those to use.
+ * A reusable binding: a view of packed keys that follow one another in the order of their
+ * parameters, as in a row. A method that takes a mask works on some or all of them.
+ *
+ * <p>Its cells are those that {@link DecodedEvents} keeps for a binding: where the keys are, their
+ * hash, and if there are several the hash of each.
  */
 final class BoundKeys {
+  static final int HASH = 1;
+  static final int KEY_HASHES = 2;
+
   private static final long MIX = 0x9E37_79B9_7F4A_7C15L;
 
-  private final int[] offsets = new int[Rule.MAX_PARAMETERS];
-  private final int[] lengths = new int[Rule.MAX_PARAMETERS];
-  final long[] hashes = new long[Rule.MAX_PARAMETERS];
-  private byte[] own = {};
-  private byte[] bytes = own;
+  private final long[] ownCells = new long[KEY_HASHES + Rule.MAX_PARAMETERS];
+  private final long[] hashByParameter = new long[Rule.MAX_PARAMETERS];
+  private byte[] ownBytes = {};
 
-  /** Looks at an array, in which the caller then places the keys. */
-  void view(byte[] array) {
-    bytes = array;
+  private byte[] bytes = ownBytes;
+  private long[] cells = ownCells;
+  private int cell;
+  private int wholeMask;
+  private int offset;
+
+  /** The length of all the keys, and their hash for indexes. */
+  int length;
+
+  int hash;
+
+  /** Looks at the keys that an event binds. */
+  void view(DecodedEvents events, int record, Plan plan) {
+    view(events.bytes, events.cells);
+    cell = record + plan.bindingCell;
+    long span = events.cells[cell];
+    wholeMask = plan.mask;
+    offset = events.offset(record) + (int) (span >>> Integer.SIZE);
+    length = (int) span;
+    hash = (int) events.cells[cell + HASH];
   }
 
-  void set(int parameter, int offset, int length, long hash) {
-    offsets[parameter] = offset;
-    lengths[parameter] = length;
-    hashes[parameter] = hash;
-  }
-
-  /** Looks at keys that follow one another in an array, and returns the offset after them. */
+  /** Looks at keys in an array, and returns the offset after them. */
   int view(byte[] array, int start, int mask, Program program) {
-    view(array);
-    int offset = start;
+    view(array, ownCells);
+    long whole = 0;
+    int end = start;
+    int next = KEY_HASHES;
     for (int rest = mask; rest != 0; rest &= rest - 1) {
-      int parameter = Integer.numberOfTrailingZeros(rest);
-      int length = Keys.length(array, offset);
-      set(parameter, offset, length, program.hashKey(array, offset, length));
-      offset += length;
+      int keyLength = Keys.length(array, end);
+      long keyHash = program.hashKey(array, end, keyLength);
+      ownCells[next++] = keyHash;
+      whole = combine(whole, keyHash);
+      end += keyLength;
     }
-    return offset;
+    ownCells[HASH] = whole;
+    cell = 0;
+    wholeMask = mask;
+    offset = start;
+    length = end - start;
+    hash = (int) whole;
+    return end;
+  }
+
+  /** Storing a reference runs the collector's barrier, and the arrays seldom change. */
+  @SuppressWarnings("ReferenceEquality")
+  private void view(byte[] array, long[] itsCells) {
+    if (bytes != array || cells != itsCells) {
+      bytes = array;
+      cells = itsCells;
+    }
   }
 
   /** Copies the keys that a row stores. */
   void load(long address, int mask, Program program) {
-    int length = storedLength(address, mask);
-    if (own.length < length) {
-      own = new byte[2 * length];
+    int storedLength = storedLength(address, mask);
+    if (ownBytes.length < storedLength + Long.BYTES) {
+      ownBytes = new byte[2 * storedLength + Long.BYTES];
     }
-    Memory.read(address, own, 0, length);
-    view(own, 0, mask, program);
+    Memory.read(address, ownBytes, 0, storedLength);
+    view(ownBytes, 0, mask, program);
   }
 
   /** Returns the hash that indexes use. Keys in one shard share high bits, so these are the low. */
   int hash(int mask) {
-    long hash = hashes[Integer.numberOfTrailingZeros(mask)];
-    for (int rest = mask & (mask - 1); rest != 0; rest &= rest - 1) {
-      hash = combine(hash, hashes[Integer.numberOfTrailingZeros(rest)]);
+    if (mask == wholeMask) {
+      return hash;
     }
-    return (int) hash;
+    long part = 0;
+    for (int rest = mask; rest != 0; rest &= rest - 1) {
+      part = combine(part, cells[cell + KEY_HASHES + rank(rest)]);
+    }
+    return (int) part;
   }
 
+  /** Adds a key to the hash of those before it, which is 0 if there are none. */
   static long combine(long hash, long keyHash) {
     return Long.rotateLeft(hash * MIX, 32) + keyHash;
   }
 
-  int length(int mask) {
-    int length = 0;
-    for (int rest = mask; rest != 0; rest &= rest - 1) {
-      length += lengths[Integer.numberOfTrailingZeros(rest)];
+  /** Returns each key's own hash, by parameter, in an array that the next call reuses. */
+  long[] hashByParameter() {
+    int first = Integer.bitCount(wholeMask) == 1 ? HASH : KEY_HASHES;
+    for (int rest = wholeMask; rest != 0; rest &= rest - 1) {
+      hashByParameter[Integer.numberOfTrailingZeros(rest)] = cells[cell + first + rank(rest)];
     }
-    return length;
+    return hashByParameter;
   }
 
-  /** Writes the keys one after another, and returns the address after them. */
-  long store(long start, int mask) {
-    long address = start;
-    for (int rest = mask; rest != 0; rest &= rest - 1) {
-      int parameter = Integer.numberOfTrailingZeros(rest);
-      Memory.write(address, bytes, offsets[parameter], lengths[parameter]);
-      address += lengths[parameter];
-    }
-    return address;
+  void store(long address) {
+    Memory.write(address, bytes, offset, length);
   }
 
-  /** Tells whether stored keys, of which there may be more, agree with these. */
+  /** Tells whether stored keys for the same parameters are these. */
+  boolean matches(long address) {
+    return Memory.matches(address, bytes, offset, length);
+  }
+
+  /** Tells whether stored keys agree with these in some parameters, which both have. */
   boolean matches(int mask, long start, int storedMask) {
+    if (mask == wholeMask && mask == storedMask) {
+      return matches(start);
+    }
     long address = start;
-    for (int rest = storedMask; (rest & mask) != 0; rest &= rest - 1) {
-      int parameter = Integer.numberOfTrailingZeros(rest);
-      if ((mask >>> parameter & 1) == 0) {
+    int at = offset;
+    for (int rest = wholeMask | storedMask; (rest & mask) != 0; rest &= rest - 1) {
+      int parameter = Integer.lowestOneBit(rest);
+      int keyLength = (wholeMask & parameter) == 0 ? 0 : Keys.length(bytes, at);
+      if ((mask & parameter) != 0) {
+        if (!Memory.matches(address, bytes, at, keyLength)) {
+          return false;
+        }
+        address += keyLength;
+      } else if ((storedMask & parameter) != 0) {
         address += storedLength(address);
-      } else if (Memory.matches(address, bytes, offsets[parameter], lengths[parameter])) {
-        address += lengths[parameter];
-      } else {
-        return false;
       }
+      at += keyLength;
     }
     return true;
   }
 
-  /** Tells whether a binding has the same keys as these. */
+  /** Tells whether a binding's keys are among these. */
   boolean matches(Binding binding) {
     byte[] other = binding.keys();
-    int at = 0;
-    for (int rest = binding.mask(); rest != 0; rest &= rest - 1) {
-      int parameter = Integer.numberOfTrailingZeros(rest);
-      int from = offsets[parameter];
-      int to = Math.min(other.length, at + lengths[parameter]);
-      if (!Arrays.equals(other, at, to, bytes, from, from + lengths[parameter])) {
-        return false;
+    int at = offset;
+    int otherAt = 0;
+    for (int rest = wholeMask; (rest & binding.mask()) != 0; rest &= rest - 1) {
+      int keyLength = Keys.length(bytes, at);
+      if ((binding.mask() & Integer.lowestOneBit(rest)) != 0) {
+        int otherEnd = Math.min(other.length, otherAt + keyLength);
+        if (!Arrays.equals(other, otherAt, otherEnd, bytes, at, at + keyLength)) {
+          return false;
+        }
+        otherAt = otherEnd;
       }
-      at = to;
+      at += keyLength;
     }
     return true;
   }
 
   Binding toBinding(int mask) {
-    byte[] keys = new byte[length(mask)];
-    int at = 0;
-    for (int rest = mask; rest != 0; rest &= rest - 1) {
-      int parameter = Integer.numberOfTrailingZeros(rest);
-      System.arraycopy(bytes, offsets[parameter], keys, at, lengths[parameter]);
-      at += lengths[parameter];
+    byte[] keys = new byte[length];
+    int size = 0;
+    int at = offset;
+    for (int rest = wholeMask; rest != 0; rest &= rest - 1) {
+      int keyLength = Keys.length(bytes, at);
+      if ((mask & Integer.lowestOneBit(rest)) != 0) {
+        System.arraycopy(bytes, at, keys, size, keyLength);
+        size += keyLength;
+      }
+      at += keyLength;
     }
-    return new Binding(mask, keys);
+    return new Binding(mask, size == length ? keys : Arrays.copyOf(keys, size));
+  }
+
+  /** Returns how many of the keys come before that of a mask's first parameter. */
+  private int rank(int mask) {
+    return Integer.bitCount(wholeMask & (Integer.lowestOneBit(mask) - 1));
   }
 
   /** Returns the length of the keys that a row stores. */

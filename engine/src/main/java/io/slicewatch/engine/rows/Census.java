@@ -62,8 +62,7 @@ final class Census {
       for (; rowsToSkip < live; rowsToSkip += stride) {
         Table table = store.page(id).table;
         table.loadKeys(store.page(id).liveRow(store.pages.peek(id), (int) rowsToSkip), keys);
-        flipped.add(
-            table.run.rule.layout().firstPosition(table.mask, keys.hashes) ^ Long.MIN_VALUE);
+        flipped.add(table.firstPosition(keys) ^ Long.MIN_VALUE);
       }
       rowsToSkip -= live;
     }

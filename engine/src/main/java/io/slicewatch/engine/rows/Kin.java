@@ -40,6 +40,7 @@ final class Kin {
   final int mask;
   final HashIndex index;
   final Groups groups;
+  final @Nullable Kin nextKin;
   private final RowStore store;
   private final int linkOffset;
   private final int familySize;
@@ -49,9 +50,10 @@ final class Kin {
   private @Nullable Family left;
 
   /** A list of {@code familySize} rows becomes a family. */
-  Kin(Table table, int mask, int linkOffset, int familySize) {
+  Kin(Table table, int mask, int linkOffset, int familySize, @Nullable Kin nextKin) {
     this.table = table;
     this.mask = mask;
+    this.nextKin = nextKin;
     this.store = table.store;
     this.linkOffset = linkOffset;
     this.familySize = familySize;
@@ -61,9 +63,6 @@ final class Kin {
 
   /** Returns NONE, the first row of a plain list, or a {@linkplain RowStore#tag tagged} family. */
   int find(BoundKeys keys) {
-    if (index.isEmpty()) {
-      return NONE;
-    }
     int hash = keys.hash(mask);
     long home = index.home(hash);
     for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
@@ -159,7 +158,7 @@ final class Kin {
       long address = store.address(ref);
       next = next(address);
       table.loadKeys(address, memberKeys);
-      groups.join(family, ref, address, table.layout.weight(address, memberKeys.hash(table.mask)));
+      groups.join(family, ref, address, table.layout.weight(address, memberKeys.hash));
     }
     index.replace(family.hash, first, RowStore.tag(family.id));
     return RowStore.tag(family.id);

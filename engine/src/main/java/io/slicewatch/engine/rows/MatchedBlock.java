@@ -4,124 +4,127 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.rows.TypePlan.Gate;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A block's events, matched to the routes that touch the engine's range, with their keys hashed
- * once for all rules.
+ * A block's events, decoded and matched to the routes that touch the engine's range.
  *
  * <p>Rules do not affect each other, so the matches are taken rule by rule. With thousands of rules
  * their own tables and compiled lines do not fit the cache, and taking events in order costs
- * several times as much. With a few rules it makes no difference.
+ * several times as much.
  */
 final class MatchedBlock {
-  /** How many events are fetched together. */
-  private static final int EVENTS = 64;
+  final DecodedEvents events = new DecodedEvents();
 
   private final RowEngine engine;
   private final Prefetch prefetch;
-  private final EventKeys keys = new EventKeys();
-  private final Matches inOrder = new Matches();
   private final Matches matches = new Matches();
+
+  /** The top halves of the range's first position, and of its last less that. */
+  private final long firstTop;
+
+  private final long topSpan;
+
   private @Nullable TypePlan[] typePlans = {};
-  private int[] startByRule = {};
+  private Plan[] plans = {};
+  private int planCount;
   private long[] hashByField = {};
 
-  MatchedBlock(RowEngine engine, Prefetch prefetch) {
+  MatchedBlock(RowEngine engine, PositionRange range, Prefetch prefetch) {
     this.engine = engine;
     this.prefetch = prefetch;
+    this.firstTop = range.first() >>> Integer.SIZE;
+    this.topSpan = (range.last() >>> Integer.SIZE) - firstTop;
   }
 
   /** Call when the program has changed, or a rule's tables are gone. */
   void forgetPlans() {
     typePlans = new TypePlan[engine.program().types().size()];
-    startByRule = new int[engine.program().rules().size()];
+    plans = new Plan[8];
+    planCount = 0;
   }
 
-  void fill(EventBlock block, BitSet rules) {
-    inOrder.size = 0;
-    keys.clear();
-    for (int event = 0; event < block.size(); event++) {
-      if (event % EVENTS == 0) {
-        prefetch.fetchEvents(block, event, Math.min(block.size(), event + EVENTS));
-      }
-      match(block, event, rules);
+  /** Takes a block's events from one on, and returns the event after the last that it took. */
+  int fill(EventBlock block, int from, BitSet rules) {
+    Program program = engine.program();
+    matches.clear(program.rules().size());
+    events.clear();
+    int event = from;
+    for (; event < block.size() && !events.isFull(); event++) {
+      TypePlan type = typePlan(block.type(event));
+      match(type, events.add(block, event, type, program), block, rules);
     }
-    matches.sortFrom(inOrder, startByRule);
+    matches.sort();
+    return event;
   }
 
   int matches() {
-    return matches.size;
+    return matches.size();
   }
 
-  /** Fetches what some matches will need, from one on, and returns the match after the last. */
-  int prefetch(EventBlock block, int from) {
-    int limit = Math.min(matches.size, from + Prefetch.MATCHES);
-    prefetch.fetchMatches(block, matches, keys, from, limit);
-    int match = from;
-    for (; match < limit && prefetch.hasRoom(); match++) {
-      int base = matches.keyBases[match];
-      for (Plan.Lookup lookup : matches.plans[match].lookups) {
-        int[] fields = lookup.fields();
-        long hash = keys.hash(base + fields[0]);
-        for (int i = 1; i != fields.length; i++) {
-          hash = BoundKeys.combine(hash, keys.hash(base + fields[i]));
-        }
-        prefetch.add(lookup.index(), (int) hash, lookup.layout());
-      }
-    }
-    prefetch.fetchLookups();
-    return match;
-  }
-
-  int event(int match) {
-    return matches.events[match];
+  int record(int match) {
+    return matches.record(match);
   }
 
   Plan plan(int match) {
-    return matches.plans[match];
+    return plans[matches.plan(match)];
   }
 
-  /** Points {@code into} at what a match's event binds. */
-  void bind(EventBlock block, int match, BoundKeys into) {
-    Plan plan = matches.plans[match];
-    int base = matches.keyBases[match];
-    into.view(block.bytes(matches.events[match]));
-    int i = 0;
-    do {
-      keys.bind(base + plan.fields[i], plan.parameters[i], into);
-    } while (++i != plan.fields.length);
-  }
-
-  private void match(EventBlock block, int event, BitSet rules) {
-    PositionRange range = engine.range();
-    TypePlan type = typePlan(block.type(event));
-    int base = type.readKeys(block, event, engine.program(), keys);
-    long timeNs = block.timeNs(event);
-    for (Gate gate : type.gates) {
-      long leadingHash = gate.leadingHash(keys, base);
-      if (gate.isNear(range, leadingHash)
-          && gate.isOpen(rules, timeNs)
-          && (!gate.isOnEdge(range, leadingHash) || touches(gate.route, base, block, event))) {
-        inOrder.add(event, base, plan(gate), gate.rule);
+  /**
+   * Fetches what some matches will need, from one on, and returns the match after the last. Each
+   * one's {@link Prefetch#hint} is numbered from the first.
+   */
+  int prefetch(int from) {
+    int steps = Math.min(matches.size() - from, Prefetch.STEPS);
+    prefetch.startSteps(steps);
+    for (int step = 0; step < steps; step++) {
+      int record = matches.record(from + step);
+      Plan plan = plan(from + step);
+      prefetch.setStep(step, plan.table, (int) events.hash(record, plan.bindingCell));
+      for (Plan.Lookup lookup = plan.lookups; lookup != null; lookup = lookup.next()) {
+        prefetch.add(lookup.index(), (int) events.hash(record, lookup.cell()), lookup.layout());
       }
+    }
+    prefetch.fetchLookups();
+    return from + steps;
+  }
+
+  private void match(TypePlan type, int record, EventBlock block, BitSet rules) {
+    long timeNs = events.timeNs(record);
+    for (Gate gate = type.first; gate != null; ) {
+      boolean onEdge = false;
+      if (gate.leadingCell != 0) {
+        long top = (events.hash(record, gate.leadingCell) >>> Integer.SIZE) - firstTop;
+        if (Long.compareUnsigned(top, topSpan) > 0) {
+          gate = gate.nextKey;
+          continue;
+        }
+        onEdge = top == 0 || top == topSpan;
+      }
+      if (gate.isOpen(rules, timeNs) && (!onEdge || touches(gate.route, record, block))) {
+        matches.add(record, gate.plan == Gate.NO_PLAN ? addPlan(type, gate) : gate.plan, gate.rule);
+      }
+      gate = gate.next;
     }
   }
 
-  /** Works out all of an event's positions. */
-  private boolean touches(Route route, int base, EventBlock block, int event) {
+  /** Works out all of an event's positions, for a range that ends inside its first key's. */
+  private boolean touches(Route route, int record, EventBlock block) {
     if (hashByField.length < route.type().fieldTypes().length) {
       hashByField = new long[route.type().fieldTypes().length];
     }
     for (int field : route.leadingFields()) {
-      hashByField[field] = keys.hash(base + field);
+      hashByField[field] = events.hash(record, DecodedEvents.cellOf(field));
     }
     long eventHash =
         route.isReader()
             ? Positions.eventHash(
-                engine.sources().incarnation(block.source(event)), block.sequence(event))
+                engine.sources().incarnation(events.source(record)),
+                block.sequence(events.event(record)))
             : 0;
     long first = route.firstPosition(hashByField, eventHash);
     return engine.range().overlaps(first, route.lastPosition(first));
@@ -136,12 +139,12 @@ final class MatchedBlock {
     return plan;
   }
 
-  private Plan plan(Gate gate) {
-    Plan plan = gate.plan;
-    if (plan == null) {
-      plan = new Plan(gate.route, engine.run(gate.rule));
-      gate.plan = plan;
+  private int addPlan(TypePlan type, Gate gate) {
+    if (planCount == plans.length) {
+      plans = Arrays.copyOf(plans, 2 * planCount);
     }
-    return plan;
+    plans[planCount] = new Plan(gate.route, type, engine.run(gate.rule));
+    gate.plan = planCount++;
+    return gate.plan;
   }
 }

@@ -2,51 +2,56 @@ package io.slicewatch.engine.rows;
 
 import java.util.Arrays;
 
-/** Pairs of an event and a plan to apply it by. */
+/** Pairs of a decoded event and the number of a plan to apply it by, to be taken rule by rule. */
 final class Matches {
-  int[] events = new int[64];
-  int[] keyBases = new int[64];
-  Plan[] plans = new Plan[64];
-  int size;
+  private long[] inOrder = new long[64];
   private int[] rules = new int[64];
+  private long[] byRule = new long[64];
+  private int[] countByRule = {};
+  private int size;
 
-  void add(int event, int keyBase, Plan plan, int rule) {
-    if (size == events.length) {
-      resize(2 * size);
+  void clear(int ruleCount) {
+    size = 0;
+    if (countByRule.length == ruleCount) {
+      Arrays.fill(countByRule, 0);
+    } else {
+      countByRule = new int[ruleCount];
     }
-    events[size] = event;
-    keyBases[size] = keyBase;
-    plans[size] = plan;
-    rules[size++] = rule;
   }
 
-  /** Becomes a copy of another list, sorted by rule and otherwise in the same order. */
-  void sortFrom(Matches other, int[] startByRule) {
-    if (events.length < other.size) {
-      resize(other.events.length);
+  void add(int record, int plan, int rule) {
+    if (size == inOrder.length) {
+      inOrder = Arrays.copyOf(inOrder, 2 * size);
+      rules = Arrays.copyOf(rules, 2 * size);
+      byRule = new long[2 * size];
     }
-    size = other.size;
-    Arrays.fill(startByRule, 0);
-    for (int i = 0; i < size; i++) {
-      startByRule[other.rules[i]]++;
-    }
-    for (int rule = 0, start = 0; rule < startByRule.length; rule++) {
-      int count = startByRule[rule];
-      startByRule[rule] = start;
+    inOrder[size] = (long) plan << Integer.SIZE | record;
+    rules[size++] = rule;
+    countByRule[rule]++;
+  }
+
+  /** Sorts by rule, and otherwise keeps the order. Call it once, after the last {@link #add}. */
+  void sort() {
+    int[] next = countByRule;
+    for (int rule = 0, start = 0; rule < next.length; rule++) {
+      int count = next[rule];
+      next[rule] = start;
       start += count;
     }
     for (int i = 0; i < size; i++) {
-      int to = startByRule[other.rules[i]]++;
-      events[to] = other.events[i];
-      keyBases[to] = other.keyBases[i];
-      plans[to] = other.plans[i];
+      byRule[next[rules[i]]++] = inOrder[i];
     }
   }
 
-  private void resize(int capacity) {
-    events = Arrays.copyOf(events, capacity);
-    keyBases = Arrays.copyOf(keyBases, capacity);
-    plans = Arrays.copyOf(plans, capacity);
-    rules = Arrays.copyOf(rules, capacity);
+  int size() {
+    return size;
+  }
+
+  int record(int match) {
+    return (int) byRule[match];
+  }
+
+  int plan(int match) {
+    return (int) (byRule[match] >>> Integer.SIZE);
   }
 }

@@ -1,68 +1,67 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.memory.HashIndex;
+import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** How the events of one route reach rows in one engine, worked out when the first one does. */
 final class Plan {
-  /** An index that a step is likely to need, and the fields whose keys make the hash. */
-  record Lookup(HashIndex index, RowLayout layout, int[] fields) {}
+  /** Another index that a step is likely to need, and the cell of the binding to look up. */
+  record Lookup(HashIndex index, RowLayout layout, int cell, @Nullable Lookup next) {}
 
   final Route route;
   final RuleRun run;
+  final @Nullable Line[] firstLines;
+  final int trigger;
 
-  /** The bound parameters, and the field that binds each. */
-  final int[] parameters;
+  /** The bound parameters, and the cell of their binding. */
+  final int mask;
 
-  final int[] fields;
+  final int bindingCell;
 
-  /** The kins of the levels that have more parameters than the route binds. */
-  final Kin[] kins;
+  /** The table of the event's own binding, if that is at a level. */
+  final @Nullable Table table;
 
-  final Lookup[] lookups;
+  /** The kins of the levels that have more parameters than the route binds, if there are any. */
+  final Kin @Nullable [] kins;
 
-  /** Whether an event can touch no row but the one with its own binding. */
+  final @Nullable Lookup lookups;
+
+  /** Whether an event can step or copy no row but the one with its own binding. */
   final boolean touchesOneRow;
 
-  Plan(Route route, RuleRun run) {
-    int mask = route.mask();
+  /** Whether an event at a level may do anything to a binding that has no row. */
+  final boolean stepsCopies;
+
+  Plan(Route route, TypePlan type, RuleRun run) {
+    this.route = route;
+    this.run = run;
+    this.firstLines = route.firstLines();
+    this.trigger = route.trigger();
+    this.mask = route.mask();
+    this.bindingCell = type.bindingCell(route, mask);
+    this.table = route.isLevel() ? run.tables[route.level()] : null;
+    this.stepsCopies = route.level() > 0 || firstLines[0] != null;
     List<Kin> below = new ArrayList<>();
-    List<Lookup> needed = new ArrayList<>();
-    for (Table table : run.tables) {
-      if ((table.mask & ~mask) == 0) {
-        needed.add(new Lookup(table.index, table.layout, fields(route, table.mask)));
+    Lookup needed = null;
+    for (Table each : run.tables) {
+      if (each.mask != mask && (each.mask & ~mask) == 0) {
+        needed = new Lookup(each.index, each.layout, type.bindingCell(route, each.mask), needed);
       }
-      for (Kin kin : table.kins) {
+      for (Kin kin : each.kins) {
         if (kin.mask == mask) {
           below.add(kin);
         }
-        // An event with more keys than a kin's needs its index only to add a row.
-        if (kin.mask == mask || (table.mask == mask && mayAddRow(route))) {
-          needed.add(new Lookup(kin.index, table.layout, fields(route, kin.mask)));
+        if (kin.mask == mask || each.mask == mask) {
+          needed = new Lookup(kin.index, each.layout, type.bindingCell(route, kin.mask), needed);
         }
       }
     }
-    this.route = route;
-    this.run = run;
-    this.parameters = parameters(mask).toArray();
-    this.fields = fields(route, mask);
-    this.kins = below.toArray(new Kin[0]);
-    this.lookups = needed.toArray(new Lookup[0]);
-    this.touchesOneRow = run.tables.length == 1 && run.tables[0].kins.length == 0;
-  }
-
-  private static boolean mayAddRow(Route route) {
-    return route.rule().levels().length > 1 || route.lines(0).length > 0;
-  }
-
-  private static int[] fields(Route route, int mask) {
-    return parameters(mask).map(route::fieldOf).toArray();
-  }
-
-  private static IntStream parameters(int mask) {
-    return IntStream.range(0, Integer.SIZE).filter(parameter -> (mask >>> parameter & 1) != 0);
+    this.kins = below.isEmpty() ? null : below.toArray(new Kin[0]);
+    this.lookups = needed;
+    this.touchesOneRow = route.level() == 0 && below.isEmpty();
   }
 }

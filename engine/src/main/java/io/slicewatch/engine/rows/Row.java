@@ -10,6 +10,9 @@ final class Row {
   /** The time of something that has not happened. */
   static final long NO_TIME = Long.MIN_VALUE;
 
+  /** In place of the time of the last change: whatever the row already stores. */
+  static final long AS_STORED = Long.MIN_VALUE + 1;
+
   int state;
   boolean overflowed;
   long deadlineNs;
@@ -28,6 +31,23 @@ final class Row {
   long changedNs;
 
   long changedCause;
+
+  /** What the stored row had when it was read: its state, deadline, and factor in the digest. */
+  int readState;
+
+  long readDeadlineNs;
+  long readFactor;
+
+  /** Whether those came from a group that has moved. */
+  boolean wasMoved;
+
+  /** Call when a stored row has been read. */
+  void noteRead(boolean moved) {
+    readState = state;
+    readDeadlineNs = deadlineNs;
+    readFactor = digestFactor();
+    wasMoved = moved;
+  }
 
   void makeFresh() {
     state = 0;

@@ -19,7 +19,6 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.Timer;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
@@ -45,13 +44,11 @@ public final class RowEngine implements Engine {
   private final RowStore store = new RowStore();
   private final Spiller spiller = new Spiller(store);
   private final Tidier tidier = new Tidier(store);
-  private final BoundKeys keys = new BoundKeys();
   private final List<RuleRun> started = new ArrayList<>();
   private final Inspector inspector;
   private final Watchers watchers;
-  private final Stepper stepper;
   private final Timers timers;
-  private final MatchedBlock matched;
+  private final EventLoop loop;
   private Program program;
   private @Nullable RuleRun[] runs = {};
   private long[] cutsNs = {};
@@ -67,9 +64,9 @@ public final class RowEngine implements Engine {
     this.inspector = new Inspector(store, sources);
     this.watchers = new Watchers(new Doubts(this, range, sink));
     store.doubtBytes = watchers.hooks::bytes;
-    this.stepper = new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller);
+    Stepper stepper = new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller);
     this.timers = new Timers(store, stepper, spiller);
-    this.matched = new MatchedBlock(this, store.prefetch);
+    this.loop = new EventLoop(this, store, watchers, stepper, timers);
     setProgram(program);
   }
 
@@ -77,62 +74,16 @@ public final class RowEngine implements Engine {
   public void apply(EventBlock block, BitSet rules) {
     requireOpen();
     try {
-      stepper.startBlock();
-      matched.fill(block, rules);
-      for (int match = 0; match < matched.matches(); ) {
-        int first = match;
-        for (int end = matched.prefetch(block, first); match < end; match++) {
-          apply(block, match);
-        }
-        tidier.afterSteps(match - first);
-        spiller.relieve();
-      }
+      loop.apply(block, rules);
     } finally {
       Reference.reachabilityFence(this);
     }
   }
 
-  /**
-   * A timer that cannot affect an event need not fire before it. So where an event touches one row,
-   * timers wait for the next block, and then fire together in one tight loop.
-   */
-  private void apply(EventBlock block, int match) {
-    int event = matched.event(match);
-    Plan plan = matched.plan(match);
-    RuleRun run = plan.run;
-    long timeNs = block.timeNs(event);
-    if (timeNs <= cutsNs[run.index]) {
-      throw new IllegalArgumentException("an event is not after the cut of " + run.rule);
-    }
-    run.matches++;
-    boolean watched = block.flags(event) != 0 || !watchers.interest(run.index).isIdle();
-    long fireBeforeNs = plan.touchesOneRow && !watched ? block.timeNs(0) : timeNs;
-    if (run.timers.firstDueNs() < fireBeforeNs) {
-      timers.fire(run, fireBeforeNs - 1);
-    }
-    if (watched && !tellHooks(block, event, plan.route)) {
-      return;
-    }
-    matched.bind(block, match, keys);
-    while (!stepper.applyEvent(plan, keys, block, event)) {
-      timers.fire(run, timeNs - 1);
-    }
-  }
-
-  /** Shows an event to the gap hooks, and tells whether it is one to apply. */
-  private boolean tellHooks(EventBlock block, int event, Route route) {
-    int rule = route.rule().index();
-    if (block.flags(event) != 0) {
-      byte[] standIn = watchers.hooks.lost(route, block, event);
-      watchers.ask(rule);
-      if (standIn == null) {
-        return false;
-      }
-      stepper.standIn(route, block, event, standIn);
-    } else if (watchers.interest(rule).inEvent(route.trigger())) {
-      watchers.tell(rule, hooks -> hooks.beforeEvent(route, block, event));
-    }
-    return true;
+  /** Keeps memory in step with a run of events. No address of a row may be held. */
+  void afterSteps(int steps) {
+    tidier.afterSteps(steps);
+    spiller.relieve();
   }
 
   @Override
@@ -183,7 +134,7 @@ public final class RowEngine implements Engine {
       }
       started.remove(run);
       runs[rule] = null;
-      matched.forgetPlans();
+      loop.forgetPlans();
     }
   }
 
@@ -205,7 +156,7 @@ public final class RowEngine implements Engine {
     runs = Arrays.copyOf(runs, rules);
     growCuts(rules);
     watchers.reset(rules);
-    matched.forgetPlans();
+    loop.forgetPlans();
   }
 
   @Override
@@ -308,10 +259,7 @@ public final class RowEngine implements Engine {
   @Override
   public void warm(EventBlock block, BitSet rules) {
     requireOpen();
-    matched.fill(block, rules);
-    for (int match = 0; match < matched.matches(); ) {
-      match = matched.prefetch(block, match);
-    }
+    loop.warm(block, rules);
   }
 
   @Override

@@ -26,6 +26,8 @@ import java.util.stream.IntStream;
  * So an instance with a UUID for its key and no variables takes 48 bytes.
  */
 final class RowLayout {
+  static final int MIN_BYTES = 32;
+
   private static final int ENTERED_NS = 0;
   private static final int HEAD = 8;
   private static final int OPENED_CAUSE = 16;
@@ -42,8 +44,8 @@ final class RowLayout {
   final int keysOffset;
   final int linksOffset;
 
-  /** The size of the row that was last made, as a guess at how much of one to fetch. */
-  int usualBytes = 1;
+  /** See {@link Prefetch#shape}. The size of the row that was last made stands for all. */
+  long shape;
 
   private final int changedOffset;
   private final int deadlineOffset;
@@ -53,6 +55,7 @@ final class RowLayout {
   private final long[] durationsNs;
   private final Variables variables;
   private final boolean hasVariables;
+  private final boolean hasTexts;
 
   RowLayout(RuleVersion rule, int mask, int kins) {
     this.variables = rule.variables();
@@ -61,6 +64,7 @@ final class RowLayout {
     this.numbers =
         IntStream.range(0, variables.count()).filter(i -> !variables.isText(i)).toArray();
     this.texts = IntStream.range(0, variables.count()).filter(variables::isText).toArray();
+    this.hasTexts = texts.length != 0;
     this.durationsNs = new long[rule.stateCount()];
     boolean computesDeadline = false;
     boolean setsWithoutArrow = false;
@@ -78,6 +82,7 @@ final class RowLayout {
     this.numbersOffset = afterChanged + (computesDeadline ? Long.BYTES : 0);
     this.linksOffset = numbersOffset + numbers.length * Long.BYTES;
     this.keysOffset = linksOffset + kins * Kin.LINK_BYTES;
+    this.shape = Prefetch.shape(keysOffset, linksOffset, keysOffset);
   }
 
   static boolean isEnded(long row) {
@@ -101,48 +106,65 @@ final class RowLayout {
   }
 
   long deadlineNs(long row) {
+    return deadlineNs(row, Memory.getLong(row + HEAD), Memory.getLong(row + ENTERED_NS));
+  }
+
+  private long deadlineNs(long row, long head, long enteredNs) {
     if (deadlineOffset != ABSENT) {
       return Memory.getLong(row + deadlineOffset);
     }
-    return isOverflowed(row)
+    return (head & OVERFLOWED) != 0
         ? Timer.NEVER
-        : Timer.fixedDeadlineNs(Memory.getLong(row + ENTERED_NS), durationsNs[state(row)]);
+        : Timer.fixedDeadlineNs(enteredNs, durationsNs[(int) (head >>> STATE_SHIFT) & 0xFFF]);
   }
 
   /** Returns the size of a row that is stored, ended or not. */
   int size(long row) {
-    int size = keysOffset + BoundKeys.storedLength(row + keysOffset, mask);
-    for (int i = 0; i < texts.length; i++) {
-      size += Integer.BYTES + Memory.getInt(row + size);
+    return size(row, BoundKeys.storedLength(row + keysOffset, mask));
+  }
+
+  /** Does the same, given the length of its keys. */
+  int size(long row, int keysLength) {
+    int size = keysOffset + keysLength;
+    if (hasTexts) {
+      for (int i = 0; i < texts.length; i++) {
+        size += Integer.BYTES + Memory.getInt(row + size);
+      }
     }
     return padded(size);
   }
 
   /** Returns the size of the row that these keys and variables would make. */
   int size(BoundKeys keys, Frame frame) {
-    int size = keysOffset + keys.length(mask);
-    for (int variable : texts) {
-      size += Integer.BYTES + frame.textLength(variable);
+    int size = keysOffset + keys.length;
+    if (hasTexts) {
+      for (int variable : texts) {
+        size += Integer.BYTES + frame.textLength(variable);
+      }
     }
     return padded(size);
   }
 
-  boolean hasTexts() {
-    return texts.length != 0;
-  }
-
-  void read(long row, Row into) {
+  /** Reads what a step needs, which is all but the opening and the last change. */
+  void readHead(long row, Row into) {
     long head = Memory.getLong(row + HEAD);
+    long enteredNs = Memory.getLong(row + ENTERED_NS);
     into.state = (int) (head >>> STATE_SHIFT) & 0xFFF;
     into.overflowed = (head & OVERFLOWED) != 0;
-    into.deadlineNs = deadlineNs(row);
-    into.enteredNs = Memory.getLong(row + ENTERED_NS);
+    into.deadlineNs = deadlineNs(row, head, enteredNs);
+    into.enteredNs = enteredNs;
     into.enteredCause = head & Cause.MASK;
+    into.changedNs = Row.AS_STORED;
+  }
+
+  /** Reads the rest of the evidence. */
+  void readRest(long row, Row into) {
     into.openedNs = Memory.getLong(row + OPENED_NS);
     into.openedCause = Memory.getLong(row + OPENED_CAUSE) & Cause.MASK;
     if (changedOffset == ABSENT) {
       into.changedNs = Row.NO_TIME;
-    } else {
+      into.changedCause = 0;
+    } else if (into.changedNs == Row.AS_STORED) {
       into.changedCause = Memory.getLong(row + changedOffset) & Cause.MASK;
       into.changedNs = Memory.getLong(row + changedOffset + CAUSE_BYTES);
     }
@@ -161,10 +183,11 @@ final class RowLayout {
   }
 
   private void readEachVariable(long row, Frame into) {
-    for (int i = 0; i < numbers.length; i++) {
-      into.setNumber(numbers[i], Memory.getLong(row + numbersOffset + (long) i * Long.BYTES));
+    int i = 0;
+    for (int at = numbersOffset; at != linksOffset; at += Long.BYTES) {
+      into.setNumber(numbers[i++], Memory.getLong(row + at));
     }
-    if (hasTexts()) {
+    if (hasTexts) {
       long text = textsAddress(row);
       for (int variable : texts) {
         int length = Memory.getInt(text);
@@ -174,15 +197,20 @@ final class RowLayout {
     }
   }
 
-  /** Writes all but the links and the keys, which must be there already. */
+  /** Writes what never changes: the opening and the keys. */
+  void writeOpening(long row, Row from, BoundKeys keys) {
+    // A cause is written as a whole word, of which the time that follows takes the top.
+    Memory.putLong(row + OPENED_CAUSE, from.openedCause);
+    Memory.putLong(row + OPENED_NS, from.openedNs);
+    keys.store(row + keysOffset);
+  }
+
+  /** Writes the rest but for the links. The keys must be there already. */
   void write(long row, Row from, Frame frame) {
     long flags = from.overflowed ? OVERFLOWED : 0;
     Memory.putLong(row + ENTERED_NS, from.enteredNs);
     Memory.putLong(row + HEAD, flags | (long) from.state << STATE_SHIFT | from.enteredCause);
-    // A cause is written as a whole word, of which the time that follows takes the top.
-    Memory.putLong(row + OPENED_CAUSE, from.openedCause);
-    Memory.putLong(row + OPENED_NS, from.openedNs);
-    if (changedOffset != ABSENT) {
+    if (changedOffset != ABSENT && from.changedNs != Row.AS_STORED) {
       Memory.putLong(row + changedOffset, from.changedCause);
       Memory.putLong(row + changedOffset + CAUSE_BYTES, from.changedNs);
     }
@@ -195,10 +223,11 @@ final class RowLayout {
   }
 
   private void writeVariables(long row, Frame frame) {
-    for (int i = 0; i < numbers.length; i++) {
-      Memory.putLong(row + numbersOffset + (long) i * Long.BYTES, frame.number(numbers[i]));
+    int i = 0;
+    for (int at = numbersOffset; at != linksOffset; at += Long.BYTES) {
+      Memory.putLong(row + at, frame.number(numbers[i++]));
     }
-    if (hasTexts()) {
+    if (hasTexts) {
       long text = textsAddress(row);
       for (int variable : texts) {
         int length = frame.textLength(variable);
@@ -220,7 +249,7 @@ final class RowLayout {
     for (long number = row + numbersOffset; number != row + linksOffset; number += Long.BYTES) {
       hash = (hash + Memory.getLong(number)) * MIX;
     }
-    if (hasTexts()) {
+    if (hasTexts) {
       long text = textsAddress(row);
       for (int i = 0; i < texts.length; i++) {
         long end = text + Integer.BYTES + Memory.getInt(text);

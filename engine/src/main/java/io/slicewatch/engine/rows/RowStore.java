@@ -26,10 +26,10 @@ final class RowStore implements AutoCloseable {
 
   final Slabs slabs = new Slabs();
   final Pages pages = new Pages(slabs);
-  final Prefetch prefetch = new Prefetch(this);
+  final Prefetch prefetch = new Prefetch(pages);
 
   /** Open snapshots, which must copy a page before its rows change. */
-  final List<SnapshotWriter> snapshots = new ArrayList<>();
+  final ArrayList<SnapshotWriter> snapshots = new ArrayList<>();
 
   /** Groups that have ended, and whose rows are still to be removed. */
   final List<Group> endedGroups = new ArrayList<>();
@@ -69,6 +69,11 @@ final class RowStore implements AutoCloseable {
     return (value & OFFSET_MASK) == OFFSET_MASK;
   }
 
+  /** Returns 1 for a row's ref and 0 for NONE or a tag, without a branch. */
+  static int oneIfRow(int value) {
+    return ((value | -value) & ((value & OFFSET_MASK) - OFFSET_MASK)) >>> 31;
+  }
+
   static int untag(int value) {
     return value >>> OFFSET_BITS;
   }
@@ -77,14 +82,14 @@ final class RowStore implements AutoCloseable {
     return pages.address(pageOf(ref)) + offsetOf(ref);
   }
 
-  /** Returns a row's address, or 0 if its page is cold. */
-  long addressIfNear(int ref) {
-    long page = pages.addressIfNear(pageOf(ref));
-    return page == 0 ? 0 : page + offsetOf(ref);
-  }
-
   /** Call before changing anything in a stored row but its links to other rows. */
   void beforeChange(int page) {
+    if (!snapshots.isEmpty()) {
+      preserve(page);
+    }
+  }
+
+  private void preserve(int page) {
     for (int i = 0; i < snapshots.size(); i++) {
       snapshots.get(i).preserve(page);
     }

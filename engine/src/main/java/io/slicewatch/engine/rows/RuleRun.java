@@ -1,7 +1,10 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** What one engine holds for one rule version. It is made when the first event matches. */
 final class RuleRun {
@@ -10,6 +13,9 @@ final class RuleRun {
 
   /** By level, smallest first. */
   final Table[] tables;
+
+  /** The first {@code after} line of each state. */
+  final @Nullable Line[] timerLines;
 
   Program program;
   RuleVersion rule;
@@ -25,6 +31,9 @@ final class RuleRun {
     this.program = program;
     this.rule = program.rule(index);
     setProgram(program);
+    this.timerLines = new Line[rule.stateCount()];
+    Arrays.setAll(
+        timerLines, state -> rule.timer(state).exists() ? rule.timer(state).lines()[0] : null);
     this.tables = new Table[rule.levels().length];
     for (int level = 0; level < tables.length; level++) {
       tables[level] = new Table(this, level, store, familySize);

@@ -62,7 +62,7 @@ final class Shelves {
   }
 
   /** Turns a row into a hole, which cancels its timer. */
-  void end(int ref, long address) {
+  void end(int ref, long address, int size) {
     int page = RowStore.pageOf(ref);
     RowLayout.markEnded(address);
     store.liveRows--;
@@ -71,7 +71,7 @@ final class Shelves {
     if (pages.addToCount(page, -1) == 0) {
       free(store.page(page));
     } else if (number != IRREGULAR && shelf(number).wantsHole()) {
-      shelf(number).offerHole(ref, table.layout.size(address));
+      shelf(number).offerHole(ref, size);
     }
   }
 

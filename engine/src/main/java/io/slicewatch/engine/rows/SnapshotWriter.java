@@ -171,7 +171,8 @@ final class SnapshotWriter implements Snapshot {
       if (RowLayout.isEnded(address)) {
         continue;
       }
-      layout.read(address, row);
+      layout.readHead(address, row);
+      layout.readRest(address, row);
       int mark = part.movedKin == null ? 0 : part.movedKin.mark(address);
       Row move = mark < 0 ? part.moves[~mark] : null;
       if (move != null) {

@@ -26,17 +26,21 @@ final class Stepper {
   private final Spiller spiller;
   private final Frame frame = new Frame();
   private final Row row = new Row();
+  private final BoundKeys eventKeys = new BoundKeys();
   private final BoundKeys rowKeys = new BoundKeys();
   private final IntStack members = new IntStack();
   private final IntConsumer addMember = this::addMember;
   private final List<Group> moving = new ArrayList<>();
   private final IntStack targets = new IntStack();
 
-  /** The event of the current block that the frame holds, for all of its routes. */
-  private int framedEvent = -1;
+  private EventBlock block = new EventBlock(0);
+  private int event;
 
-  /** Whether that event was lost, so that its steps report nothing. */
+  /** Whether the event was lost, so that its steps report nothing. */
   private boolean isStandIn;
+
+  /** Whether the gap hooks may want to hear what the event does to its own row. */
+  private boolean isWatched;
 
   private long timeNs;
   private long cause;
@@ -47,56 +51,64 @@ final class Stepper {
     this.spiller = spiller;
   }
 
+  void startBlock(EventBlock events) {
+    block = events;
+  }
+
+  /** Sets the event for {@link #applyEvent}. No timer may fire in between. */
+  void startEvent(Plan plan, DecodedEvents events, int record, boolean watched) {
+    timeNs = events.timeNs(record);
+    cause = Cause.of(events.source(record), plan.trigger, 0);
+    event = events.event(record);
+    isStandIn = false;
+    isWatched = watched;
+    eventKeys.view(events, record, plan);
+    frame.event(
+        events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
+  }
+
+  /** Gives the event, which was lost, fields. */
+  void standIn(Route route, byte[] fields) {
+    isStandIn = true;
+    frame.event(route.type(), fields, 0, timeNs);
+  }
+
   /**
-   * Applies one event through one route. Earlier timers must have fired, unless the plan touches
+   * Applies the event through one route. Earlier timers must have fired, unless the plan touches
    * one row: then this does nothing, and returns false, if that row's own timer is overdue.
+   *
+   * @param hint see {@link Prefetch#hint}
    */
-  boolean applyEvent(Plan plan, BoundKeys keys, EventBlock block, int event) {
-    Route route = plan.route;
-    timeNs = block.timeNs(event);
-    cause = Cause.of(block.source(event), route.trigger(), 0);
-    if (event != framedEvent) {
-      framedEvent = event;
-      isStandIn = false;
-      frame.event(route.type(), block.bytes(event), block.offset(event), timeNs);
-      reporter.setEvent(block, event);
-    }
-    if (route.isLevel()) {
-      Table table = plan.run.tables[route.level()];
-      int ref = findLive(table, keys);
-      if (ref == NONE) {
-        if (!stepCopy(table, keys, route)) {
-          reporter.untraced(plan.run, route, Glimpse.ABSENT, false);
+  boolean applyEvent(Plan plan, int hint) {
+    Table table = plan.table;
+    if (table != null) {
+      int ref = hint;
+      long address = table.follow(hint, eventKeys);
+      if (address == 0) {
+        ref = table.find(eventKeys);
+        address = ref == NONE ? 0 : store.address(ref);
+      }
+      if (address != 0 && readLive(table, ref, address)) {
+        if (row.deadlineNs < timeNs) {
+          return false;
         }
-      } else if (plan.touchesOneRow && table.layout.deadlineNs(store.address(ref)) < timeNs) {
-        return false;
-      } else {
-        stepRow(table, ref, keys, route);
+        step(table, ref, address, eventKeys, plan.route, plan.firstLines[row.state]);
+      } else if (!plan.stepsCopies || !stepCopy(table, plan)) {
+        untraced(table, plan.route, Glimpse.ABSENT, false);
       }
     }
-    for (Kin kin : plan.kins) {
-      stepKin(kin, keys, route);
+    if (plan.kins != null) {
+      for (Kin kin : plan.kins) {
+        stepKin(kin, eventKeys, plan.route);
+      }
     }
     return true;
-  }
-
-  /** Gives a lost event fields, just before it is applied. */
-  void standIn(Route route, EventBlock block, int event, byte[] fields) {
-    framedEvent = event;
-    isStandIn = true;
-    frame.event(route.type(), fields, 0, block.timeNs(event));
-    reporter.setEvent(block, event);
-  }
-
-  /** Call before the first event of a block. */
-  void startBlock() {
-    framedEvent = -1;
   }
 
   /** Fires the timer of one row. */
   void fireRow(Table table, int ref, long deadlineNs) {
     startTimer(deadlineNs);
-    stepRow(table, ref, null, null);
+    stepRow(table, ref, null);
   }
 
   /** Fires the timer that a moved group holds for all of its members. */
@@ -121,61 +133,77 @@ final class Stepper {
     cause = Cause.of(Cause.TIMER, 0, 0);
     frame.timer(deadlineNs);
     isStandIn = false;
-    framedEvent = -1;
   }
 
-  /** Finds an instance. A row whose group has ended is in the way of a new one, and is removed. */
-  private int findLive(Table table, BoundKeys keys) {
-    int ref = table.find(keys);
-    if (ref != NONE && table.movedKin != null && table.state(store.address(ref)) == Line.DONE) {
-      table.remove(ref, store.address(ref), keys);
-      return NONE;
+  /** Tells whether a state's timer only ends the instance, with nobody watching. */
+  boolean endsSilently(RuleRun run, int state) {
+    Line line = run.timerLines[state];
+    return line != null && line.onlyEnds() && !reporter.watchesTimer(run, state);
+  }
+
+  /** Reads a row that was found. One whose group has ended is in the way, and is removed. */
+  private boolean readLive(Table table, int ref, long address) {
+    table.readHead(address, row);
+    if (row.state == Line.DONE) {
+      table.loadKeys(address, rowKeys);
+      table.remove(ref, address, rowKeys, row);
     }
-    return ref;
+    return row.state != Line.DONE;
   }
 
-  /** Steps a stored instance. Its keys are read from the row if they are needed and not given. */
-  private void stepRow(Table table, int ref, @Nullable BoundKeys given, @Nullable Route route) {
+  /** Steps a stored instance for a timer, or for an event that binds only some of its keys. */
+  private void stepRow(Table table, int ref, @Nullable Route route) {
     long address = store.address(ref);
-    int state = table.state(address);
-    if (state == Line.DONE || RowLayout.isOverflowed(address)) {
+    table.readHead(address, row);
+    if (row.state == Line.DONE || row.overflowed) {
       return;
     }
-    Line[] lines = route == null ? table.run.rule.timer(state).lines() : route.lines(state);
-    if (route == null && reporter.watchesTimer(table.run, state)) {
+    if (route == null && reporter.watchesTimer(table.run, row.state)) {
       reporter.beforeTimer(table, ref);
     }
-    Line line = null;
-    if (lines.length > 0) {
-      table.layout.readVariables(address, frame);
-      line = frame.step(lines);
+    Line first = (route == null ? table.run.timerLines : route.firstLines())[row.state];
+    if (first != null) {
+      isWatched = false;
+      table.loadKeys(address, rowKeys);
+      step(table, ref, address, rowKeys, route, first);
     }
-    if (lines.length == 0 || (line == null && !frame.overflowed())) {
-      if (given != null && route != null) {
-        reporter.untraced(table.run, route, state, false);
+  }
+
+  /** Steps the stored instance that has been read into {@link #row}. */
+  private void step(
+      Table table,
+      int ref,
+      long address,
+      BoundKeys keys,
+      @Nullable Route route,
+      @Nullable Line first) {
+    if (row.overflowed) {
+      return;
+    }
+    int state = row.state;
+    table.layout.readVariables(address, frame);
+    Line line = frame.step(first);
+    if (line == null ? frame.overflowed() : line.fails()) {
+      table.layout.readRest(address, row);
+    }
+    if (line == null) {
+      if (frame.overflowed()) {
+        overflow(table, keys, route);
+        table.layout.readVariables(address, frame);
+        table.update(ref, address, keys, row, frame);
+      } else {
+        untraced(table, route, state, false);
       }
       return;
     }
-    BoundKeys keys = given != null ? given : rowKeys;
-    if (given == null) {
-      table.loadKeys(address, rowKeys);
-    }
-    if (line == null || line.fails() || line.keepsCopy()) {
-      table.read(address, row);
-      conclude(table, keys, route, line);
-    }
-    if (line == null) {
-      table.layout.readVariables(address, frame);
-    }
-    if (line == null || line.keepsCopy()) {
+    conclude(table, keys, route, line);
+    if (line.keepsCopy()) {
       table.update(ref, address, keys, row, frame);
       return;
     }
-    if (given != null && route != null) {
-      reporter.untraced(table.run, route, state, line.target() == Line.DONE);
-    }
+    untraced(table, route, state, line.target() == Line.DONE);
     if (line.target() == Line.DONE) {
-      table.remove(ref, address, keys);
+      table.remove(ref, address, keys, row);
     }
   }
 
@@ -183,26 +211,27 @@ final class Stepper {
    * Steps a copy of the largest instance inside a binding that has none, or a fresh one, and tells
    * whether the copy is kept.
    */
-  private boolean stepCopy(Table table, BoundKeys keys, Route route) {
-    if (!loadOriginal(table, keys) || route.lines(row.state).length == 0) {
+  private boolean stepCopy(Table table, Plan plan) {
+    if (!loadOriginal(table, eventKeys)) {
       return false;
     }
-    Line line = frame.step(route.lines(row.state));
-    if (line == null) {
-      if (!frame.overflowed()) {
+    Line line = frame.step(plan.firstLines[row.state]);
+    if (line != null) {
+      conclude(table, eventKeys, plan.route, line);
+      if (!line.keepsCopy()) {
         return false;
       }
-      loadOriginal(table, keys);
+    } else if (frame.overflowed()) {
+      // This copy is kept too, or it could not be told from one that may still step.
+      loadOriginal(table, eventKeys);
+      overflow(table, eventKeys, plan.route);
+    } else {
+      return false;
     }
-    conclude(table, keys, route, line);
-    // A copy that overflowed is kept too, or it could not be told from one that may still step.
-    if (line == null || line.keepsCopy()) {
-      row.openedNs = timeNs;
-      row.openedCause = Cause.in(cause, row.state);
-      table.insert(keys, row, frame);
-      return true;
-    }
-    return false;
+    row.openedNs = timeNs;
+    row.openedCause = Cause.in(cause, row.state);
+    table.insert(eventKeys, row, frame);
+    return true;
   }
 
   /** Loads what a copy starts as, and tells whether it may take a step. */
@@ -210,10 +239,10 @@ final class Stepper {
     RuleRun run = table.run;
     for (int level = table.level - 1; level >= 0; level--) {
       Table parents = run.tables[level];
-      int ref = findLive(parents, keys);
-      if (ref != NONE) {
+      int ref = parents.find(keys);
+      if (ref != NONE && readLive(parents, ref, store.address(ref))) {
         long address = store.address(ref);
-        parents.read(address, row);
+        parents.layout.readRest(address, row);
         parents.layout.readVariables(address, frame);
         return !row.overflowed;
       }
@@ -223,17 +252,26 @@ final class Stepper {
     return timeNs < run.drainFromNs;
   }
 
-  /** Reports what the step calls for, and applies it to the row. A null line is an overflow. */
-  private void conclude(Table table, BoundKeys keys, @Nullable Route route, @Nullable Line line) {
-    if (line == null) {
-      if (!isStandIn) {
-        reporter.overflow(table, keys, row, route, timeNs);
-      }
-      row.overflowed = true;
-      row.deadlineNs = Timer.NEVER;
-      return;
+  private void untraced(Table table, @Nullable Route route, int state, boolean ends) {
+    if (isWatched && route != null) {
+      reporter.setEvent(block, event);
+      reporter.untraced(table.run, route, state, ends);
     }
+  }
+
+  private void overflow(Table table, BoundKeys keys, @Nullable Route route) {
+    if (!isStandIn) {
+      reporter.setEvent(block, event);
+      reporter.overflow(table, keys, row, route, timeNs);
+    }
+    row.overflowed = true;
+    row.deadlineNs = Timer.NEVER;
+  }
+
+  /** Reports what a line calls for, and applies it to {@link #row}. */
+  private void conclude(Table table, BoundKeys keys, @Nullable Route route, Line line) {
     if (line.fails() && !isStandIn) {
+      reporter.setEvent(block, event);
       reporter.violation(table, keys, row, route, timeNs, line.target(), frame.message());
     }
     if (line.target() >= 0) {
@@ -254,7 +292,7 @@ final class Stepper {
       // A step keeps its row's place in a plain list, and leaves the other rows where they are.
       for (int ref = found, next; ref != NONE; ref = next) {
         next = kin.next(store.address(ref));
-        stepRow(kin.table, ref, null, route);
+        stepRow(kin.table, ref, route);
       }
       return;
     }
@@ -312,9 +350,9 @@ final class Stepper {
         ref -> {
           long address = store.address(ref);
           table.loadKeys(address, rowKeys);
-          table.read(address, row);
+          table.readHead(address, row);
           if (row.state == Line.DONE) {
-            table.remove(ref, address, rowKeys);
+            table.remove(ref, address, rowKeys, row);
           } else {
             table.layout.readVariables(address, frame);
             table.update(ref, address, rowKeys, row, frame);
@@ -329,7 +367,7 @@ final class Stepper {
 
   private void stepMembers(Table table, @Nullable Route route) {
     if (members.size() > 0) {
-      forEachMember(table, ref -> stepRow(table, ref, null, route));
+      forEachMember(table, ref -> stepRow(table, ref, route));
     }
   }
 

@@ -33,6 +33,11 @@ final class Table {
   final Kin[] kins;
   final RowStore store;
 
+  /**
+   * The kins again, as a list: most tables have none or one, and a loop over an array costs more.
+   */
+  private final @Nullable Kin firstKin;
+
   /** Live instances by their true state. */
   final long[] countByState;
 
@@ -60,9 +65,12 @@ final class Table {
     this.shelves = new Shelves(this, store, run.timers, rule.stateCount());
     this.countByState = new long[rule.stateCount()];
     this.kins = new Kin[kinMasks.length];
-    for (int i = 0; i < kins.length; i++) {
-      kins[i] = new Kin(this, kinMasks[i], layout.linksOffset + i * Kin.LINK_BYTES, familySize);
+    Kin next = null;
+    for (int i = kins.length - 1; i >= 0; i--) {
+      next = new Kin(this, kinMasks[i], layout.linksOffset + i * Kin.LINK_BYTES, familySize, next);
+      kins[i] = next;
     }
+    this.firstKin = next;
   }
 
   /** Returns the kin for a mask that is inside this level, if an event has that mask. */
@@ -77,9 +85,6 @@ final class Table {
 
   /** Returns the row with these keys, or NONE. It may belong to a group that has ended. */
   int find(BoundKeys keys) {
-    if (index.isEmpty()) {
-      return RowStore.NONE;
-    }
     int hash = keys.hash(mask);
     long home = index.home(hash);
     for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
@@ -90,6 +95,19 @@ final class Table {
       }
     }
     return RowStore.NONE;
+  }
+
+  /**
+   * Returns the address of a {@linkplain Prefetch#hint hint} from this table's index if that is
+   * still the row with these keys, and otherwise 0.
+   */
+  long follow(int hint, BoundKeys keys) {
+    // Until a page is freed, a row in it can only give way to another of its table and size.
+    long page = store.pages.addressIfNoted(RowStore.pageOf(hint));
+    long address = page + RowStore.offsetOf(hint);
+    return page != 0 && !RowLayout.isEnded(address) && keys.matches(address + layout.keysOffset)
+        ? address
+        : 0;
   }
 
   /** Returns the group that overrules a row, if one does. */
@@ -103,12 +121,19 @@ final class Table {
     return group == null ? RowLayout.state(address) : group.move.state;
   }
 
-  void read(long address, Row into) {
-    layout.read(address, into);
+  /** Reads a row's true state, and enough of the rest to step it. */
+  void readHead(long address, Row into) {
+    layout.readHead(address, into);
     Group group = movedGroup(address);
     if (group != null) {
       into.follow(group.move);
     }
+    into.noteRead(group != null);
+  }
+
+  void read(long address, Row into) {
+    readHead(address, into);
+    layout.readRest(address, into);
   }
 
   void loadKeys(long address, BoundKeys into) {
@@ -122,7 +147,7 @@ final class Table {
   }
 
   long firstPosition(BoundKeys keys) {
-    return run.rule.layout().firstPosition(mask, keys.hashes);
+    return run.rule.layout().firstPosition(mask, keys.hashByParameter());
   }
 
   /** Adds an instance whose keys have no row. */
@@ -133,63 +158,67 @@ final class Table {
   /** The first half of an insert: stores a row, which cannot be found until it is linked. */
   int append(BoundKeys keys, Row row, Frame frame) {
     int size = layout.size(keys, frame);
-    layout.usualBytes = size;
+    if (size != (char) layout.shape) {
+      layout.shape = Prefetch.shape(size, layout.linksOffset, layout.keysOffset);
+    }
     int ref = shelves.place(size, row.state, row.deadlineNs);
     long address = store.address(ref);
-    keys.store(address + layout.keysOffset, mask);
+    layout.writeOpening(address, row, keys);
     layout.write(address, row, frame);
-    admit(address, keys.hash(mask), row);
+    admit(address, keys.hash, row);
     return ref;
   }
 
   void link(int ref, BoundKeys keys) {
-    int hash = keys.hash(mask);
-    index.add(hash, ref);
-    for (Kin kin : kins) {
+    index.add(keys.hash, ref);
+    for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
       long address = store.address(ref);
-      kin.add(ref, address, keys, layout.weight(address, hash));
+      kin.add(ref, address, keys, layout.weight(address, keys.hash));
     }
   }
 
-  /** Replaces an instance's state, evidence and variables. */
+  /** Replaces the state, evidence and variables of an instance that was read into {@code row}. */
   void update(int ref, long address, BoundKeys keys, Row row, Frame frame) {
-    int hash = keys.hash(mask);
-    boolean inPlace =
-        row.deadlineNs == layout.deadlineNs(address)
-            && movedGroup(address) == null
-            && (!layout.hasTexts() || layout.size(address) == layout.size(keys, frame));
+    int oldSize = layout.size(address, keys.length);
+    int size = layout.size(keys, frame);
     store.beforeChange(RowStore.pageOf(ref));
-    long oldWeight = retire(address, hash);
-    for (Kin kin : kins) {
+    long oldWeight = retire(address, keys.hash, row);
+    for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
       kin.beforeUpdate(address, oldWeight);
     }
     int newRef = ref;
     long newAddress = address;
-    if (!inPlace) {
-      newRef = shelves.place(layout.size(keys, frame), row.state, row.deadlineNs);
+    if (row.deadlineNs != row.readDeadlineNs || row.wasMoved || size != oldSize) {
+      newRef = shelves.place(size, row.state, row.deadlineNs);
       newAddress = store.address(newRef);
-      keys.store(newAddress + layout.keysOffset, mask);
-      index.replace(hash, ref, newRef);
+      Memory.copy(address, newAddress, layout.keysOffset + keys.length);
+      index.replace(keys.hash, ref, newRef);
     }
     layout.write(newAddress, row, frame);
-    long weight = admit(newAddress, hash, row);
-    for (Kin kin : kins) {
+    long weight = admit(newAddress, keys.hash, row);
+    for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
       kin.afterUpdate(ref, address, newRef, newAddress, keys, weight);
     }
-    if (!inPlace) {
-      shelves.end(ref, address);
+    if (newRef != ref) {
+      shelves.end(ref, address, oldSize);
     }
   }
 
-  void remove(int ref, long address, BoundKeys keys) {
-    int hash = keys.hash(mask);
-    store.beforeChange(RowStore.pageOf(ref));
-    long weight = retire(address, hash);
-    for (Kin kin : kins) {
-      kin.remove(ref, address, keys, weight);
+  /** Ends an instance that was read into {@code row}. */
+  void remove(int ref, long address, BoundKeys keys, Row row) {
+    for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
+      store.beforeChange(RowStore.pageOf(ref));
+      kin.remove(ref, address, keys, layout.weight(address, keys.hash));
     }
+    removeUnlinked(ref, address, keys.hash, layout.size(address, keys.length), row);
+  }
+
+  /** Does the same for one that is in no kin's list. */
+  void removeUnlinked(int ref, long address, int hash, int size, Row row) {
+    store.beforeChange(RowStore.pageOf(ref));
+    retire(address, hash, row);
     index.remove(hash, ref);
-    shelves.end(ref, address);
+    shelves.end(ref, address, size);
   }
 
   /**
@@ -197,26 +226,27 @@ final class Table {
    * where no timer looks at it, and one of an ended group is removed.
    *
    * @param keys scratch space
+   * @param row the same
    */
-  void evacuate(int ref, BoundKeys keys) {
+  void evacuate(int ref, BoundKeys keys, Row row) {
     long address = store.address(ref);
     loadKeys(address, keys);
-    Group group = movedGroup(address);
-    if (group != null && group.move.state == Line.DONE) {
-      remove(ref, address, keys);
+    readHead(address, row);
+    if (row.state == Line.DONE) {
+      remove(ref, address, keys, row);
       return;
     }
-    int size = layout.size(address);
-    long deadlineNs = group == null ? layout.deadlineNs(address) : Timer.NEVER;
+    int size = layout.size(address, keys.length);
+    long deadlineNs = row.wasMoved ? Timer.NEVER : row.deadlineNs;
     store.beforeChange(RowStore.pageOf(ref));
     int newRef = shelves.placeAtEnd(size, RowLayout.state(address), deadlineNs);
     long newAddress = store.address(newRef);
     Memory.copy(address, newAddress, size);
-    index.replace(keys.hash(mask), ref, newRef);
+    index.replace(keys.hash, ref, newRef);
     for (Kin kin : kins) {
       kin.relink(ref, address, newRef, newAddress, keys);
     }
-    shelves.end(ref, address);
+    shelves.end(ref, address, size);
   }
 
   /** Visits the rows of a page that have not ended. The visitor must change nothing. */
@@ -255,15 +285,11 @@ final class Table {
   }
 
   /** Undoes {@link #admit}, allowing for any move since, and returns the row's weight. */
-  private long retire(long address, int hash) {
+  private long retire(long address, int hash, Row row) {
     long weight = layout.weight(address, hash);
-    Group group = movedGroup(address);
-    if (group == null) {
-      countByState[RowLayout.state(address)]--;
-      digest -= weight * storedDigestFactor(address);
-    } else if (group.move.state != Line.DONE) {
-      countByState[group.move.state]--;
-      digest -= weight * group.move.digestFactor();
+    if (row.readState != Line.DONE) {
+      countByState[row.readState]--;
+      digest -= weight * row.readFactor;
     }
     return weight;
   }

@@ -14,6 +14,7 @@ import java.util.function.IntConsumer;
 final class Tidier {
   private final RowStore store;
   private final BoundKeys keys = new BoundKeys();
+  private final Row row = new Row();
   private final IntStack refs = new IntStack();
   private final IntConsumer addRef = refs::push;
   private int pageHand;
@@ -50,7 +51,7 @@ final class Tidier {
     for (int left = rows; left > 0 && !store.endedGroups.isEmpty(); left--) {
       Group group = store.endedGroups.getLast();
       if (group.size > 0) {
-        group.family.kin.table.evacuate(group.head, keys);
+        group.family.kin.table.evacuate(group.head, keys, row);
       } else {
         store.endedGroups.removeLast();
       }
@@ -83,7 +84,7 @@ final class Tidier {
     store.prefetch.fetchPage(page, store.pages.address(page.id));
     table.forEachRow(page, addRef);
     for (int i = 0; i < refs.size(); i++) {
-      table.evacuate(refs.get(i), keys);
+      table.evacuate(refs.get(i), keys, row);
     }
     refs.clear();
   }

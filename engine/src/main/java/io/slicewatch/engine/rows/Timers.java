@@ -11,11 +11,14 @@ final class Timers {
   private final Stepper stepper;
   private final Spiller spiller;
   private final BoundKeys keys = new BoundKeys();
+  private final Row row = new Row();
+  private final Expiry expiry;
 
   Timers(RowStore store, Stepper stepper, Spiller spiller) {
     this.store = store;
     this.stepper = stepper;
     this.spiller = spiller;
+    this.expiry = new Expiry(store);
   }
 
   /** Fires a rule's timers up to and including a time. */
@@ -41,6 +44,10 @@ final class Timers {
         return;
       }
     }
+    if (page.sorted && table.kins.length == 0 && expiry.endRows(page, untilNs, stepper)) {
+      spiller.relieve();
+      return;
+    }
     for (boolean more = true; more; ) {
       long base = store.pages.address(page.id);
       table.shelves.beforeTimer(page);
@@ -57,7 +64,7 @@ final class Timers {
       more = store.pages.count(page.id) > 1;
       int ref = RowStore.ref(page.id, offset);
       if (table.movedGroup(base + offset) != null) {
-        table.evacuate(ref, keys);
+        table.evacuate(ref, keys, row);
       } else {
         stepper.fireRow(table, ref, deadlineNs);
       }
@@ -71,9 +78,9 @@ final class Timers {
     long base = store.pages.address(page.id);
     store.prefetch.fetchBlock(base);
     long earliestNs = Long.MAX_VALUE;
-    for (long row = base; row < base + page.usedBytes; row += layout.size(row)) {
-      if (!RowLayout.isEnded(row)) {
-        earliestNs = Math.min(earliestNs, layout.deadlineNs(row));
+    for (long at = base; at < base + page.usedBytes; at += layout.size(at)) {
+      if (!RowLayout.isEnded(at)) {
+        earliestNs = Math.min(earliestNs, layout.deadlineNs(at));
       }
     }
     return earliestNs;

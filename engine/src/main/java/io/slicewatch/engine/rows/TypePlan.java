@@ -1,104 +1,130 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.PositionRange;
 import io.slicewatch.rules.program.EventType;
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.Keys;
-import io.slicewatch.wire.Values;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** How one engine reads the keys of one event type, and which of its routes an event takes. */
+/** Which keys of one event type an engine hashes, and which of its routes an event takes. */
 final class TypePlan {
   /** One route, with what it takes to turn an event away laid out flat. */
   static final class Gate {
+    static final int NO_PLAN = -1;
+
     final Route route;
-    @Nullable Plan plan;
     final int rule;
+
+    /** The cell of the key whose hash gives the top half of the position, or 0 if none does. */
+    final int leadingCell;
+
+    @Nullable Gate next;
+
+    /** The next gate with another leading key. */
+    @Nullable Gate nextKey;
+
+    int plan = NO_PLAN;
+
     private final long fromNs;
     private final long untilNs;
 
-    /** The field whose hash gives the top half of the position, or -1 if there is none. */
-    private final int leadingField;
-
     Gate(Route route) {
+      int[] leading = route.leadingFields();
       this.route = route;
       this.rule = route.rule().index();
       this.fromNs = route.fromNs();
       this.untilNs = route.untilNs();
-      this.leadingField = route.leadingFields().length == 0 ? -1 : route.leadingFields()[0];
+      this.leadingCell = leading.length == 0 ? 0 : DecodedEvents.cellOf(leading[0]);
     }
 
     boolean isOpen(BitSet rules, long timeNs) {
       return timeNs >= fromNs && timeNs < untilNs && rules.get(rule);
     }
+  }
 
-    long leadingHash(EventKeys keys, int base) {
-      return leadingField < 0 ? 0 : keys.hash(base + leadingField);
-    }
+  /** A binding of several keys, which has cells of its own. */
+  static final class Joined {
+    final int[] keyCells;
+    final int cell;
 
-    /** Tells whether the event's positions may be in a range, by their top halves alone. */
-    boolean isNear(PositionRange range, long leadingHash) {
-      return leadingField < 0
-          || Long.compareUnsigned(
-                  top(leadingHash) - top(range.first()), top(range.last()) - top(range.first()))
-              <= 0;
-    }
+    /** Whether the keys follow one another in the event. */
+    final boolean isInPlace;
 
-    /** For an event that is near: whether the range ends inside its first key's positions. */
-    boolean isOnEdge(PositionRange range, long leadingHash) {
-      return leadingField >= 0
-          && (top(leadingHash) == top(range.first()) || top(leadingHash) == top(range.last()));
-    }
+    final @Nullable Joined next;
 
-    private static long top(long position) {
-      return position >>> Integer.SIZE;
+    Joined(int[] keyCells, int cell, @Nullable Joined next) {
+      this.keyCells = keyCells;
+      this.cell = cell;
+      this.isInPlace =
+          IntStream.range(0, keyCells.length)
+              .allMatch(i -> keyCells[i] == keyCells[0] + i * EventType.FIELD_CELLS);
+      this.next = next;
     }
   }
 
-  final Gate[] gates;
+  final EventType type;
 
-  /** How many fields there are up to the last that some route binds. */
-  private final int fieldCount;
+  /** The cells of the keys that routes bind. */
+  final int[] keyCells;
 
-  private final FieldType[] types;
-  private final boolean[] bound;
+  /** Gates with the same leading key are together, so that one test of it turns all away. */
+  final @Nullable Gate first;
+
+  /** The size of a record, and the bindings in it. */
+  int cells;
+
+  @Nullable Joined joined;
 
   TypePlan(EventType type) {
-    this.types = type.fieldTypes();
-    this.bound = new boolean[types.length];
-    this.gates = new Gate[type.routes().length];
-    int count = 0;
-    for (int i = 0; i < gates.length; i++) {
-      Route route = type.routes()[i];
-      gates[i] = new Gate(route);
-      for (int rest = route.mask(); rest != 0; rest &= rest - 1) {
-        int field = route.fieldOf(Integer.numberOfTrailingZeros(rest));
-        bound[field] = true;
-        count = Math.max(count, field + 1);
+    this.type = type;
+    this.keyCells =
+        Arrays.stream(type.routes())
+            .flatMapToInt(route -> Arrays.stream(keyCells(route, route.mask())))
+            .distinct()
+            .toArray();
+    this.cells = DecodedEvents.FIELDS + type.usedCells();
+    for (Route route : type.routes()) {
+      for (Route inner : route.rule().routes()) {
+        if ((inner.mask() & ~route.mask()) == 0) {
+          bindingCell(route, inner.mask());
+        }
       }
     }
-    this.fieldCount = count;
+    Gate[] gates = Arrays.stream(type.routes()).map(Gate::new).toArray(Gate[]::new);
+    // One rule's routes must stay in their order.
+    if (Arrays.stream(gates).mapToInt(gate -> gate.rule).distinct().count() == gates.length) {
+      Arrays.sort(gates, Comparator.comparingInt(gate -> gate.leadingCell));
+    }
+    for (int i = gates.length - 2; i >= 0; i--) {
+      Gate next = gates[i + 1];
+      gates[i].next = next;
+      gates[i].nextKey = next.leadingCell == gates[i].leadingCell ? next.nextKey : next;
+    }
+    this.first = gates.length == 0 ? null : gates[0];
   }
 
-  /** Finds and hashes the keys that routes bind, and returns the event's base among them. */
-  int readKeys(EventBlock block, int event, Program program, EventKeys into) {
-    byte[] bytes = block.bytes(event);
-    int offset = block.offset(event);
-    int base = into.addEvent(fieldCount);
-    for (int field = 0; field != fieldCount; field++) {
-      if (bound[field]) {
-        int length = Keys.length(bytes, offset);
-        into.set(base + field, offset, length, program.hashKey(bytes, offset, length));
-        offset += length;
-      } else if (block.flags(event) == 0 || types[field] == FieldType.KEY) {
-        // A lost event has no fields but its keys.
-        offset += Values.length(types[field], bytes, offset);
+  /** Returns the cell of what a route binds to the parameters of one of its rule's events. */
+  int bindingCell(Route route, int mask) {
+    int[] wanted = keyCells(route, mask);
+    if (wanted.length == 1) {
+      return wanted[0];
+    }
+    for (Joined known = joined; known != null; known = known.next) {
+      if (Arrays.equals(known.keyCells, wanted)) {
+        return known.cell;
       }
     }
-    return base;
+    joined = new Joined(wanted, cells, joined);
+    cells += BoundKeys.KEY_HASHES + wanted.length;
+    return joined.cell;
+  }
+
+  private static int[] keyCells(Route route, int mask) {
+    return IntStream.range(0, Integer.SIZE)
+        .filter(parameter -> (mask >>> parameter & 1) != 0)
+        .map(parameter -> DecodedEvents.cellOf(route.fieldOf(parameter)))
+        .toArray();
   }
 }

@@ -2,15 +2,21 @@ package io.slicewatch.rules.program;
 
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Values;
+import io.slicewatch.wire.Varints;
 import java.util.List;
 
 /** One declaration of an event type, and the routes from it to rules. */
 public final class EventType {
+  /** {@link #decode} fills the first of a field's cells. The second is the caller's. */
+  public static final int FIELD_CELLS = 2;
+
   private final int index;
   private final EventSchema schema;
   private final FieldType[] fieldTypes;
   private Route[] routes = {};
+  private int usedCells;
 
   EventType(int index, EventSchema schema) {
     this.index = index;
@@ -20,6 +26,7 @@ public final class EventType {
 
   void connect(List<Route> routes) {
     this.routes = routes.toArray(new Route[0]);
+    this.usedCells = FIELD_CELLS * routes.stream().mapToInt(Route::usedFields).max().orElse(0);
   }
 
   public int index() {
@@ -73,6 +80,42 @@ public final class EventType {
       }
     }
     return offset;
+  }
+
+  /**
+   * How many cells {@link #decode} needs: those up to the last field that a rule binds or reads.
+   */
+  public int usedCells() {
+    return usedCells;
+  }
+
+  /**
+   * Reads the fields that rules use into cells, and returns how many of the event's bytes that
+   * took. A number or a bool becomes its value. A packed key or a text's UTF-8 becomes its offset
+   * in the event, in the high half, and its length.
+   *
+   * @param keysOnly true for a lost event, which has only its key fields
+   */
+  public int decode(byte[] bytes, int offset, boolean keysOnly, long[] cells, int firstCell) {
+    int at = offset;
+    for (int cell = 0; cell != usedCells; cell += FIELD_CELLS) {
+      FieldType type = fieldTypes[cell >>> 1];
+      if (type == FieldType.KEY) {
+        int length = Keys.length(bytes, at);
+        cells[firstCell + cell] = (long) (at - offset) << Integer.SIZE | length;
+        at += length;
+      } else if (!keysOnly) {
+        long value = Varints.read(bytes, at);
+        at += Varints.size(value);
+        if (type == FieldType.TEXT) {
+          cells[firstCell + cell] = (long) (at - offset) << Integer.SIZE | value;
+          at += (int) value;
+        } else {
+          cells[firstCell + cell] = type == FieldType.BOOL ? value : Varints.unzigzag(value);
+        }
+      }
+    }
+    return at - offset;
   }
 
   @Override

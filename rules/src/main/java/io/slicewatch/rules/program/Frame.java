@@ -2,8 +2,6 @@ package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.Values;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * else if (line != null) { ... line.fails(), frame.message(), line.target(), frame.deadlineNs(),
  *                              and the new variables if line.sets() ... }
  * </pre>
- *
- * Fields are found only when an expression reads one, so a step with no expressions never touches
- * the event's bytes.
  */
 public final class Frame {
   final long[] numbers = new long[Rule.MAX_VARIABLES];
@@ -29,13 +24,16 @@ public final class Frame {
   final Text left = new Text();
   final Text right = new Text();
   boolean overflowed;
+
+  /** The event: its bytes from {@code start}, and its decoded fields from {@code firstCell}. */
   byte[] bytes = {};
+
+  int start;
+  long[] cells = {};
+  int firstCell;
   private final long[] stagedNumbers = new long[Rule.MAX_VARIABLES];
   private final Text[] stagedTexts = newTexts();
-  private FieldType[] fieldTypes = {};
-  private int[] fieldOffsets = new int[16];
-  private int locatedFields;
-  private int nextFieldOffset;
+  private long[] ownCells = {};
   private long timeNs;
   private long deadlineNs;
   private String message = "";
@@ -48,10 +46,23 @@ public final class Frame {
 
   /** Sets the event, whose fields start at {@code offset}, for the steps that follow. */
   public void event(EventType type, byte[] bytes, int offset, long timeNs) {
-    this.fieldTypes = type.fieldTypes();
-    this.bytes = bytes;
-    this.nextFieldOffset = offset;
-    this.locatedFields = 0;
+    if (ownCells.length < type.usedCells()) {
+      ownCells = new long[type.usedCells()];
+    }
+    type.decode(bytes, offset, false, ownCells, 0);
+    event(bytes, offset, ownCells, 0, timeNs);
+  }
+
+  /** Does the same for an event that has been {@linkplain EventType#decode decoded}. */
+  @SuppressWarnings("ReferenceEquality")
+  public void event(byte[] bytes, int offset, long[] cells, int firstCell, long timeNs) {
+    // Storing a reference runs the collector's barrier, and a block's events share their arrays.
+    if (this.bytes != bytes || this.cells != cells) {
+      this.bytes = bytes;
+      this.cells = cells;
+    }
+    this.start = offset;
+    this.firstCell = firstCell;
     this.timeNs = timeNs;
   }
 
@@ -107,37 +118,38 @@ public final class Frame {
    * step {@linkplain #overflowed() overflowed}; after an overflow the variables here are rubbish.
    */
   public @Nullable Line step(Line[] lines) {
+    return step(lines.length == 0 ? null : lines[0]);
+  }
+
+  /** Does the same, given the first of the lines. */
+  public @Nullable Line step(@Nullable Line first) {
     overflowed = false;
-    for (Line line : lines) {
-      if (holds(line)) {
-        return take(line) ? line : null;
+    for (Line line = first; line != null; line = line.next) {
+      boolean holds = line.guard == null || line.guard.number(this) != 0;
+      if (holds) {
+        take(line);
       }
       if (overflowed) {
         return null;
+      } else if (holds) {
+        return line;
       }
     }
     return null;
   }
 
-  /** Evaluates one line's guard. False if that {@linkplain #overflowed() overflowed}. */
-  public boolean holds(Line line) {
-    overflowed = false;
-    return line.guard == null || (line.guard.number(this) != 0 && !overflowed);
-  }
-
-  /** Runs one line's effects whatever its guard says. False if they overflowed. */
-  public boolean take(Line line) {
-    overflowed = false;
+  private void take(Line line) {
     if (line.fails()) {
       message = line.fixedMessage() != null ? line.fixedMessage() : format(line.messageParts);
     }
-    if (line.sets()) {
+    if (line.onlyNumber != null) {
+      numbers[line.onlyVariable] = line.onlyNumber.number(this);
+    } else if (line.sets()) {
       assign(line.assignedVariables, line.assignedValues);
     }
     if (line.enteredTimer != null) {
       deadlineNs = line.enteredTimer.deadlineNs(this, line.isTimer);
     }
-    return !overflowed;
   }
 
   /** Whether the last step had a result that did not fit. */
@@ -186,17 +198,5 @@ public final class Frame {
       }
     }
     return out.toString();
-  }
-
-  int fieldOffset(int field) {
-    while (locatedFields <= field) {
-      if (locatedFields == fieldOffsets.length) {
-        fieldOffsets = Arrays.copyOf(fieldOffsets, 2 * locatedFields);
-      }
-      FieldType type = fieldTypes[locatedFields];
-      fieldOffsets[locatedFields++] = nextFieldOffset;
-      nextFieldOffset += Values.length(type, bytes, nextFieldOffset);
-    }
-    return fieldOffsets[field];
   }
 }

@@ -21,14 +21,26 @@ public final class Line {
   final Node[] messageParts;
   final @Nullable Timer enteredTimer;
   final boolean isTimer;
+
+  /** The value, if the line sets just one variable and that is a number. */
+  final @Nullable Node onlyNumber;
+
+  final int onlyVariable;
+
+  /** The line to try if this one's guard does not hold. */
+  @Nullable Line next;
+
+  /** The index of the last field that the line reads, or -1. */
+  int lastField = -1;
+
   private final Transition source;
   private final int state;
   private final int number;
   private final int target;
   private final boolean fails;
+  private final boolean sets;
   private final @Nullable String fixedMessage;
   private boolean readsVariables;
-  private boolean readsFields;
 
   Line(Transition source, int state, int number, EventSchema event, Timer[] timers) {
     this.source = source;
@@ -47,6 +59,10 @@ public final class Line {
       assignedVariables[i] = assignment.variable().index();
       assignedValues[i] = widens ? Node.toDecimal(value) : value;
     }
+    this.sets = assignedVariables.length > 0;
+    this.onlyNumber =
+        assignedValues.length == 1 && !assignedValues[0].isText ? assignedValues[0] : null;
+    this.onlyVariable = sets ? assignedVariables[0] : -1;
     List<Expr> parts = source.failure() == null ? List.of() : source.failure();
     this.fails = source.failure() != null;
     this.messageParts = new Node[parts.size()];
@@ -59,9 +75,19 @@ public final class Line {
             : null;
     source.forEachExpr(expr -> {
       readsVariables |= expr instanceof Expr.VariableRef;
-      readsFields |= expr instanceof Expr.FieldRef;
+      if (expr instanceof Expr.FieldRef field) {
+        lastField = Math.max(lastField, event.indexOf(field.name()));
+      }
     });
     readsVariables |= enteredTimer != null && enteredTimer.isComputed();
+  }
+
+  /** Makes each line lead to the next, and returns the first. */
+  static @Nullable Line chain(Line[] lines) {
+    for (int i = 1; i < lines.length; i++) {
+      lines[i - 1].next = lines[i];
+    }
+    return lines.length == 0 ? null : lines[0];
   }
 
   /** The line as it was checked, for reasoning about it. */
@@ -85,7 +111,7 @@ public final class Line {
   }
 
   public boolean sets() {
-    return assignedVariables.length > 0;
+    return sets;
   }
 
   public boolean fails() {
@@ -95,6 +121,11 @@ public final class Line {
   /** Whether a copy that takes this line becomes an instance. */
   public boolean keepsCopy() {
     return target >= 0 || (target == STAY && sets());
+  }
+
+  /** Whether the line does nothing but end the instance, whatever the variables and fields are. */
+  public boolean onlyEnds() {
+    return target == DONE && guard == null && !fails && !sets;
   }
 
   /** The message, if the line fails and its message shows no values. */
@@ -109,6 +140,6 @@ public final class Line {
 
   /** Whether the guard, a value or the message depends on the event's fields. */
   public boolean readsFields() {
-    return readsFields;
+    return lastField >= 0;
   }
 }

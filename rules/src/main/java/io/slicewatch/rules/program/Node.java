@@ -7,7 +7,6 @@ import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.Varints;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,6 @@ final class Node {
     VARIABLE,
     TIME,
     NUMBER_FIELD,
-    BOOL_FIELD,
     KEY_FIELD,
     TEXT_FIELD,
     NOT,
@@ -44,7 +42,7 @@ final class Node {
   final boolean isText;
   private final Op op;
 
-  /** A constant, the index of a variable or field, or the outcomes that a comparison accepts. */
+  /** A constant, a variable's index, a field's cell, or the outcomes that a comparison accepts. */
   private final long operand;
 
   private byte[] utf8 = NO_TEXT;
@@ -76,7 +74,8 @@ final class Node {
       }
       case Expr.VariableRef variable -> new Node(Op.VARIABLE, type, variable.index());
       case Expr.Time _ -> new Node(Op.TIME, type, 0);
-      case Expr.FieldRef field -> new Node(fieldOp(type), type, event.indexOf(field.name()));
+      case Expr.FieldRef field ->
+          new Node(fieldOp(type), type, (long) EventType.FIELD_CELLS * event.indexOf(field.name()));
       case Expr.Not not -> {
         Node node = new Node(Op.NOT, type, 0);
         node.left = compile(not.operand(), event);
@@ -108,8 +107,7 @@ final class Node {
     return switch (type) {
       case KEY -> Op.KEY_FIELD;
       case TEXT -> Op.TEXT_FIELD;
-      case BOOL -> Op.BOOL_FIELD;
-      case INT, DECIMAL -> Op.NUMBER_FIELD;
+      case INT, DECIMAL, BOOL -> Op.NUMBER_FIELD;
     };
   }
 
@@ -136,17 +134,36 @@ final class Node {
 
   /** The value of an int, of a decimal in millionths, or of a bool as 0 or 1. */
   long number(Frame frame) {
-    return switch (op) {
-      case CONSTANT -> operand;
-      case VARIABLE -> frame.numbers[(int) operand];
-      case TIME -> frame.timeNs();
-      case NUMBER_FIELD -> Varints.readSigned(frame.bytes, frame.fieldOffset((int) operand));
-      case BOOL_FIELD -> frame.bytes[frame.fieldOffset((int) operand)];
-      default -> operate(frame, requireNonNull(left));
-    };
+    if (op == Op.NUMBER_FIELD) {
+      return frame.cells[frame.firstCell + (int) operand];
+    } else if (op == Op.VARIABLE) {
+      return frame.numbers[(int) operand];
+    }
+    return op == Op.CONSTANT ? operand : operate(frame);
   }
 
-  private long operate(Frame frame, Node first) {
+  /** Leaves are inlined here, so only an operator costs a call. */
+  private long operate(Frame frame) {
+    if (op != Op.COMPARE && op != Op.ARITHMETIC) {
+      return operateRarely(frame);
+    }
+    Node first = requireNonNull(left);
+    Node second = requireNonNull(right);
+    long a = first.number(frame);
+    long b = second.number(frame);
+    if (op == Op.COMPARE) {
+      return accepts(Long.compare(a, b));
+    }
+    return type == FieldType.INT
+        ? Arithmetic.ofInts(operator, a, b, frame)
+        : Arithmetic.ofDecimals(operator, a, first.type, b, second.type, frame);
+  }
+
+  private long operateRarely(Frame frame) {
+    if (op == Op.TIME) {
+      return frame.timeNs();
+    }
+    Node first = requireNonNull(left);
     if (op == Op.NOT) {
       return first.number(frame) ^ 1;
     }
@@ -159,17 +176,11 @@ final class Node {
     return switch (op) {
       case AND -> a == 0 ? 0 : second.number(frame);
       case OR -> a != 0 ? 1 : second.number(frame);
-      case COMPARE -> accepts(Long.compare(a, second.number(frame)));
-      case COMPARE_MIXED ->
+      default ->
           accepts(
               first.type == FieldType.INT
                   ? Arithmetic.compareIntToDecimal(a, second.number(frame))
                   : -Arithmetic.compareIntToDecimal(second.number(frame), a));
-      default ->
-          type == FieldType.INT
-              ? Arithmetic.ofInts(operator, a, second.number(frame), frame)
-              : Arithmetic.ofDecimals(
-                  operator, a, first.type, second.number(frame), second.type, frame);
     };
   }
 
@@ -183,11 +194,14 @@ final class Node {
       case VARIABLE -> {
         return frame.texts[(int) operand];
       }
-      case KEY_FIELD -> scratch.unpack(frame.bytes, frame.fieldOffset((int) operand));
-      case TEXT_FIELD -> {
-        int offset = frame.fieldOffset((int) operand);
-        int length = (int) Varints.read(frame.bytes, offset);
-        scratch.view(frame.bytes, offset + Varints.size(length), length);
+      case KEY_FIELD, TEXT_FIELD -> {
+        long span = frame.cells[frame.firstCell + (int) operand];
+        int offset = frame.start + (int) (span >>> Integer.SIZE);
+        if (op == Op.KEY_FIELD) {
+          scratch.unpack(frame.bytes, offset);
+        } else {
+          scratch.view(frame.bytes, offset, (int) span);
+        }
       }
       default -> scratch.view(utf8, 0, utf8.length);
     }

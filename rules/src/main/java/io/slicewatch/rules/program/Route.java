@@ -4,7 +4,9 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How events of one type reach one rule version through one trigger: the parameters that they bind,
@@ -36,6 +38,7 @@ public final class Route {
   private final long openBits;
   private final Kind kind;
   private final Line[][] linesByState;
+  private final @Nullable Line[] firstLines;
   private long untilNs = Long.MAX_VALUE;
 
   Route(RuleVersion rule, int trigger, EventType type, long fromNs) {
@@ -64,6 +67,8 @@ public final class Route {
       this.kind = openBits == 0 ? Kind.POINT : openBits == -1 ? Kind.EVERYWHERE : Kind.RANGE;
     }
     this.linesByState = compile(rule, named, type);
+    this.firstLines = new Line[linesByState.length];
+    Arrays.setAll(firstLines, state -> Line.chain(linesByState[state]));
   }
 
   private static Line[][] compile(RuleVersion rule, Trigger trigger, EventType type) {
@@ -88,6 +93,17 @@ public final class Route {
       }
     }
     return -1;
+  }
+
+  /** Returns how many fields there are up to the last that this binds or reads. */
+  int usedFields() {
+    int last = Arrays.stream(fieldByParameter).max().orElse(-1);
+    for (Line[] lines : linesByState) {
+      for (Line line : lines) {
+        last = Math.max(last, line.lastField);
+      }
+    }
+    return last + 1;
   }
 
   void stopAt(long timeNs) {
@@ -177,6 +193,11 @@ public final class Route {
   /** The lines of a state that name the event, in order. The caller must not change the array. */
   public Line[] lines(int state) {
     return linesByState[state];
+  }
+
+  /** The first of each state's {@link #lines}, or null. The caller must not change the array. */
+  public @Nullable Line[] firstLines() {
+    return firstLines;
   }
 
   @Override

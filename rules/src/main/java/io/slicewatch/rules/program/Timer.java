@@ -36,6 +36,7 @@ public final class Timer {
         int number = source.on().size() + i;
         timers[state].lines[i] = new Line(source.after().get(i), state, number, NO_FIELDS, timers);
       }
+      Line.chain(timers[state].lines);
     }
     return timers;
   }

@@ -1,0 +1,133 @@
+package io.slicewatch.engine.rows;
+
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import java.util.Arrays;
+
+/**
+ * A block's events, parsed and hashed once for all the rules that they match. Each is a
+ * <em>record</em> of cells, named by its first, and a copy of the bytes that rules use. So a step
+ * reads two arrays that are in the cache, and not the scattered batches that the events came in.
+ *
+ * <pre>
+ * record = time; flags above source; index in the block above offset of the bytes;
+ *          for each field: what {@link EventType#decode} gives, and its hash if it is a bound key;
+ *          for each binding of several keys: the cells that {@link BoundKeys} views
+ * </pre>
+ */
+final class DecodedEvents {
+  static final int FIELDS = 3;
+
+  private static final int ORIGIN = 1;
+  private static final int PLACE = 2;
+
+  /** A block of large events is taken in parts of about this size. */
+  private static final int FULL_BYTES = 4 << 20;
+
+  long[] cells = {};
+  byte[] bytes = {};
+
+  private int cellCount;
+  private int byteCount;
+
+  /** Returns the cell, in a record, of a key field's offset and length. Its hash is in the next. */
+  static int cellOf(int field) {
+    return FIELDS + EventType.FIELD_CELLS * field;
+  }
+
+  /** Decodes an event, and returns its record. */
+  int add(EventBlock block, int event, TypePlan plan, Program program) {
+    int record = cellCount;
+    cellCount += plan.cells;
+    if (cellCount > cells.length) {
+      cells = Arrays.copyOf(cells, 2 * cellCount);
+    }
+    long[] into = cells;
+    byte[] from = block.bytes(event);
+    int offset = block.offset(event);
+    int flags = block.flags(event);
+    int start = byteCount;
+    into[record + PLACE] = (long) event << Integer.SIZE | start;
+    into[record + ORIGIN] = (long) flags << Integer.SIZE | block.source(event);
+    into[record] = block.timeNs(event);
+    append(from, offset, plan.type.decode(from, offset, flags != 0, into, record + FIELDS));
+    for (int keyCell : plan.keyCells) {
+      long span = into[record + keyCell];
+      into[record + keyCell + BoundKeys.HASH] =
+          program.hashKey(from, offset + (int) (span >>> Integer.SIZE), (int) span);
+    }
+    for (TypePlan.Joined joined = plan.joined; joined != null; joined = joined.next) {
+      join(joined, record, start);
+    }
+    return record;
+  }
+
+  /** Fills in a binding of several keys, and copies them if they do not follow one another. */
+  private void join(TypePlan.Joined joined, int record, int start) {
+    long[] into = cells;
+    int cell = record + joined.cell;
+    int offset =
+        joined.isInPlace ? (int) (into[record + joined.keyCells[0]] >>> 32) : byteCount - start;
+    int length = 0;
+    long hash = 0;
+    int next = cell + BoundKeys.KEY_HASHES;
+    for (int keyCell : joined.keyCells) {
+      long span = into[record + keyCell];
+      long keyHash = into[record + keyCell + BoundKeys.HASH];
+      into[next++] = keyHash;
+      hash = BoundKeys.combine(hash, keyHash);
+      length += (int) span;
+      if (!joined.isInPlace) {
+        append(bytes, start + (int) (span >>> Integer.SIZE), (int) span);
+      }
+    }
+    into[cell] = (long) offset << Integer.SIZE | length;
+    into[cell + BoundKeys.HASH] = hash;
+  }
+
+  private void append(byte[] from, int offset, int length) {
+    if (byteCount + length + Long.BYTES > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * (byteCount + length) + Long.BYTES);
+    }
+    System.arraycopy(from, offset, bytes, byteCount, length);
+    byteCount += length;
+  }
+
+  long timeNs(int record) {
+    return cells[record];
+  }
+
+  int source(int record) {
+    return (int) cells[record + ORIGIN];
+  }
+
+  /** Tells whether the event was lost or late. */
+  boolean isFlagged(int record) {
+    return cells[record + ORIGIN] >>> Integer.SIZE != 0;
+  }
+
+  /** Returns the event's index in its block. */
+  int event(int record) {
+    return (int) (cells[record + PLACE] >>> Integer.SIZE);
+  }
+
+  /** Returns where the event starts in {@link #bytes}. */
+  int offset(int record) {
+    return (int) cells[record + PLACE];
+  }
+
+  /** Returns the hash of a key or a binding. */
+  long hash(int record, int cell) {
+    return cells[record + cell + BoundKeys.HASH];
+  }
+
+  boolean isFull() {
+    return byteCount + (long) cellCount * Long.BYTES >= FULL_BYTES;
+  }
+
+  void clear() {
+    cellCount = 0;
+    byteCount = 0;
+  }
+}
