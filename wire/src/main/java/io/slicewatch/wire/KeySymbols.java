@@ -15,6 +15,7 @@ final class KeySymbols {
 
   private static final byte[] ALPHABET =
       "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ_-".getBytes(US_ASCII);
+  private static final byte[] UPPER_HEX = "0123456789ABCDEF".getBytes(US_ASCII);
   private static final int UPPER_A = 36;
   private static final int DASH = 63;
   private static final long UUID_DASHES = 1L << 8 | 1L << 13 | 1L << 18 | 1L << 23;
@@ -164,11 +165,13 @@ final class KeySymbols {
   }
 
   static int unpackUuid(byte[] packed, int offset, boolean upper, byte[] target, int start) {
-    int digits = 0;
-    for (int i = 0; i < UUID_CHARS; i++) {
-      int symbol = isDash(i) ? DASH : symbolAt(packed, offset, digits++, 4);
-      boolean capital = upper && symbol >= 10 && symbol < 16;
-      target[start + i] = ALPHABET[capital ? symbol - 10 + UPPER_A : symbol];
+    byte[] digits = upper ? UPPER_HEX : ALPHABET;
+    for (int from = offset, i = 0; i < UUID_CHARS; from++) {
+      if (isDash(i)) {
+        target[start + i++] = '-';
+      }
+      target[start + i++] = digits[(packed[from] >> 4) & 15];
+      target[start + i++] = digits[packed[from] & 15];
     }
     return start + UUID_CHARS;
   }
