@@ -18,15 +18,18 @@ final class EventDecoder {
   private static final int TRACEPARENT_CHARS = 55;
 
   final Members line;
-  final Events events = new Events();
   final Ignored ignored;
+
+  /** Where lines are appended. */
+  Events events = new Events();
+
   private final Declarations declared;
   private final Sources sources;
   private final Times times;
   private final boolean needsTime;
 
   EventDecoder(Declarations declared, Sources sources, Ignored ignored, boolean needsTime) {
-    this.line = new Members(declared.members);
+    this.line = new Members(declared);
     this.declared = declared;
     this.sources = sources;
     this.ignored = ignored;
@@ -39,7 +42,7 @@ final class EventDecoder {
     int offset = events.reserve();
     int event = events.size;
     int name = required(declared.event, "--event-column");
-    if (line.kinds[name] != Kind.STRING && line.kinds[name] != Kind.CELL) {
+    if (line.kind(name) != Kind.STRING && line.kind(name) != Kind.CELL) {
       throw line.wrong(name, "but an event's type is a string");
     }
     int type = declared.events.find(line.bytes, line.starts[name], line.ends[name]);
@@ -74,7 +77,7 @@ final class EventDecoder {
   private TraceException missing(int id, int member, String fix) {
     String name = declared.members.name(id);
     if (member != Members.ABSENT) {
-      return new TraceException(1, name, line.kinds[member] == Kind.NULL ? "is null" : "is empty");
+      return new TraceException(1, name, line.kind(member) == Kind.NULL ? "is null" : "is empty");
     }
     List<String> unknown = new ArrayList<>();
     for (int other = 0; other < line.count; other++) {
@@ -104,7 +107,7 @@ final class EventDecoder {
     }
     int start = line.starts[member];
     int length = line.ends[member] - start;
-    if (!FieldValues.isWord(line.kinds[member]) || length > Protocol.MAX_NAME_BYTES) {
+    if (!FieldValues.isWord(line.kind(member)) || length > Protocol.MAX_NAME_BYTES) {
       throw line.wrong(member, "but a source is a string of up to 512 bytes");
     }
     if (!Utf8.isValid(line.bytes, start, length)) {
@@ -140,12 +143,12 @@ final class EventDecoder {
     for (int field = 0; field < ids.length; field++) {
       int member = line.find(ids[field]);
       boolean given = line.hasValue(member);
-      used += given && ids[field] >= declared.reservedCount ? 1 : 0;
+      used += given && !line.isReserved(ids[field]) ? 1 : 0;
       if (keysOnly && types[field] != FieldType.KEY) {
         continue;
       }
       boolean emptyText =
-          types[field] == FieldType.TEXT && member >= 0 && line.kinds[member] == Kind.CELL;
+          types[field] == FieldType.TEXT && member >= 0 && line.kind(member) == Kind.CELL;
       if (!given && !emptyText) {
         throw missing(ids[field], member, "; '" + declared.events.name(type) + "' declares it");
       }
@@ -153,12 +156,7 @@ final class EventDecoder {
       offset =
           FieldValues.encode(types[field], line, member, events.bytesUpTo(offset + room), offset);
     }
-    int given = 0;
-    for (int member = 0; member < line.count; member++) {
-      boolean reserved = line.id(member) >= 0 && line.id(member) < declared.reservedCount;
-      given += !reserved && line.hasValue(member) ? 1 : 0;
-    }
-    ignored.fields += given - used;
+    ignored.fields += line.values - used;
     return offset;
   }
 }

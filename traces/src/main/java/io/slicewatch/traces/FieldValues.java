@@ -45,7 +45,7 @@ final class FieldValues {
   private static int key(Members line, int member, byte[] target, int offset) {
     int start = line.starts[member];
     int length = line.ends[member] - start;
-    if (!isWord(line.kinds[member])) {
+    if (!isWord(line.kind(member))) {
       throw line.wrong(member, "but a key is a string or a whole number");
     }
     int end = Keys.pack(line.bytes, start, length, target, offset);
@@ -59,7 +59,7 @@ final class FieldValues {
   private static int text(Members line, int member, byte[] target, int offset) {
     int start = line.starts[member];
     int length = line.ends[member] - start;
-    if (line.kinds[member] != Kind.STRING && line.kinds[member] != Kind.CELL) {
+    if (line.kind(member) != Kind.STRING && line.kind(member) != Kind.CELL) {
       throw line.wrong(member, "but text is a string");
     }
     if (!Utf8.isValid(line.bytes, start, length)) {
@@ -71,7 +71,7 @@ final class FieldValues {
   }
 
   static boolean bool(Members line, int member) {
-    Kind kind = line.kinds[member];
+    Kind kind = line.kind(member);
     if (kind == Kind.TRUE || kind == Kind.FALSE) {
       return kind == Kind.TRUE;
     }
@@ -84,7 +84,7 @@ final class FieldValues {
 
   /** An int if {@code places} is 0, or else a decimal in millionths. */
   static long number(Members line, int member, int places) {
-    Kind kind = line.kinds[member];
+    Kind kind = line.kind(member);
     if (kind != Kind.WHOLE && kind != Kind.FRACTION && kind != Kind.CELL) {
       String hint = kind == Kind.STRING ? ", with no quotes" : "";
       throw line.wrong(member, "but " + typeName(places) + " is a number" + hint);
@@ -135,7 +135,7 @@ final class FieldValues {
           member, places == 0 ? "which does not fit in 64 bits" : "but a decimal is under 10^12");
     }
     // In a table, 1.000 is as likely to be a thousand as it is to be one.
-    if (places == 0 && line.kinds[member] == Kind.CELL && text.matches("-?\\d{1,3}\\.000")) {
+    if (places == 0 && line.kind(member) == Kind.CELL && text.matches("-?\\d{1,3}\\.000")) {
       throw line.wrong(member, "which is ambiguous: write an int with no point");
     }
     return value.longValue();

@@ -28,8 +28,9 @@ public final class FileSpill implements Spill, AutoCloseable {
     this.directory = directory;
   }
 
+  /** Any thread may write. */
   @Override
-  public long write(byte[] page) {
+  public synchronized long write(byte[] page) {
     long handle = size;
     try {
       for (ByteBuffer rest = ByteBuffer.wrap(page); rest.hasRemaining(); ) {
@@ -43,6 +44,10 @@ public final class FileSpill implements Spill, AutoCloseable {
 
   @Override
   public void read(long handle, int length, Consumer<byte[]> done) {
+    done.accept(read(handle, length));
+  }
+
+  byte[] read(long handle, int length) {
     byte[] page = new byte[length];
     try {
       for (ByteBuffer rest = ByteBuffer.wrap(page); rest.hasRemaining(); ) {
@@ -53,10 +58,10 @@ public final class FileSpill implements Spill, AutoCloseable {
     } catch (IOException e) {
       throw failure(e);
     }
-    done.accept(page);
+    return page;
   }
 
-  /** All writing comes before any reading, so there is nothing to reuse the space for. */
+  /** The file is short-lived, and gives back all its space when it is closed. */
   @Override
   public void free(long handle) {}
 

@@ -70,7 +70,7 @@ final class Guess {
 
   private static Set<FieldType> fits(Members line, int member) {
     Set<FieldType> types = EnumSet.noneOf(FieldType.class);
-    Members.Kind kind = line.kinds[member];
+    Members.Kind kind = line.kind(member);
     int length = line.ends[member] - line.starts[member];
     if (FieldValues.isWord(kind) && Utf8.isValid(line.bytes, line.starts[member], length)) {
       if (length > 0 && length <= Keys.MAX_KEY_BYTES) {

@@ -1,24 +1,25 @@
 package io.slicewatch.traces;
 
+import static io.slicewatch.traces.JsonText.UNUSUAL;
+
 import io.slicewatch.traces.Members.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads JSON objects, and takes a short cut for the usual kind: flat, with no escapes.
+ * Reads JSON objects, and takes a short cut for those that are plainly valid.
  *
  * <p>The short cut only notes where names and values lie in the input. Whatever it does not
  * recognise, valid or not, goes to {@link GeneralJson}, so it has no error messages and no rare
- * cases of its own. It needs no bounds checks either: a piece ends with a line break, which is not
- * legal in a string or a number.
+ * cases of its own.
  */
 final class JsonScanner extends Format.Scanner {
-  private static final long ONES = 0x0101_0101_0101_0101L;
-  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
-  private static final int UNUSUAL = -1;
+  private static final int MAX_DEPTH = 32;
 
   private final Members line;
   private final boolean oneLineEach;
   private @Nullable GeneralJson general;
+
+  /** What {@link #endOfValue} passed last. */
   private Kind kind = Kind.NULL;
 
   JsonScanner(Members line, boolean oneLineEach) {
@@ -41,7 +42,7 @@ final class JsonScanner extends Format.Scanner {
       return false;
     }
     recordLine = lines;
-    int after = flatObject(at + 1);
+    int after = object(at + 1);
     at = after != UNUSUAL ? after : anyObject();
     return true;
   }
@@ -62,30 +63,57 @@ final class JsonScanner extends Format.Scanner {
     return after;
   }
 
-  /** Returns the offset after the object whose members start here, or {@link #UNUSUAL}. */
-  private int flatObject(int start) {
+  /** Returns the offset after the object whose members start here, or {@link JsonText#UNUSUAL}. */
+  private int object(int start) {
     byte[] text = bytes;
     line.reset(text, text);
+    boolean escapes = false;
     int i = start;
-    while (true) {
-      int nameStart = skipSpace(i) + 1;
-      int nameEnd = text[nameStart - 1] == '"' ? endOfString(text, nameStart) : UNUSUAL;
-      int colon = nameEnd == UNUSUAL ? UNUSUAL : skipSpace(nameEnd + 1);
-      if (colon == UNUSUAL || text[colon] != ':') {
+    do {
+      i = text[i] == '"' ? i : skipSpace(i);
+      int nameStart = i + 1;
+      int nameEnd = text[i] == '"' ? JsonText.plainEnd(text, nameStart) : i;
+      if (text[nameEnd] != '"') {
         return UNUSUAL;
       }
-      int valueStart = skipSpace(colon + 1);
-      int quote = text[valueStart] == '"' ? 1 : 0;
-      kind = Kind.STRING;
-      int valueEnd = quote == 1 ? endOfString(text, valueStart + 1) : endOfScalar(valueStart);
-      if (valueEnd == UNUSUAL) {
+      i = text[nameEnd + 1] == ':' ? nameEnd + 1 : skipSpace(nameEnd + 1);
+      if (text[i++] != ':') {
         return UNUSUAL;
       }
+      i = text[i] > ' ' ? i : skipSpace(i);
       int id = line.idOf(nameStart, nameEnd);
-      line.add(id, nameStart, nameEnd, kind, valueStart + quote, valueEnd);
-      i = skipSpace(valueEnd + quote);
-      if (text[i++] != ',') {
-        return text[i - 1] == '}' ? i : UNUSUAL;
+      int after;
+      if (text[i] == '"') {
+        after = JsonText.plainEnd(text, i + 1);
+        boolean plain = text[after] == '"';
+        after = plain ? after : JsonText.closingQuote(text, after);
+        if (after == UNUSUAL) {
+          return UNUSUAL;
+        }
+        escapes |= !plain;
+        line.add(id, nameStart, nameEnd, Kind.STRING, i + 1, after++);
+      } else {
+        after = endOfValue(i, 0);
+        if (after == UNUSUAL) {
+          return UNUSUAL;
+        }
+        line.add(id, nameStart, nameEnd, kind, i, after);
+      }
+      i = text[after] > ' ' ? after : skipSpace(after);
+    } while (text[i++] == ',');
+    if (text[i - 1] != '}') {
+      return UNUSUAL;
+    } else if (escapes) {
+      unescape();
+    }
+    return i;
+  }
+
+  /** This changes the input, so it waits until Jackson cannot be needed. */
+  private void unescape() {
+    for (int member = 0; member < line.count; member++) {
+      if (line.kind(member) == Kind.STRING) {
+        line.ends[member] = JsonText.unescape(bytes, line.starts[member], line.ends[member]);
       }
     }
   }
@@ -103,51 +131,53 @@ final class JsonScanner extends Format.Scanner {
     return i;
   }
 
-  /** Looks at eight bytes at a time for a quote, a backslash or a control character. */
-  private static int endOfString(byte[] text, int start) {
-    for (int i = start; ; i += Long.BYTES) {
-      long word = (long) NameTable.LONG.get(text, i);
-      long quotes = (word ^ (ONES * '"')) - ONES;
-      long backslashes = (word ^ (ONES * '\\')) - ONES;
-      long found = (quotes | backslashes | (word - ONES * ' ')) & ~word & HIGH_BITS;
-      if (found != 0) {
-        int first = i + (Long.numberOfTrailingZeros(found) >>> 3);
-        return text[first] == '"' ? first : UNUSUAL;
-      }
-    }
-  }
-
-  private int endOfScalar(int start) {
+  private int endOfValue(int start, int depth) {
     return switch (bytes[start]) {
-      case 't' -> endOfWord(start, "true", Kind.TRUE);
-      case 'f' -> endOfWord(start, "false", Kind.FALSE);
-      case 'n' -> endOfWord(start, "null", Kind.NULL);
-      default -> endOfNumber(bytes[start] == '-' ? start + 1 : start);
+      case '"' -> endOfString(start);
+      case '{', '[' -> ofKind(Kind.NESTED, depth < MAX_DEPTH ? endOfNest(start, depth) : UNUSUAL);
+      case 't' -> ofKind(Kind.TRUE, JsonText.word(bytes, start, "true"));
+      case 'f' -> ofKind(Kind.FALSE, JsonText.word(bytes, start, "false"));
+      case 'n' -> ofKind(Kind.NULL, JsonText.word(bytes, start, "null"));
+      default -> {
+        int whole = JsonText.whole(bytes, start);
+        int after = whole == UNUSUAL ? UNUSUAL : JsonText.fraction(bytes, whole);
+        yield ofKind(after == whole ? Kind.WHOLE : Kind.FRACTION, after);
+      }
     };
   }
 
-  private int endOfWord(int start, String word, Kind itsKind) {
+  private int ofKind(Kind itsKind, int after) {
     kind = itsKind;
-    for (int i = 1; i < word.length(); i++) {
-      if (bytes[start + i] != word.charAt(i)) {
+    return after;
+  }
+
+  private int endOfString(int start) {
+    int quote = bytes[start] == '"' ? JsonText.closingQuote(bytes, start + 1) : UNUSUAL;
+    return quote == UNUSUAL ? UNUSUAL : quote + 1;
+  }
+
+  /** Passes an object or an array. No field can be one, so it is only checked. */
+  private int endOfNest(int start, int depth) {
+    boolean isObject = bytes[start] == '{';
+    int closer = isObject ? '}' : ']';
+    int i = skipSpace(start + 1);
+    if (bytes[i] == closer) {
+      return i + 1;
+    }
+    do {
+      if (isObject) {
+        i = endOfString(skipSpace(i));
+        i = i == UNUSUAL ? UNUSUAL : skipSpace(i);
+        if (i == UNUSUAL || bytes[i++] != ':') {
+          return UNUSUAL;
+        }
+      }
+      i = endOfValue(skipSpace(i), depth + 1);
+      if (i == UNUSUAL) {
         return UNUSUAL;
       }
-    }
-    return start + word.length();
-  }
-
-  private int endOfNumber(int start) {
-    int whole = bytes[start] == '0' ? start + 1 : endOfDigits(start);
-    boolean fraction = whole != UNUSUAL && bytes[whole] == '.';
-    kind = fraction ? Kind.FRACTION : Kind.WHOLE;
-    return fraction ? endOfDigits(whole + 1) : whole;
-  }
-
-  private int endOfDigits(int start) {
-    int i = start;
-    while (bytes[i] >= '0' && bytes[i] <= '9') {
-      i++;
-    }
-    return i == start ? UNUSUAL : i;
+      i = skipSpace(i);
+    } while (bytes[i++] == ',');
+    return bytes[i - 1] == closer ? i : UNUSUAL;
   }
 }

@@ -29,6 +29,7 @@ final class Members {
   }
 
   static final int ABSENT = -1;
+  private static final Kind[] KINDS = Kind.values();
   private static final int REPEATED = -2;
   private static final int SHOWN_BYTES = 60;
 
@@ -39,17 +40,23 @@ final class Members {
   byte[] nameBytes = {};
 
   int count;
-  Kind[] kinds = new Kind[16];
+
+  /** How many members have a value, and a name that is not reserved. */
+  int values;
+
   int[] starts = new int[16];
   int[] ends = new int[16];
+  private byte[] kinds = new byte[16];
   private int[] nameStarts = new int[16];
   private int[] nameEnds = new int[16];
   private int[] ids = new int[16];
   private final NameTable names;
+  private final int reservedCount;
   private final int[] memberById;
 
-  Members(NameTable names) {
-    this.names = names;
+  Members(Declarations declared) {
+    this.names = declared.members;
+    this.reservedCount = declared.reservedCount;
     this.memberById = new int[names.size()];
     Arrays.fill(memberById, ABSENT);
   }
@@ -61,6 +68,7 @@ final class Members {
       }
     }
     this.count = 0;
+    this.values = 0;
     this.nameBytes = nameBytes;
     this.bytes = bytes;
   }
@@ -77,13 +85,18 @@ final class Members {
     ids[count] = id;
     nameStarts[count] = nameStart;
     nameEnds[count] = nameEnd;
-    kinds[count] = kind;
+    kinds[count] = (byte) kind.ordinal();
     starts[count] = start;
     ends[count] = end;
     if (id >= 0) {
       memberById[id] = memberById[id] == ABSENT ? count : REPEATED;
     }
     count++;
+    values += kind == Kind.NULL || (kind == Kind.CELL && start == end) || isReserved(id) ? 0 : 1;
+  }
+
+  boolean isReserved(int id) {
+    return id >= 0 && id < reservedCount;
   }
 
   private void grow() {
@@ -107,8 +120,12 @@ final class Members {
   /** Whether a member is there, and is neither null nor an empty cell. */
   boolean hasValue(int member) {
     return member != ABSENT
-        && kinds[member] != Kind.NULL
-        && (kinds[member] != Kind.CELL || starts[member] < ends[member]);
+        && kinds[member] != Kind.NULL.ordinal()
+        && (kinds[member] != Kind.CELL.ordinal() || starts[member] < ends[member]);
+  }
+
+  Kind kind(int member) {
+    return KINDS[kinds[member]];
   }
 
   int id(int member) {
@@ -129,7 +146,7 @@ final class Members {
     String text = new String(bytes, starts[member], Math.min(length, SHOWN_BYTES), UTF_8);
     text += length > SHOWN_BYTES ? "..." : "";
     String shown =
-        switch (kinds[member]) {
+        switch (kind(member)) {
           case STRING, CELL -> RuleText.quote(text);
           case NESTED -> "an object or an array";
           case BROKEN -> "a string with half of a surrogate pair";

@@ -90,7 +90,7 @@ final class TableFormat implements Format {
   }
 
   private List<String> cells(byte[] text) {
-    Rows rows = new Rows(new Members(new NameTable()));
+    Rows rows = new Rows(new Members(new Declarations(List.of())));
     byte[] copy = Arrays.copyOf(text, text.length + 1);
     copy[text.length] = '\n';
     rows.start(copy, text.length);

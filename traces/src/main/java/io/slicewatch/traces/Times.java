@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A number's unit is the one that puts it between 1990 and 2200. The ends of that stretch are
  * less than a factor of 1,000 apart, so at most one unit does. Anything else is refused, as is a
  * time with no zone, unless an option says how to read it. One object is for one thread, because it
- * remembers the last date.
+ * remembers recent minutes.
  */
 public final class Times {
   /** The unit of a time that is a number. */
@@ -42,6 +42,7 @@ public final class Times {
   private static final long PLAUSIBLE_FROM_S = 631_152_000;
   private static final long PLAUSIBLE_UNTIL_S = 7_258_118_400L;
   private static final long LIMIT_S = 9_214_646_400L;
+  private static final int MINUTES_KEPT = 16;
   private static final int MAX_NUMBER_CHARS = 40;
   private static final List<Unit> UNITS = List.of(Unit.values());
   private static final String NOT_A_TIME =
@@ -51,8 +52,9 @@ public final class Times {
 
   private final @Nullable Unit unit;
   private final @Nullable ZoneId zone;
-  private int lastDate = -1;
-  private long lastEpochDay;
+
+  /** For each of some recent minutes, two words of its text and then its second. */
+  private final long[] minutes = new long[3 * MINUTES_KEPT];
 
   /** Reads times as these options say. */
   public Times(TraceOptions options) {
@@ -78,32 +80,28 @@ public final class Times {
   }
 
   private long dateTime(byte[] bytes, int start, int end) {
-    if (end - start < 19 || bytes[start + 13] != ':' || bytes[start + 16] != ':') {
-      throw new DateTimeException(NOT_A_TIME);
-    }
-    int hour = digits(bytes, start + 11, 2);
-    int minute = digits(bytes, start + 14, 2);
-    int second = digits(bytes, start + 17, 2);
-    byte between = bytes[start + 10];
-    if (hour > 23 || minute > 59 || second > 60 || ((between | 0x20) != 't' && between != ' ')) {
+    int second = end - start < 19 || bytes[start + 16] != ':' ? 99 : digits(bytes, start + 17, 2);
+    if (second > 60) {
       throw new DateTimeException(NOT_A_TIME);
     }
     int at = start + 19;
     long nanos = 0;
     if (at < end && (bytes[at] == '.' || bytes[at] == ',')) {
-      int places = countDigits(bytes, ++at, end);
-      if (places == 0 || places > 9) {
-        throw new DateTimeException(places == 0 ? NOT_A_TIME : TOO_FINE);
+      int first = ++at;
+      for (int digit; at < end && (digit = bytes[at] - '0') >= 0 && digit <= 9; at++) {
+        nanos = nanos * 10 + digit;
       }
-      nanos = digits(bytes, at, places) * POWERS[9 - places];
-      at += places;
+      if (at == first || at - first > 9) {
+        throw new DateTimeException(at == first ? NOT_A_TIME : TOO_FINE);
+      }
+      nanos *= POWERS[9 - (at - first)];
     }
     if (second == 60) {
       // A leap second has no number of its own, so it all falls on the last instant before it.
       second = 59;
       nanos = SECOND_NS - 1;
     }
-    long local = epochDay(bytes, start) * 86_400 + hour * 3600L + minute * 60L + second;
+    long local = minuteS(bytes, start) + second;
     long seconds = local - (at == end ? zoneOffset(local) : offset(bytes, at, end));
     if (seconds < -LIMIT_S || seconds >= LIMIT_S) {
       throw new DateTimeException(OUT_OF_RANGE);
@@ -111,20 +109,35 @@ public final class Times {
     return seconds * SECOND_NS + nanos;
   }
 
-  private long epochDay(byte[] bytes, int start) {
+  /** The start of the minute in a time's first 16 characters, which seldom change. */
+  private long minuteS(byte[] bytes, int start) {
+    long head = (long) NameTable.LONG.get(bytes, start);
+    long tail = (long) NameTable.LONG.get(bytes, start + Long.BYTES);
+    int slot = (int) (tail >>> 56) & (MINUTES_KEPT - 1);
+    if (minutes[3 * slot] != head || minutes[3 * slot + 1] != tail) {
+      minutes[3 * slot + 2] = parseMinute(bytes, start);
+      minutes[3 * slot] = head;
+      minutes[3 * slot + 1] = tail;
+    }
+    return minutes[3 * slot + 2];
+  }
+
+  private static long parseMinute(byte[] bytes, int start) {
+    int hour = digits(bytes, start + 11, 2);
+    int minute = digits(bytes, start + 14, 2);
+    byte between = bytes[start + 10];
+    boolean separated = bytes[start + 13] == ':' && ((between | 0x20) == 't' || between == ' ');
+    if (hour > 23 || minute > 59 || !separated) {
+      throw new DateTimeException(NOT_A_TIME);
+    }
     int year = digits(bytes, start, 4);
     int month = digits(bytes, start + 5, 2);
     int day = digits(bytes, start + 8, 2);
-    int date = (year * 100 + month) * 100 + day;
-    if (date != lastDate) {
-      try {
-        lastEpochDay = LocalDate.of(year, month, day).toEpochDay();
-      } catch (DateTimeException e) {
-        throw new DateTimeException("which has a date that does not exist", e);
-      }
-      lastDate = date;
+    try {
+      return LocalDate.of(year, month, day).toEpochDay() * 86_400 + hour * 3600L + minute * 60L;
+    } catch (DateTimeException e) {
+      throw new DateTimeException("which has a date that does not exist", e);
     }
-    return lastEpochDay;
   }
 
   /** Z, UTC, +hh:mm, +hhmm or +hh, perhaps after a space. */

@@ -13,14 +13,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a trace on several threads, in bounded memory.
  *
- * <p>Each thread takes the next piece of the input, decodes it, waits its turn, and hands the
- * events on. Only the turn is in file order. It is where a line gets its effective time, which
- * depends on its source's line before, and it costs a few nanoseconds a line. Errors wait for their
- * turn too, so the one that is reported is always the first in the file.
+ * <p>Each thread takes the next piece of the input and decodes it. The piece then has its turn, and
+ * its events are handed on. Only the {@link Turns turn} is in file order. It is where a line gets
+ * its effective time, which depends on its source's line before, and it costs a few nanoseconds a
+ * line. Errors wait for their turn too, so the one that is reported is always the first in the
+ * file.
  */
 public final class TraceReader {
   /** Small enough for a piece and what is made from it to stay in a core's own cache. */
   private static final int PIECE_BYTES = 512 << 10;
+
+  private static final int PIECES_FOR_A_THREAD = 6;
 
   /** Where the events go. */
   public interface Sink {
@@ -37,12 +40,9 @@ public final class TraceReader {
   private final Pieces pieces;
   private final SourceClocks clocks = new SourceClocks();
   private final Ignored ignored;
-  private final Object turns = new Object();
   private long piecesTaken;
-  private long piecesDone;
   private long linesDone;
   private boolean unreadable;
-  private volatile boolean failed;
 
   /**
    * Opens a trace.
@@ -98,18 +98,18 @@ public final class TraceReader {
    * @throws TraceException at the first line that is wrong
    */
   public TraceSummary read(int threads, Sink sink) {
-    Worker own = new Worker();
-    own.take();
-    own.decodePiece();
+    Turns<Job> turns = new Turns<>(PIECES_FOR_A_THREAD * threads, Job::new, this::stamp);
+    Worker own = new Worker(turns);
+    Job first = own.decodeNext();
     boolean isLarge = pieces.hasMore() && !unreadable;
-    sink.start(own.decoder.events, isLarge);
+    sink.start(first == null ? new Events() : first.events, isLarge);
     Workers others = new Workers();
     for (int i = 1; isLarge && i < threads; i++) {
       Consumer<Events> consumer = sink.newConsumer();
-      others.start("trace-reader-" + i, () -> new Worker().run(consumer));
+      others.start("trace-reader-" + i, () -> new Worker(turns).run(null, consumer));
     }
     try {
-      own.run(sink.newConsumer());
+      own.run(first, sink.newConsumer());
     } finally {
       others.join();
     }
@@ -151,92 +151,86 @@ public final class TraceReader {
     return new UncheckedIOException(e);
   }
 
+  /** The step that is in file order. */
+  private void stamp(Job job) {
+    if (job.error != null) {
+      throw job.error instanceof TraceException wrong ? wrong.movedBy(linesDone) : job.error;
+    }
+    job.events.firstLine = linesDone + 1;
+    clocks.stamp(job.events);
+    linesDone += job.lines;
+  }
+
+  /** What has been made of one piece. */
+  private static final class Job {
+    final Events events = new Events();
+    long number;
+    int lines;
+    @Nullable RuntimeException error;
+  }
+
   private final class Worker {
+    private final Turns<Job> turns;
     private final Pieces.Piece piece = new Pieces.Piece();
     private final EventDecoder decoder =
         new EventDecoder(declared, sources, new Ignored(guesses), true);
-    private long number;
-    private boolean decoded;
-    private int lines;
     private @Nullable Format format;
-    private @Nullable RuntimeException error;
 
-    void run(Consumer<Events> consumer) {
-      boolean finished = false;
+    Worker(Turns<Job> turns) {
+      this.turns = turns;
+    }
+
+    void run(@Nullable Job first, Consumer<Events> consumer) {
       try {
-        while (decoded || take()) {
-          decodePiece();
-          decoded = false;
-          if (finishInTurn()) {
-            consumer.accept(decoder.events);
+        for (Job job = first != null ? first : decodeNext(); job != null; job = decodeNext()) {
+          turns.arrive(job.number, job);
+          for (Job stamped; (stamped = turns.poll()) != null; turns.release(stamped)) {
+            consumer.accept(stamped.events);
           }
         }
-        finished = true;
-      } finally {
-        synchronized (turns) {
-          if (!finished) {
-            failed = true;
-            turns.notifyAll();
-          }
-          ignored.add(decoder.ignored);
-        }
+      } catch (RuntimeException | Error e) {
+        turns.stop();
+        throw e;
+      }
+      synchronized (ignored) {
+        ignored.add(decoder.ignored);
       }
     }
 
-    boolean take() {
+    /** Returns null if no piece is left, or another thread has failed. */
+    @Nullable Job decodeNext() {
+      Job job = turns.acquire();
+      if (job == null) {
+        return null;
+      } else if (!take(job)) {
+        turns.release(job);
+        return null;
+      }
+      decoder.events = job.events;
+      job.events.size = 0;
+      try {
+        job.lines = job.error == null ? decode(format, piece, decoder) : 0;
+      } catch (TraceException e) {
+        job.error = e;
+      }
+      return job;
+    }
+
+    private boolean take(Job job) {
       synchronized (pieces) {
-        if (failed || unreadable || !pieces.hasMore()) {
+        if (unreadable || !pieces.hasMore()) {
           return false;
         }
-        number = piecesTaken++;
+        job.number = piecesTaken++;
         try {
           pieces.next(piece);
           format = pieces.format();
         } catch (TraceException e) {
-          error = e;
+          job.error = e;
         } catch (IOException e) {
-          error = explain(e);
+          job.error = explain(e);
         }
-        unreadable = error != null;
-        return true;
-      }
-    }
-
-    void decodePiece() {
-      if (decoded) {
-        return;
-      }
-      decoded = true;
-      decoder.events.size = 0;
-      try {
-        lines = error == null ? decode(format, piece, decoder) : 0;
-      } catch (TraceException e) {
-        error = e;
-      }
-    }
-
-    /** Returns false if an earlier piece has failed. */
-    private boolean finishInTurn() {
-      synchronized (turns) {
-        while (piecesDone != number && !failed) {
-          try {
-            turns.wait();
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IllegalStateException("interrupted while reading a trace", e);
-          }
-        }
-        if (failed) {
-          return false;
-        }
-        if (error != null) {
-          throw error instanceof TraceException wrong ? wrong.movedBy(linesDone) : error;
-        }
-        decoder.events.firstLine = linesDone + 1;
-        clocks.stamp(decoder.events);
-        linesDone += lines;
-        piecesDone++;
-        turns.notifyAll();
+        unreadable = job.error != null;
         return true;
       }
     }

@@ -11,16 +11,24 @@ import org.junit.jupiter.api.Test;
 class ReaderFuzzTest {
   private static final int ROUNDS = Integer.getInteger("fuzz.rounds", 10_000);
   private static final String BYTES = "\"\\{}[]:,.-+eE019 \t\r\n\0tfné;";
+  private static final String RICH_MEMBERS =
+      """
+      "event":"p\\u0061y","time":1799056800,"id":"\\ud83d\\ude00\\/\\u00e9","n":1e2,"price":-25E-1,\
+      "a":{"b":[1.5,{},[],"\\n",null],"c":true},"ok":false,"note":"\\"x\\\\\\t\\u53e3"}\
+      """;
 
-  /** A nested member sends a line to Jackson, which thereby judges our own short cut. */
+  /** An escape in a name sends a line to Jackson, which thereby judges our own short cut. */
   @Test
   void theShortCutAgreesWithJackson() {
-    String line = TraceReaderTest.JSON.lines().toList().getLast().substring(1);
+    List<String> lines =
+        List.of(TraceReaderTest.JSON.lines().toList().getLast().substring(1), RICH_MEMBERS);
     int accepted = 0;
     for (int seed = 0; seed < ROUNDS; seed++) {
-      String rest = damage(line, new SplittableRandom(seed));
+      String rest = damage(lines.get(seed % 2), new SplittableRandom(seed));
       List<String> plain = outcome("{\"x\":0," + rest, 999);
-      assertThat(plain).as("seed %d: %s", seed, rest).isEqualTo(outcome("{\"x\":[]," + rest, 999));
+      assertThat(plain)
+          .as("seed %d: %s", seed, rest)
+          .isEqualTo(outcome("{\"\\u0078\":0," + rest, 999));
       accepted += plain.getFirst().startsWith("line") ? 0 : 1;
     }
     assertThat(accepted).isBetween(ROUNDS / 50, ROUNDS / 2);

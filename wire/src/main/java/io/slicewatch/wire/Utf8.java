@@ -2,6 +2,8 @@ package io.slicewatch.wire;
 
 /** Strict UTF-8 without allocation, which the JDK's encoders and decoders do not offer. */
 public final class Utf8 {
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
   private Utf8() {}
 
   /**
@@ -27,15 +29,21 @@ public final class Utf8 {
     while (index < text.length()) {
       int codePoint = Character.codePointAt(text, index);
       index += Character.charCount(codePoint);
-      int following = continuationBytes(codePoint);
-      if (isSurrogate(codePoint) || following >= limit - offset) {
+      if (isSurrogate(codePoint) || continuationBytes(codePoint) >= limit - offset) {
         return -1;
       }
-      int marker = following == 0 ? 0 : 0xFF80 >> following;
-      target[offset++] = (byte) (marker | codePoint >> (6 * following));
-      for (int i = following - 1; i >= 0; i--) {
-        target[offset++] = (byte) (0x80 | ((codePoint >> (6 * i)) & 0x3F));
-      }
+      offset = put(codePoint, target, offset);
+    }
+    return offset;
+  }
+
+  /** Writes a code point that is no surrogate, and returns the offset after it. */
+  public static int put(int codePoint, byte[] target, int offset) {
+    int following = continuationBytes(codePoint);
+    int marker = following == 0 ? 0 : 0xFF80 >> following;
+    target[offset++] = (byte) (marker | codePoint >> (6 * following));
+    for (int i = following - 1; i >= 0; i--) {
+      target[offset++] = (byte) (0x80 | ((codePoint >> (6 * i)) & 0x3F));
     }
     return offset;
   }
@@ -44,6 +52,10 @@ public final class Utf8 {
   public static boolean isValid(byte[] bytes, int offset, int length) {
     int end = offset + length;
     while (offset < end) {
+      if (end - offset >= Long.BYTES && (BigEndian.getLong(bytes, offset) & HIGH_BITS) == 0) {
+        offset += Long.BYTES;
+        continue;
+      }
       int lead = bytes[offset++];
       if (lead >= 0) {
         continue;

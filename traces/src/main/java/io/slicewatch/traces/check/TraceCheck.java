@@ -23,9 +23,10 @@ import io.slicewatch.traces.TraceSummary;
 import io.slicewatch.traces.Workers;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -35,11 +36,11 @@ import org.jspecify.annotations.Nullable;
  * One check of one trace. It reads and sorts the whole trace first, so a trace with an error gives
  * no verdicts, and then runs an engine for each range of positions, as a cluster's shards do.
  *
- * <p>A large trace is cut into more ranges than there are threads. That is no faster, but only the
- * ranges being run have instances, so a check needs a fraction of the memory that a cluster would.
+ * <p>A large trace is cut into more ranges than there are threads. That evens out their work, and
+ * only the ranges being run have instances, so a check needs a fraction of a cluster's memory.
  */
 public final class TraceCheck {
-  private static final long BYTES_FOR_A_RANGE = 128 << 20;
+  private static final long BYTES_FOR_A_RANGE = 12 << 20;
   private static final int RANGES_FOR_A_PIPE = 16;
   private static final int MAX_RANGES = 64;
 
@@ -68,7 +69,6 @@ public final class TraceCheck {
   private final LongAdder eventsRead = new LongAdder();
   private final Set<VerdictId> gapReports = ConcurrentHashMap.newKeySet();
   private final AtomicLongArray permilleByRange = new AtomicLongArray(MAX_RANGES);
-  private final AtomicInteger nextRange = new AtomicInteger();
   private volatile int rangeCount;
   private @Nullable TraceSorter sorter;
 
@@ -159,7 +159,7 @@ public final class TraceCheck {
 
     @Override
     public Consumer<Events> newConsumer() {
-      TraceSorter.Input own = requireNonNull(sorter).new Input();
+      TraceSorter.Input own = requireNonNull(sorter).newInput();
       return events -> route(events, own);
     }
   }
@@ -179,23 +179,23 @@ public final class TraceCheck {
         input.add(events, event, type, events.bytes(), offset, length, events.traceOffset(event));
       }
     }
-    input.flush();
+    input.endPiece();
     eventsRead.add(events.size());
   }
 
   private void runEngines(TraceSorter sorted, TraceSummary trace, VerdictSink sink) {
+    sorted.finish();
     rangeCount = sorted.ranges().size();
+    Queue<Integer> waiting = new ConcurrentLinkedQueue<>(sorted.largestFirst());
     Runnable work =
         () -> {
           try {
-            for (int range = nextRange.getAndIncrement();
-                range < rangeCount;
-                range = nextRange.getAndIncrement()) {
+            for (Integer range; (range = waiting.poll()) != null; ) {
               runEngine(sorted, range, trace, sink);
             }
           } finally {
             // After a failure, the other threads start no more.
-            nextRange.set(rangeCount);
+            waiting.clear();
           }
         };
     Workers others = new Workers();

@@ -69,6 +69,7 @@ public final class Player {
     if (typesBySource.isEmpty()) {
       return new Result(0, 0, givenShiftNs.orElse(0));
     }
+    recording.prepare();
     bySource = new Emitter[recording.summary().sources()];
     typesBySource.forEach((source, types) -> {
       EmitterBuilder builder = builders.apply(recording.sources.name(source));

@@ -135,6 +135,12 @@ public final class Recording implements AutoCloseable {
     return loaders.stream().mapToInt(loader -> loader.maxEventBytes).max().orElse(0);
   }
 
+  /** Does the work that would otherwise hold up the first lines. */
+  void prepare() {
+    sorter.finish();
+    sorter.sortAhead(0);
+  }
+
   void play(Listener listener) {
     sorter.play(0, new Unwrapper(listener), summary.lastNs(), _ -> {});
   }
@@ -146,7 +152,7 @@ public final class Recording implements AutoCloseable {
 
   /** Wraps lines for the sorter: trace ID, the carrier's key, type, length, fields. */
   private final class Loader implements Consumer<Events> {
-    private final TraceSorter.Input input = sorter.new Input();
+    private final TraceSorter.Input input = sorter.newInput();
     private final byte[] wrapped =
         new byte[HEAD_BYTES + 2 * Varints.MAX_BYTES + Protocol.MAX_EVENT_BYTES];
     private BitSet[] typesBySource = new BitSet[16];
@@ -164,7 +170,7 @@ public final class Recording implements AutoCloseable {
           wrap(events, event);
         }
       }
-      input.flush();
+      input.endPiece();
     }
 
     private void note(Events events, int event) {

@@ -65,7 +65,9 @@ class TraceCheckTest {
         .collect(Collectors.joining("\n"));
   }
 
-  /** Each source's lines come together, so the file is as far from the trace's order as can be. */
+  /**
+   * Half of the files have each source's lines together, as far from the trace's order as can be.
+   */
   @Test
   void agreesWithTheReferenceOnAnyNumberOfThreadsAndFromDisk() {
     int found = 0;
@@ -74,7 +76,9 @@ class TraceCheckTest {
       RuleSet rules = RuleSet.compile(new RandomRules(random, SECOND_NS).file(3));
       List<TraceEvent> events =
           new ArrayList<>(new RandomTraces(random, SECOND_NS, 4).generate(rules, START_NS, 6000));
-      events.sort(Comparator.comparing(TraceEvent::source).reversed());
+      if (seed % 2 == 0) {
+        events.sort(Comparator.comparing(TraceEvent::source).reversed());
+      }
       long untilNs = TraceEvent.inTraceOrder(events).getLast().timeNs() + 5 * SECOND_NS;
       String trace = json(events).replace("\n", " ".repeat(200) + "\n");
 
