@@ -31,6 +31,9 @@ import picocli.CommandLine.Parameters;
       "It waits through any fault, and prints one line of JSON once every event is accepted."
     })
 final class SendCommand implements Callable<Integer> {
+  /** Each source maps a spool, and Linux lets a process have 65,530 mappings. */
+  private static final int MAX_SOURCES = 60_000;
+
   @Parameters(
       paramLabel = "FILE",
       description = "JSON lines, a JSON array, CSV or TSV, perhaps gzipped. - is standard input.")
@@ -66,6 +69,7 @@ final class SendCommand implements Callable<Integer> {
     }
     Player.Result result;
     try (Recording recording = load()) {
+      checkSources(recording.summary());
       checkShift(recording.summary());
       result =
           new Player(recording, System.err::println)
@@ -110,6 +114,17 @@ final class SendCommand implements Callable<Integer> {
       if (copy != null) {
         Files.deleteIfExists(copy);
       }
+    }
+  }
+
+  private static void checkSources(TraceSummary trace) {
+    if (trace.sources() > MAX_SOURCES) {
+      throw CommandFailure.badInput(
+          "the trace has "
+              + CheckCommand.count(trace.sources(), "source")
+              + ", and one process can play "
+              + CheckCommand.count(MAX_SOURCES, "source")
+              + ". Split it by source, and send the parts at once with the same --shift-ns");
     }
   }
 
