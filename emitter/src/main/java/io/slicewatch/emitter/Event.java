@@ -22,7 +22,6 @@ public final class Event {
   private static final String HEX_DIGITS = "0123456789abcdef";
 
   final FieldValues values = new FieldValues();
-  EventType type = Recorder.NO_TYPE;
   long ownNs;
   long tag;
   long traceHigh;
@@ -40,7 +39,6 @@ public final class Event {
       SPARE.set(event);
     }
     event.recorder = recorder;
-    event.type = type;
     event.values.reset(type);
     event.ownNs = SourceClock.NONE;
     event.tag = SourceClock.NONE;

@@ -102,7 +102,8 @@ public final class EventType {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof EventType type && schema.equals(type.schema);
+    return this == other
+        || (other instanceof EventType type && hash == type.hash && schema.equals(type.schema));
   }
 
   @Override

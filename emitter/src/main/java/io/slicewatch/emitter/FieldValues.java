@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Protocol;
@@ -21,11 +22,15 @@ final class FieldValues {
   private byte[] bytes = new byte[256];
   private int[] starts = new int[8];
   private int[] ends = new int[8];
+  private EventType type = Recorder.NO_TYPE;
   private String[] names = {};
   private FieldType[] types = {};
   private int end;
 
-  /** How many fields have been set, while they come in the schema's order; otherwise -1. */
+  /**
+   * How many fields have been set, while they come in the schema's order; otherwise -1. Until then,
+   * the later {@link #starts} are left from an earlier event.
+   */
   private int inOrder;
 
   private @Nullable String problem;
@@ -34,17 +39,29 @@ final class FieldValues {
   /** Where {@link #gather} left its result. */
   private int from;
 
+  EventType type() {
+    return type;
+  }
+
+  /**
+   * Stores no reference that is unchanged, since each store also writes to the collector's tables.
+   */
+  @SuppressWarnings("ReferenceEquality")
   void reset(EventType type) {
-    names = type.fieldNames;
-    types = type.fieldTypes;
-    if (starts.length < names.length) {
-      starts = new int[names.length];
-      ends = new int[names.length];
+    if (this.type != type) {
+      this.type = type;
+      names = type.fieldNames;
+      types = type.fieldTypes;
+      if (starts.length < names.length) {
+        starts = new int[names.length];
+        ends = new int[names.length];
+      }
     }
-    Arrays.fill(starts, 0, names.length, UNSET);
     end = START;
     inOrder = 0;
-    problem = null;
+    if (problem != null) {
+      problem = null;
+    }
   }
 
   /** Returns a field's position, or -1 after noting that there is none. */
@@ -73,7 +90,7 @@ final class FieldValues {
       record(field, Keys.pack(value, bytes, end), "is not 1 to 512 bytes of valid Unicode");
     } else if (is(field, FieldType.TEXT)) {
       reserve(3 * Math.min(value.length(), Protocol.MAX_EVENT_BYTES / 3) + Varints.MAX_BYTES);
-      int after = Values.writeText(value, bytes, end, bytes.length);
+      int after = Values.writeText(value, bytes, end, bytes.length - Ring.SLACK_BYTES);
       record(field, after, "is too long, or not valid Unicode");
     } else {
       refuse(field, "cannot be set from text");
@@ -109,10 +126,21 @@ final class FieldValues {
       refuse(field, ifFailed);
       return;
     }
+    if (field == inOrder) {
+      inOrder++;
+    } else {
+      leaveOrder();
+    }
     starts[field] = end;
     ends[field] = after;
     end = after;
-    inOrder = field == inOrder ? inOrder + 1 : -1;
+  }
+
+  private void leaveOrder() {
+    if (inOrder >= 0) {
+      Arrays.fill(starts, inOrder, names.length, UNSET);
+      inOrder = -1;
+    }
   }
 
   void refuse(int field, String why) {
@@ -150,6 +178,7 @@ final class FieldValues {
   }
 
   private boolean gather(boolean keysOnly) {
+    leaveOrder();
     reserve(end + START);
     end += START;
     from = end;
@@ -189,8 +218,8 @@ final class FieldValues {
   }
 
   private void reserve(int more) {
-    if (bytes.length - end < more) {
-      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, end + more));
+    if (bytes.length - end < more + Ring.SLACK_BYTES) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, end + more + Ring.SLACK_BYTES));
     }
   }
 }

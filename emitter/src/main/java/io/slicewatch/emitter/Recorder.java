@@ -7,9 +7,7 @@ import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.wire.BigEndian;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 
 /** The work of {@code emit}: decides whether an event is kept or is a drop, and writes it. */
@@ -23,7 +21,7 @@ final class Recorder {
   private final Session session;
   private final SourceClock clock;
   private final Ring ring;
-  private final Map<EventType, Integer> schemaIndexes = new HashMap<>();
+  private final TypeIndex types;
   private final int maxEventBytes;
   private final boolean ownTimes;
   private volatile BiFunction<Event, Boolean, EmitStatus> onceClosed =
@@ -35,7 +33,7 @@ final class Recorder {
     this.ring = session.ring();
     this.maxEventBytes = maxEventBytes;
     this.ownTimes = ownTimes;
-    types.forEach(type -> schemaIndexes.put(type, schemaIndexes.size()));
+    this.types = new TypeIndex(types);
   }
 
   /** Names what takes the events that come after the ring is closed. */
@@ -53,10 +51,10 @@ final class Recorder {
   }
 
   private EmitStatus write(Event event, boolean lost) {
-    Integer index = schemaIndexes.get(event.type);
-    if (index == null) {
+    int index = types.of(event.values.type());
+    if (index < 0) {
       if (!session.hasComplaint()) {
-        session.complain(List.of("it did not declare", event.type));
+        session.complain(List.of("it did not declare", event.values.type()));
       }
       return EmitStatus.UNDECLARED;
     }
@@ -111,7 +109,12 @@ final class Recorder {
     }
     if (!session.hasComplaint()) {
       session.complain(
-          List.of("it dropped", event.type, "because", values.problemField(), values.problem()));
+          List.of(
+              "it dropped",
+              event.values.type(),
+              "because",
+              values.problemField(),
+              values.problem()));
     }
     return EmitStatus.MALFORMED;
   }

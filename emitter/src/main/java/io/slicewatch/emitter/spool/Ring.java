@@ -30,6 +30,9 @@ public final class Ring {
     CLOSED
   }
 
+  /** A body is copied in whole words, so its array needs this much more after it. */
+  public static final int SLACK_BYTES = Long.BYTES - 1;
+
   private static final int BLIND_RECORD_BYTES = Records.HEADER_BYTES + Long.BYTES;
   private static final int HURRY_BYTES = 1 << 20;
   private static final int LEAST_CHUNKS = 2;
@@ -104,7 +107,7 @@ public final class Ring {
         int at = claim(claim);
         if (at >= 0) {
           begin(at, length, shape, stamp, causeNs);
-          buffer.put(at + Records.HEADER_BYTES, body, from, to - from);
+          Words.copy(body, from, to, buffer, at + Records.HEADER_BYTES);
           Words.publishInt(buffer, at, length);
           return Outcome.STORED;
         }

@@ -51,6 +51,7 @@ public final class Spool {
   private final SourceInfo source;
   private final List<String> seeds;
   private final int chunksStart;
+  private final int chunkBytes;
 
   /** Makes the memory for a new spool. */
   public interface Allocator {
@@ -63,6 +64,7 @@ public final class Spool {
     this.layout = layout;
     this.source = source;
     this.seeds = seeds;
+    this.chunkBytes = layout.chunkBytes();
     this.chunksStart = buffer.capacity() - layout.totalChunks() * layout.chunkBytes();
   }
 
@@ -281,7 +283,7 @@ public final class Spool {
   }
 
   int chunkAddress(int chunk) {
-    return chunksStart + chunk * layout.chunkBytes();
+    return chunksStart + chunk * chunkBytes;
   }
 
   /** Returns the offset by which a chunk's records end, which leaves room for the end's mark. */

@@ -11,8 +11,17 @@ final class Words {
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final VarHandle INTS =
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle ARRAY_LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private Words() {}
+
+  /** Copies bytes in whole words. For so few, the JDK's copy routine is a detour to cold code. */
+  static void copy(byte[] source, int from, int to, ByteBuffer buffer, int at) {
+    for (int i = from; i < to; i += Long.BYTES) {
+      LONGS.set(buffer, at + i - from, (long) ARRAY_LONGS.get(source, i));
+    }
+  }
 
   static long getLong(ByteBuffer buffer, int at) {
     return (long) LONGS.getVolatile(buffer, at);

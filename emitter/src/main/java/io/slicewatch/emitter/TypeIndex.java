@@ -1,0 +1,33 @@
+package io.slicewatch.emitter;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers an emitter's types. A map's nodes and boxes would each be a miss of a cold cache. */
+final class TypeIndex {
+  private final @Nullable EventType[] slots;
+  private final int[] indexes;
+
+  TypeIndex(List<EventType> types) {
+    slots = new EventType[4 * Integer.highestOneBit(types.size() + 1)];
+    indexes = new int[slots.length];
+    for (int index = 0; index < types.size(); index++) {
+      int slot = slotOf(types.get(index));
+      slots[slot] = types.get(index);
+      indexes[slot] = index + 1;
+    }
+  }
+
+  /** Returns a type's place among the declarations, or -1. */
+  int of(EventType type) {
+    return indexes[slotOf(type)] - 1;
+  }
+
+  private int slotOf(EventType type) {
+    int slot = type.hashCode() & (slots.length - 1);
+    while (slots[slot] != null && !type.equals(slots[slot])) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
+  }
+}
