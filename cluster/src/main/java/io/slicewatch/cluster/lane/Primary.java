@@ -166,6 +166,10 @@ final class Primary implements ClientListener {
     return registry;
   }
 
+  long periodNs() {
+    return watch.periodNs();
+  }
+
   long floorNs(Source source) {
     return draft.state().frontier().ofAny(source.declarations.names);
   }

@@ -4,6 +4,7 @@ import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
@@ -24,6 +25,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private final Map<Integer, Source> sources = new HashMap<>();
   private @Nullable Source lastSource;
   private int handle;
+  private long periodNs = Protocol.PERIOD_NS;
   private Reply.@Nullable Refused refusal;
 
   Session(Primary lane, ClientListener.Client client) {
@@ -174,6 +176,10 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   }
 
   private void reply(long stampNs, long receivedNs, Function<ClockReading, Reply> reply) {
+    if (periodNs != lane.periodNs()) {
+      periodNs = lane.periodNs();
+      reply(new Reply.Cadence(periodNs));
+    }
     lane.afterCommit(() ->
         client.send(reply.apply(new ClockReading(stampNs, receivedNs, lane.nowNs())).encode()));
   }

@@ -19,8 +19,10 @@ final class Watch {
   /** How far the frontier stays behind the clock, so that a new source's first events fit in. */
   static final long NEWCOMER_SLACK_NS = 300_000_000;
 
-  /** How much further behind than that a promise may be before its source is overdue. */
-  private static final long OVERDUE_NS = 250_000_000;
+  /** With this many sources their frames are most of a lane's cost, so it asks for fewer. */
+  private static final int CROWD = 200;
+
+  private static final long CROWDED_PERIOD_NS = 2 * Protocol.PERIOD_NS;
 
   /** A longer time between two commits is an outage, in which the lane heard nobody. */
   static final long OUTAGE_NS = 1_000_000_000;
@@ -102,6 +104,11 @@ final class Watch {
     return source.heldBackUntilNs > lastCommitNs;
   }
 
+  /** How often sources should send. One is overdue when it is this much behind the slack. */
+  long periodNs() {
+    return state.openSources() < CROWD ? Protocol.PERIOD_NS : CROWDED_PERIOD_NS;
+  }
+
   long silentForNs(Source source) {
     return listenedNs - source.heardAtNs;
   }
@@ -126,7 +133,7 @@ final class Watch {
       return before;
     }
     long commonNs = clock.nowNs() - NEWCOMER_SLACK_NS;
-    long overdueNs = Math.min(commonNs, horizonNs) - OVERDUE_NS;
+    long overdueNs = Math.min(commonNs, horizonNs) - periodNs();
     Map<Declarations, Long> overdue = new HashMap<>();
     for (Source source : state.sources()) {
       if (!source.holdsFrontier || !isStillAwaited(source, sourceWaitNs)) {
