@@ -7,12 +7,21 @@ import java.util.zip.CRC32C;
  * nothing.
  *
  * <pre>
- * type:1  stampNs:8  handle:4  firstSequence:8  count:4  promiseNs:8  flags:1  block  crc:4
+ * type:1  stampNs:8  handle:4  firstSequence:8  count:4  promiseNs:8  asks:1  block  crc:4
  * </pre>
  *
  * <p>The block, which {@link EventCursor} walks, stands alone and can be logged as it is.
  */
 public final class DataFrame {
+  /** Whether a frame asks for a {@link Reply.Ack}. The order is part of the format. */
+  public enum Asks {
+    NOTHING,
+    /** About once a second, to free the spool and to learn that the lane is there. */
+    ROUTINELY,
+    /** Something waits for it, such as a flush or a filling buffer. */
+    URGENTLY
+  }
+
   /** The bytes before the block. */
   public static final int HEADER_BYTES = 34;
 
@@ -25,8 +34,7 @@ public final class DataFrame {
   private static final int FIRST_SEQUENCE = 13;
   private static final int COUNT = 21;
   private static final int PROMISE = 25;
-  private static final int FLAGS = 33;
-  private static final int WANTS_ACK = 1;
+  private static final int ASKS = 33;
 
   private final CRC32C crc = new CRC32C();
   private byte[] bytes = new byte[HEADER_BYTES];
@@ -69,10 +77,10 @@ public final class DataFrame {
   }
 
   /** Completes the payload whose block ends at {@code blockEnd}; returns the offset after it. */
-  public int finish(int blockEnd, int count, long promiseNs, boolean wantsAck) {
+  public int finish(int blockEnd, int count, long promiseNs, Asks asks) {
     BigEndian.putInt(bytes, offset + COUNT, count);
     BigEndian.putLong(bytes, offset + PROMISE, promiseNs);
-    bytes[offset + FLAGS] = (byte) (wantsAck ? WANTS_ACK : 0);
+    bytes[offset + ASKS] = (byte) asks.ordinal();
     return Checksums.append(crc, bytes, offset, blockEnd);
   }
 
@@ -101,12 +109,13 @@ public final class DataFrame {
     return BigEndian.getLong(bytes, offset + PROMISE);
   }
 
-  /**
-   * Returns whether the emitter waits for a {@link Reply.Ack} to this frame. It asks about once a
-   * second, or at once in a flush or with a filling buffer. A lane need send no other.
-   */
+  /** Returns whether the emitter wants a {@link Reply.Ack}. A lane need send no other. */
   public boolean wantsAck() {
-    return (bytes[offset + FLAGS] & WANTS_ACK) != 0;
+    return bytes[offset + ASKS] != Asks.NOTHING.ordinal();
+  }
+
+  public boolean isAwaited() {
+    return bytes[offset + ASKS] == Asks.URGENTLY.ordinal();
   }
 
   public int blockOffset() {

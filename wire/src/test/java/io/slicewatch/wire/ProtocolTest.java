@@ -170,7 +170,7 @@ class ProtocolTest {
     end = payment("k2", bytes, block.tracedEvent(bytes, end, 0, 100) + Protocol.TRACE_ID_BYTES);
     end = Keys.pack("k3", bytes, block.lost(bytes, end, 0, 105, DropReason.OVERFLOW));
     end = block.unknown(bytes, end, -1, 110, 120, 3, DropReason.OVERFLOW);
-    return Arrays.copyOf(bytes, frame.finish(end, 4, 130, true));
+    return Arrays.copyOf(bytes, frame.finish(end, 4, 130, DataFrame.Asks.ROUTINELY));
   }
 
   private static int payment(String id, byte[] bytes, int at) {

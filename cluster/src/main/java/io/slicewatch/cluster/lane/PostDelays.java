@@ -33,7 +33,7 @@ final class PostDelays {
   /** A wait is extended by this much more, so that lasting trouble is logged once a second. */
   private static final long STEP_NS = Duration.ofSeconds(1).toNanos();
 
-  private static final long KNOCK_NS = Duration.ofMillis(200).toNanos();
+  private static final long KNOCK_NS = Duration.ofMillis(150).toNanos();
   private static final long REMEMBERED_NS = Duration.ofDays(7).toNanos();
   private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
 
@@ -84,6 +84,10 @@ final class PostDelays {
           gaps.delayed(alike, frontierNs + 1, untilNs);
           alike.forEach(type -> gapEndNsByType.put(type, untilNs));
         });
+  }
+
+  boolean isWatching() {
+    return !heardNsByNode.isEmpty();
   }
 
   void heard(int node) {
@@ -168,6 +172,9 @@ final class PostDelays {
 
   /** They are forgotten by the frontier's time, so that a long outage forgets none. */
   private List<String> postedTypes() {
+    if (draft.state().postedNs().isEmpty()) {
+      return List.of();
+    }
     LaneFrontier frontier = draft.state().frontier();
     return draft.state().postedNs().entrySet().stream()
         .filter(posted -> frontier.ofType(posted.getKey()) - posted.getValue() < REMEMBERED_NS)

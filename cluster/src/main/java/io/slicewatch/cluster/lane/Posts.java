@@ -165,7 +165,7 @@ final class Posts {
         timeNs = Math.max(Math.max(timeNs, ownNs), line.tagNs() + 1);
         at = writeRecord(post.values(), line, schemaIndexes[line.schema()], timeNs, bytes, at);
       }
-      int end = frame.finish(at, next - first, 0, false);
+      int end = frame.finish(at, next - first, 0, DataFrame.Asks.NOTHING);
       intake.take(source, frame.read(bytes, 0, end), bytes, nowNs, Long.MAX_VALUE, refusals);
       next = Math.max(first + 1, (int) (source.nextSequence - part.firstSequence()));
     }

@@ -21,16 +21,20 @@ import java.util.TreeMap;
 /**
  * A lane during one term as primary: it serves emitters, and decides when to write an entry.
  *
- * <p>An entry costs two syncs and a frame to every node, whatever its size, so a busy lane writes
- * one a tick. A quiet lane writes at once when someone waits for an answer, and an idle one only
- * often enough to keep timers on time.
+ * <p>An entry costs two syncs whatever its size, so a busy lane writes one a tick, in time for the
+ * feed's. A quiet lane writes at once when someone waits for an answer, and an idle one only often
+ * enough to keep timers on time.
  */
 final class Primary implements ClientListener {
-  private static final long TICK_NS = 50_000_000;
-  private static final long MAX_TICK_NS = 100_000_000;
-  private static final int MEMBERS_PER_TICK = 48;
-  private static final long QUIET_NS = 100_000_000;
-  private static final long IDLE_NS = 250_000_000;
+  private static final long TICK_NS = 100_000_000;
+
+  /** Feeds send at multiples of the tick, and an entry gets this long to commit before that. */
+  private static final long LEAD_NS = 40_000_000;
+
+  /** Without records or replies, only the frontier moves, and that can wait for this many ticks. */
+  private static final int QUIET_TICKS = 2;
+
+  private static final int TICKS_WITHOUT_SOURCES = 4;
   private static final long MIN_RETRY_NS = 100_000_000;
   private static final long MAX_RETRY_NS = 700_000_000;
   private static final long RETRY_NS_A_SOURCE = 500_000;
@@ -60,6 +64,7 @@ final class Primary implements ClientListener {
   private Context.Timer ticking;
   private ClusterMap map;
   private long advancedAtNs;
+  private int ticksAhead = 1;
   private int connections;
   private long heldBackFrames;
   private long reportedEvents;
@@ -94,7 +99,7 @@ final class Primary implements ClientListener {
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
-    advancedAtNs = context.monotonicNs() - IDLE_NS;
+    advancedAtNs = context.monotonicNs() - QUIET_TICKS * TICK_NS;
     stopListening = context.listen(lane, this);
     reporting = context.every(REPORT_NS, this::reportLoad);
     ticking = context.schedule(0, this::tick);
@@ -205,8 +210,17 @@ final class Primary implements ClientListener {
   }
 
   void afterCommit(Runnable reply) {
+    afterCommit(reply, true);
+  }
+
+  /** A reply that nobody is waiting for is worth no entry of its own. */
+  void afterCommit(Runnable reply, boolean awaited) {
     draft.afterCommit(reply);
-    prompter.replyWaits();
+    prompter.replyWaits(awaited);
+    if (ticksAhead > 1 && !resigned) {
+      ticking.cancel();
+      planTick(1);
+    }
   }
 
   private void follow(ClusterMap newer) {
@@ -220,22 +234,28 @@ final class Primary implements ClientListener {
   }
 
   private void tick() {
-    boolean idle = draft.state().openSources() == 0 && !draft.hasRecords();
-    long busyTickNs =
-        Math.min(MAX_TICK_NS, TICK_NS * (1 + map.members().size() / MEMBERS_PER_TICK));
-    ticking = context.schedule(idle ? IDLE_NS : busyTickNs, this::tick);
+    boolean empty = draft.state().openSources() == 0 && !draft.hasRecords();
+    planTick(!empty ? 1 : delays.isWatching() ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     shedder.advise(this::move);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
-    boolean due =
-        context.monotonicNs() - advancedAtNs >= QUIET_NS - TICK_NS / 2
-            && draft.entriesInFlight() == 0;
+
+    boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;
+    boolean due = (stale || draft.waitingReplies() > 0) && draft.entriesInFlight() == 0;
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
       LaneFrontier next =
           delays.hold(map, watch.advance(map.sourceWaitNs(), admission.horizonNs()));
       draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();
     }
+  }
+
+  /** Lanes with the same pace tick together, so that they share their wake-ups and syncs. */
+  private void planTick(int ticks) {
+    long periodNs = ticks * TICK_NS;
+    long sinceNs = Math.floorMod(clock.nowNs() + LEAD_NS + TICK_NS / 4, periodNs) - TICK_NS / 4;
+    ticksAhead = ticks;
+    ticking = context.schedule(periodNs - sinceNs, this::tick);
   }
 
   private void move(Source source, int toLane) {

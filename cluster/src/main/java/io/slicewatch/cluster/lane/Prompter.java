@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * time, and whoever asks meanwhile shares the next.
  *
  * <p>A client that posts sends nothing more until it has its answer, so a post is always worth an
- * entry. An emitter sends on, so its reply is worth one only while the lane is quiet.
+ * entry. An emitter sends on, so its reply is worth one only in a flush or the like, on a quiet
+ * lane.
  */
 final class Prompter {
   private static final long GATHER_NS = 1_000_000;
@@ -26,8 +27,8 @@ final class Prompter {
     this.draft = draft;
   }
 
-  void replyWaits() {
-    if (Math.max(++repliesThisTick, repliesLastTick) <= MAX_REPLIES_A_QUIET_TICK) {
+  void replyWaits(boolean awaited) {
+    if (Math.max(++repliesThisTick, repliesLastTick) <= MAX_REPLIES_A_QUIET_TICK && awaited) {
       postWaits();
     }
   }

@@ -87,7 +87,11 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       int asker = handle;
       long next = source.nextSequence;
       long refused = source.refused;
-      reply(frame.stampNs(), nowNs, clock -> new Reply.Ack(asker, next, refused, clock));
+      reply(
+          frame.stampNs(),
+          nowNs,
+          frame.isAwaited(),
+          clock -> new Reply.Ack(asker, next, refused, clock));
     }
   }
 
@@ -125,6 +129,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     reply(
         hello.stampNs(),
         nowNs,
+        true,
         clock -> new Reply.Welcome(hello.handle(), next, refused, floorNs, clock));
   }
 
@@ -172,15 +177,18 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   }
 
   void reply(Reply reply) {
-    lane.afterCommit(() -> client.send(reply.encode()));
+    lane.afterCommit(() -> client.send(reply.encode()), reply instanceof Reply.Closed);
   }
 
-  private void reply(long stampNs, long receivedNs, Function<ClockReading, Reply> reply) {
+  private void reply(
+      long stampNs, long receivedNs, boolean awaited, Function<ClockReading, Reply> reply) {
     if (periodNs != lane.periodNs()) {
       periodNs = lane.periodNs();
       reply(new Reply.Cadence(periodNs));
     }
-    lane.afterCommit(() ->
-        client.send(reply.apply(new ClockReading(stampNs, receivedNs, lane.nowNs())).encode()));
+    lane.afterCommit(
+        () ->
+            client.send(reply.apply(new ClockReading(stampNs, receivedNs, lane.nowNs())).encode()),
+        awaited);
   }
 }

@@ -46,7 +46,9 @@ final class Backup extends Replica {
   @Override
   void tick() {
     super.tick();
-    report();
+    if (watch.isTimeToSpeak()) {
+      report();
+    }
   }
 
   /** The primary may have committed any entry of the tail, so all of it is kept. */

@@ -18,8 +18,8 @@ import io.slicewatch.cluster.runtime.Address;
 final class PeerWatch {
   static final long TICK_NS = MILLISECONDS.toNanos(100);
 
-  private static final int KNOCK_TICKS = 2;
-  private static final int DEAF_TICKS = 4;
+  private static final int KNOCK_TICKS = 3;
+  private static final int DEAF_TICKS = 5;
   private static final long SUSPECT_TICKS = 7;
   private static final long BUSY_TICKS = 30;
 
@@ -28,6 +28,7 @@ final class PeerWatch {
   private long troubledTicks;
   private long ticksSinceAgent = Integer.MAX_VALUE;
   private boolean peerHears = true;
+  private boolean spokeLastTick;
 
   PeerWatch(LogSite site) {
     this.site = site;
@@ -57,6 +58,17 @@ final class PeerWatch {
     if (++troubledTicks > KNOCK_TICKS) {
       site.context().send(Address.agent(site.peer()), new Knock());
     }
+  }
+
+  /**
+   * Whether to tell the other copy of this one now. While all is well that is every other tick, and
+   * the same one for all logs of a machine, since waking is most of what it costs.
+   */
+  boolean isTimeToSpeak() {
+    long tick = Math.floorDiv(site.context().monotonicNs() + TICK_NS / 2, TICK_NS);
+    boolean speaks = tick % 2 == 0 || !spokeLastTick || troubledTicks > KNOCK_TICKS;
+    spokeLastTick = speaks;
+    return speaks;
   }
 
   boolean hearsPeer() {

@@ -146,7 +146,9 @@ final class Primary extends Replica implements Log {
     ticksSinceResend = Math.min(ticksSinceResend + 1, RESEND_EVERY_TICKS);
     super.tick();
     disks.tick(copy, backupSynced, watch.hearsPeer(), site.unrest().patienceWithDisks());
-    tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
+    if (watch.isTimeToSpeak()) {
+      tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer()));
+    }
   }
 
   /** Only the primary knows that nobody was told of the uncommitted entries, so they can wait. */

@@ -144,7 +144,9 @@ final class LaneConnection implements Platform.Listener {
       }
       for (Party party : parties.values()) {
         party.tend();
-        party.send(owesFrame);
+        if (owesFrame || party.state == Party.State.APART) {
+          party.send(owesFrame);
+        }
       }
     } finally {
       scheduleTick();

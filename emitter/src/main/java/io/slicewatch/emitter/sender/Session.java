@@ -4,6 +4,7 @@ import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.Visits;
 import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.DataFrame.Asks;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
@@ -272,16 +273,18 @@ public final class Session extends Party {
     long first = outbox.nextSequence();
     DataFrame frame = sender.frame().begin(bytes, 0, nowNs, handle, first);
     int blockEnd = outbox.writeBlock(bytes, frame.blockOffset(), budgetBytes());
-    boolean urgent = isAwaited() || window.isHalfUsed(outbox.bytesInFlight());
-    boolean wantsAck =
-        (urgent && outbox.nextSequence() > ackAskedSequence)
-            || nowNs - ackAskedNs >= ACK_INTERVAL_NS;
+    Asks asks = nowNs - ackAskedNs >= ACK_INTERVAL_NS ? Asks.ROUTINELY : Asks.NOTHING;
+    if (outbox.nextSequence() > ackAskedSequence
+        && (isAwaited() || window.isHalfUsed(outbox.bytesInFlight()))) {
+      asks = Asks.URGENTLY;
+    }
+    boolean wantsAck = asks != Asks.NOTHING;
     if (wantsAck) {
       ackAskedNs = nowNs;
       ackAskedSequence = outbox.nextSequence();
     }
     int count = (int) (outbox.nextSequence() - first);
-    lane.send(bytes, frame.finish(blockEnd, count, outbox.promiseNs(), wantsAck), wantsAck);
+    lane.send(bytes, frame.finish(blockEnd, count, outbox.promiseNs(), asks), wantsAck);
   }
 
   /** Returns whether something waits for the next acknowledgement. */

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IoLoop extends SingleThreadIoEventLoop {
   private static final boolean EPOLL = Epoll.isAvailable();
-  private static final long PACE_NS = 5_000_000;
+  private static final long PACE_NS = 10_000_000;
   private static final long WINDOW_NS = 100_000_000;
   private static final int BUSY_FRAMES_PER_WINDOW = 100;
   private static final long MAX_TASKS_BETWEEN_READS_MS = 10;

@@ -229,7 +229,9 @@ final class LaneRig implements Log {
         end = Keys.pack((String) keysAndTimes[i], bytes, block.event(bytes, end, 0, promiseNs));
       }
       connection.send(
-          Arrays.copyOf(bytes, frame.finish(end, keysAndTimes.length / 2, promiseNs, true)));
+          Arrays.copyOf(
+              bytes,
+              frame.finish(end, keysAndTimes.length / 2, promiseNs, DataFrame.Asks.URGENTLY)));
     }
 
     /** Sends a stretch of drops of which nothing is known. */
@@ -239,7 +241,7 @@ final class LaneRig implements Log {
       int end =
           new BlockWriter()
               .unknown(bytes, frame.blockOffset(), -1, fromNs, untilNs, 1, DropReason.OVERFLOW);
-      connection.send(Arrays.copyOf(bytes, frame.finish(end, 1, fromNs, true)));
+      connection.send(Arrays.copyOf(bytes, frame.finish(end, 1, fromNs, DataFrame.Asks.URGENTLY)));
     }
 
     /** Sends only promises, for a time. */
