@@ -2,16 +2,14 @@ package io.slicewatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.ByteWriter;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,8 +50,8 @@ final class AlertsCommand implements Callable<Integer> {
   @Option(names = "--rule", paramLabel = "NAME", description = "Print only this rule's verdicts.")
   @Nullable String rule;
 
-  private final OutputStream out = new FileOutputStream(FileDescriptor.out);
-  private final ByteWriter lines = new ByteWriter(WRITE_BYTES);
+  private final OutputStream out =
+      new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), WRITE_BYTES);
 
   @Override
   public Integer call() {
@@ -71,36 +69,36 @@ final class AlertsCommand implements Callable<Integer> {
   }
 
   private void print(ClusterClient.VerdictPage page) {
-    List<byte[]> batches = page.verdicts().batches();
-    for (byte[] batch : batches) {
-      VerdictBatch.writeJson(batch, lines);
-      if (lines.size() >= WRITE_BYTES) {
-        printLines();
-      }
+    page.verdicts()
+        .linesByBatch()
+        .map(lines -> json ? lines : toText(lines))
+        .forEachOrdered(this::write);
+    try {
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    printLines();
-    if (showCursor && (!batches.isEmpty() || !follow)) {
+    if (showCursor && (!page.verdicts().batches().isEmpty() || !follow)) {
       System.err.println("cursor " + page.next());
     }
   }
 
-  private void printLines() {
+  private static ByteWriter toText(ByteWriter lines) {
+    ByteWriter text = new ByteWriter(lines.size());
+    new String(lines.array(), 0, lines.size(), UTF_8)
+        .lines()
+        .map(line -> VerdictText.render(line).getBytes(UTF_8))
+        .forEach(verdict -> text.writeRaw(verdict, 0, verdict.length));
+    return text;
+  }
+
+  private void write(ByteWriter lines) {
     try {
-      if (json) {
-        for (int at = 0; at < lines.size(); at += WRITE_BYTES) {
-          out.write(lines.array(), at, Math.min(WRITE_BYTES, lines.size() - at));
-        }
-      } else {
-        out.write(
-            new String(lines.array(), 0, lines.size(), UTF_8)
-                .lines()
-                .map(VerdictText::render)
-                .collect(Collectors.joining())
-                .getBytes(UTF_8));
+      for (int at = 0; at < lines.size(); at += WRITE_BYTES) {
+        out.write(lines.array(), at, Math.min(WRITE_BYTES, lines.size() - at));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    lines.clear();
   }
 }

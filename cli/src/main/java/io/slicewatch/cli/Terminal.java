@@ -18,6 +18,11 @@ final class Terminal {
   private static final Pattern UNPRINTABLE =
       Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069]");
 
+  /** Asks once, and only if something is styled. */
+  private static final class Colours {
+    static final boolean ENABLED = CommandLine.Help.Ansi.AUTO.enabled();
+  }
+
   private Terminal() {}
 
   /** Standard output in UTF-8 whatever the locale. It is flushed only when asked. */
@@ -42,6 +47,9 @@ final class Terminal {
 
   /** Shows control characters as escapes. */
   static String safe(String text) {
+    if (text.chars().allMatch(unit -> unit >= ' ' && unit <= '~')) {
+      return text;
+    }
     return UNPRINTABLE
         .matcher(text)
         .replaceAll(found -> "\\\\u%04x".formatted((int) found.group().charAt(0)));
@@ -52,7 +60,7 @@ final class Terminal {
    * bold,red}.
    */
   static String styled(String style, String text) {
-    if (!CommandLine.Help.Ansi.AUTO.enabled()) {
+    if (!Colours.ENABLED) {
       return text;
     }
     return CommandLine.Help.Ansi.Style.on(CommandLine.Help.Ansi.Style.parse(style))

@@ -3,8 +3,10 @@ package io.slicewatch.server.api;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Verdicts as the log stores them. The commands ask for this form and write the JSON themselves,
@@ -15,7 +17,8 @@ import java.util.List;
 public record CompactPage(List<byte[]> batches) {
   public static final String MEDIA_TYPE = "application/vnd.slicewatch.verdicts.v1";
 
-  private static final int JSON_BYTES_A_BYTE = 8;
+  private static final int JSON_BYTES_A_BYTE = 9;
+  private static final int LARGE_BYTES = 128 << 10;
 
   /** Reads what {@link #toBytes} wrote. */
   public static CompactPage of(byte[] bytes) {
@@ -34,9 +37,20 @@ public record CompactPage(List<byte[]> batches) {
 
   /** The verdicts in JSON, one a line. */
   public byte[] toLines() {
-    ByteWriter out = new ByteWriter(JSON_BYTES_A_BYTE * sizeBytes());
-    batches.forEach(batch -> VerdictBatch.writeJson(batch, out));
-    return out.toArray();
+    List<ByteWriter> parts = linesByBatch().toList();
+    ByteBuffer lines = ByteBuffer.allocate(parts.stream().mapToInt(ByteWriter::size).sum());
+    parts.forEach(part -> lines.put(part.array(), 0, part.size()));
+    return lines.array();
+  }
+
+  /** The same for each batch. Those of a large page are written side by side. */
+  public Stream<ByteWriter> linesByBatch() {
+    return (sizeBytes() > LARGE_BYTES ? batches.parallelStream() : batches.stream())
+        .map(batch -> {
+          ByteWriter lines = new ByteWriter(JSON_BYTES_A_BYTE * batch.length);
+          VerdictBatch.writeJson(batch, lines);
+          return lines;
+        });
   }
 
   private int sizeBytes() {
