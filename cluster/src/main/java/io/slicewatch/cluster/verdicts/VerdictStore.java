@@ -52,6 +52,9 @@ public final class VerdictStore implements LogOwner {
 
   private static final int MAX_REPLIES = 20_000;
 
+  /** A batch this small is no part of a storm. It passes those that wait, and has room apart. */
+  private static final int SMALL_BATCH_BYTES = 4 << 10;
+
   /** The head of the verdict log. */
   public record State(int format, long end, List<Run> runs, Map<String, byte[]> values) {}
 
@@ -65,7 +68,7 @@ public final class VerdictStore implements LogOwner {
   private final NodeServices services;
   private final TreeMap<Long, Run> runs = new TreeMap<>();
   private final StoredValues values = new StoredValues();
-  private final Map<Publication, Sieve> queued = new LinkedHashMap<>();
+  private final LinkedHashMap<Publication, Sieve> queued = new LinkedHashMap<>();
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
   private ClusterMap map;
   private @Nullable Term term;
@@ -161,8 +164,13 @@ public final class VerdictStore implements LogOwner {
 
   private void queue(Address from, Publish publish) {
     Publication publication = new Publication(from, publish.number());
-    if (queuedBytes < MAX_QUEUED_BYTES && !queued.containsKey(publication)) {
-      queued.put(publication, new Sieve(publish.batch()));
+    boolean small = publish.batch().length <= SMALL_BATCH_BYTES;
+    if (queuedBytes < (small ? 2 : 1) * MAX_QUEUED_BYTES && !queued.containsKey(publication)) {
+      if (small) {
+        queued.putFirst(publication, new Sieve(publish.batch()));
+      } else {
+        queued.putLast(publication, new Sieve(publish.batch()));
+      }
       queuedBytes += publish.batch().length;
       storeQueued();
     }

@@ -104,6 +104,18 @@ class VerdictLogTest {
   }
 
   @Test
+  void itAlsoOvertakesWhatManyNodesHaveQueuedAtTheLog() {
+    rig.primary().disk().setSyncTime(Duration.ofMillis(80));
+    for (int node = 0; node < 10; node++) {
+      publish(newPublisher(70 + node), "storm", node * 70_000L, 70_000);
+    }
+    rig.run(20);
+    publish(shard, "quiet", 700_000, 1);
+    awaitPublished();
+    assertThat(inLogOrder().indexOf(700_000L)).isBetween(0, 300_000);
+  }
+
+  @Test
   void aReaderAtTheEndIsWokenByTheNextVerdict() {
     long end = ask(new FindEnd(), End.class).end();
     caller.send(rig.chain().primary(), new Read(end, 1_000, PATIENCE.toNanos()));
