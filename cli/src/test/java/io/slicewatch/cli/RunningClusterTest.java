@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EventType;
 import io.slicewatch.server.Node;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.disk.FileDisk;
@@ -188,6 +190,24 @@ class RunningClusterTest {
     assertThat(run("inspect", "holds_end_with_account", "hold=inspected").outIfOk())
         .contains("account=a hold=inspected", "state     open", "hold from auth");
     assertThat(first.get("/v1/instances?rule=nonsense&key=a%3Db").status()).isEqualTo(400);
+  }
+
+  @Test
+  void statusCountsInstancesByStateAndAgeAndNamesWhatASourceMisspells() {
+    first.post("/v1/events", hold("counted", 1));
+    EventType misspelt = EventType.named("clsoe").key("account");
+    try (Emitter _ =
+        Emitter.builder("typo").cluster(endpoints.getFirst()).declare(misspelt).connect()) {
+      String status =
+          eventually(
+              () -> run("status").outIfOk(),
+              text -> text.contains("clsoe") && text.contains("open="));
+
+      assertThat(status)
+          .contains("sources declare event types that no rule file does: clsoe")
+          .containsPattern("rule no_hold_on_closed_account.*: no source declares close")
+          .containsPattern("holds_end_with_account .* open=\\d+.* 1m=\\d+");
+    }
   }
 
   @Test
