@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.verdicts;
 
-import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
@@ -27,11 +26,6 @@ public final class VerdictPublisher {
   private final Map<Long, byte[]> unconfirmed = new LinkedHashMap<>();
   private long nextNumber;
   private long unconfirmedBytes;
-
-  /** Ignores the map, which only the relay needs. */
-  public VerdictPublisher(Context context, ClusterMap map) {
-    this(context);
-  }
 
   public VerdictPublisher(Context context) {
     this.context = context;
