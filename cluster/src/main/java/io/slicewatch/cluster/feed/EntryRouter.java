@@ -267,5 +267,6 @@ final class EntryRouter implements LaneRecords {
 
   void clear() {
     router.clear();
+    shared.names.forgetIfMany();
   }
 }

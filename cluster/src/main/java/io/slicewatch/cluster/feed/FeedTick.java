@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.feed;
 
 import io.slicewatch.cluster.map.ClusterMap;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,7 +27,9 @@ public final class FeedTick {
 
   /** The tick that the size of a cluster calls for. */
   public static long of(ClusterMap map) {
-    int peers = Math.max(map.lanes().size(), Math.min(map.members().size(), map.shards().size()));
+    BitSet hosts = new BitSet();
+    map.shards().forEach(copy -> hosts.set(copy.node()));
+    int peers = Math.max(map.lanes().size(), hosts.cardinality());
     return SHORTEST_NS * (1 + Math.min(peers / PEERS_PER_TICK, MOST_TICKS_FOR_PEERS));
   }
 

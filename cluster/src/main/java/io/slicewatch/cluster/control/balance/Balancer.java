@@ -86,6 +86,9 @@ public final class Balancer {
     balancer.splitHot();
     balancer.splitLarge();
     balancer.splitToFillNodes();
+    if (plan.loads.shifting()) {
+      return;
+    }
     List<Member> stuck = new Leveller(plan, balancer.ranges).level();
     stuck.forEach(balancer::splitToRelieve);
     balancer.mergeCold();

@@ -18,11 +18,14 @@ public final class Demand {
   static final double CORES_A_STEP_A_SECOND = 400e-9;
 
   private static final int SECONDS_KEPT = 2;
+  private static final int SECONDS_SHIFTING = 8;
 
   private record Latest(RouteSample sample, long second) {}
 
   private final Map<Integer, Latest> byLane = new TreeMap<>();
   private long second;
+  private long shiftingUntil;
+  private double lastStepsPerSecond;
 
   public void record(RouteSample sample) {
     byLane.put(sample.lane(), new Latest(sample, second));
@@ -32,6 +35,19 @@ public final class Demand {
   void advance() {
     second++;
     byLane.values().removeIf(latest -> second - latest.second > SECONDS_KEPT);
+    if (stepsPerSecond() > 2 * lastStepsPerSecond) {
+      shifted();
+    }
+    lastStepsPerSecond = stepsPerSecond();
+  }
+
+  /** Notes that the load has jumped, in size or in place. */
+  void shifted() {
+    shiftingUntil = second + SECONDS_SHIFTING;
+  }
+
+  boolean isShifting() {
+    return second < shiftingUntil;
   }
 
   double stepsPerSecond() {

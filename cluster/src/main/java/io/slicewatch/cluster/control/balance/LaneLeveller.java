@@ -19,7 +19,7 @@ import java.util.TreeMap;
  */
 public final class LaneLeveller {
   /** A lane that costs less than this is no trouble to any node. */
-  static final double LEAST_CORES = 0.02;
+  static final double LEAST_CORES = 0.04;
 
   private static final double TOO_BUSY = 1.25;
   private static final double QUIET = 0.9;

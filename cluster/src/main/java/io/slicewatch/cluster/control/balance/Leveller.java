@@ -156,10 +156,15 @@ final class Leveller {
     if (giver.id() == backup) {
       offerLog(log, giver, gain(giver, taker, Weight.ofBackup(load), LOG_BAR), primary, taker.id());
     } else if (taker.id() == backup) {
-      Weight swapped = Weight.ofPrimary(load).plus(Weight.ofBackup(load).times(-1));
+      Weight swapped = pressure.ofPrimary(log.id()).plus(Weight.ofBackup(load).times(-1));
       offerLog(log, giver, gain(giver, taker, swapped, LOG_BAR), backup, primary);
     } else {
-      offerLog(log, giver, gain(giver, taker, Weight.ofPrimary(load), LOG_BAR), taker.id(), backup);
+      offerLog(
+          log,
+          giver,
+          gain(giver, taker, pressure.ofPrimary(log.id()), LOG_BAR),
+          taker.id(),
+          backup);
     }
   }
 

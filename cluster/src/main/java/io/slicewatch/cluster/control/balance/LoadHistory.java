@@ -36,6 +36,7 @@ public final class LoadHistory {
   private static final int SECONDS_TO_RECOVER = 6;
   private static final int BEHIND_ONE_IN = 10;
   private static final double COLD_CORES = 0.04;
+  private static final double QUIET_SHARE = 0.3;
 
   private final Map<Long, ShardLoad> reports = new HashMap<>();
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
@@ -113,10 +114,11 @@ public final class LoadHistory {
       double steps = Demand.sum(sent.getOrDefault(range.positions(), List.of()));
       RangeLoad known = old != null ? old : inherit(range.positions(), current, steps);
       boolean inDemand = steps > mostStepsMerged / 2;
+      boolean quiet = steps <= QUIET_SHARE * demand.stepsPerSecond() / current.size();
       next.put(
           range.positions(),
           cheapest(range)
-              .map(copy -> update(known, reportOf(copy), work(copy), inDemand))
+              .map(copy -> update(known, reportOf(copy), work(copy), inDemand, quiet))
               .orElse(known));
     }
     ranges = next;
@@ -132,7 +134,14 @@ public final class LoadHistory {
   }
 
   public Loads loads() {
-    return new Loads(ranges, lanes, overwhelmed, unusualSpeeds, calmSeconds, secondsToRecover > 0);
+    return new Loads(
+        ranges,
+        lanes,
+        overwhelmed,
+        unusualSpeeds,
+        calmSeconds,
+        secondsToRecover > 0,
+        demand.isShifting());
   }
 
   /** The latest report of a copy that runs. */
@@ -203,7 +212,8 @@ public final class LoadHistory {
         Math.max(cores, Demand.CORES_A_STEP_A_SECOND * steps), rows, bytes, coldSeconds);
   }
 
-  private static RangeLoad update(RangeLoad old, ShardLoad now, double work, boolean inDemand) {
+  private static RangeLoad update(
+      RangeLoad old, ShardLoad now, double work, boolean inDemand, boolean quiet) {
     // A guess is far worse than one report.
     double cores = old.measuredSeconds() == 0 ? work : smooth(old.cores(), work);
     return new RangeLoad(
@@ -219,7 +229,7 @@ public final class LoadHistory {
         now.hotPositionShare(),
         old.measuredSeconds() + 1,
         cores > Balancer.MOST_CORES && !Laggards.lags(now) ? old.hotSeconds() + 1 : 0,
-        cores < COLD_CORES ? old.coldSeconds() + 1 : 0,
+        cores < COLD_CORES && quiet ? old.coldSeconds() + 1 : 0,
         inDemand);
   }
 

@@ -15,6 +15,7 @@ import java.util.Map;
  * @param speeds by node, what one of its cores is worth beside a usual one
  * @param behind whether more than a few copies lag or just did, so that nothing should be started
  *     that can wait
+ * @param shifting whether the load has just changed so much that what was measured no longer holds
  * @param calmSeconds for how long sources have been connected, with no node or log coming or going
  */
 public record Loads(
@@ -23,8 +24,10 @@ public record Loads(
     Map<PositionRange, List<Long>> overwhelmed,
     Map<Integer, Double> speeds,
     int calmSeconds,
-    boolean behind) {
-  public static final Loads NONE = new Loads(Map.of(), Map.of(), Map.of(), Map.of(), 0, false);
+    boolean behind,
+    boolean shifting) {
+  public static final Loads NONE =
+      new Loads(Map.of(), Map.of(), Map.of(), Map.of(), 0, false, false);
 
   /**
    * What one copy of a range costs.

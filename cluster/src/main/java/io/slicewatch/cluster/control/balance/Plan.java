@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,7 @@ public final class Plan {
 
   /** Adds a log on the two nodes that can best take it. Tells whether there were two. */
   public boolean addLog(int id, long fromNs) {
-    Member primary = cheapest(Weight.ofPrimary(loads.ofLog(id)), NOBODY, _ -> true);
+    Member primary = cheapest(pressure.ofPrimary(id), NOBODY, _ -> true);
     Member backup =
         primary == null
             ? null
@@ -85,7 +86,7 @@ public final class Plan {
     if (primary == null || backup == null) {
       return false;
     }
-    pressure.add(primary.id(), Weight.ofPrimary(loads.ofLog(id)));
+    pressure.add(primary.id(), pressure.ofPrimary(id));
     pressure.add(backup.id(), Weight.ofBackup(loads.ofLog(id)));
     map = map.with(LogChain.create(id, fromNs, List.of(primary.id(), backup.id())));
     return true;
@@ -197,7 +198,7 @@ public final class Plan {
   void moveLog(LogChain log, int primary, int backup, String why) {
     String name = log.id() == LogChain.VERDICTS ? "the verdict log" : "lane " + log.id();
     note("move %s to nodes %d and %d%s".formatted(name, primary, backup, why));
-    Weight asPrimary = Weight.ofPrimary(loads.ofLog(log.id()));
+    Weight asPrimary = pressure.ofPrimary(log.id());
     Weight asBackup = Weight.ofBackup(loads.ofLog(log.id()));
     pressure.add(log.candidates().get(0), asPrimary.times(-1));
     pressure.add(log.candidates().get(1), asBackup.times(-1));
@@ -228,9 +229,14 @@ public final class Plan {
             RangeLoad.guess(
                 pieceCores, 0, loads.of(range.positions()).bytes() / (cuts.size() + 1)));
     // The old copies keep their threads busy until the pieces have caught up.
-    range.copies().stream()
-        .filter(ShardCopy::live)
-        .forEach(copy -> pressure.add(copy.node(), piece.times(2)));
+    Set<Integer> old =
+        map.shards().stream()
+            .filter(copy -> copy.leaving() && Range.positionsOf(copy).overlaps(range.positions()))
+            .map(ShardCopy::node)
+            .collect(Collectors.toSet());
+    Weight busy =
+        new Weight(Math.min(2 * Balancer.MOST_CORES, 2 * (cuts.size() + 1) * pieceCores), 0, 0);
+    old.forEach(node -> pressure.add(node, busy));
     long first = range.positions().first();
     for (int i = 0; i <= cuts.size(); i++) {
       PositionRange positions =

@@ -27,12 +27,13 @@ final class Pressure {
   /**
    * Every rule waits for every lane, so where there are nodes enough, a lane gets one to itself.
    */
-  private static final Weight ELBOW_ROOM = new Weight(0.05, 0, 0);
+  private static final Weight ELBOW_ROOM = new Weight(0.25, 0, 0);
 
   private static final int MANY_NODES = 48;
 
   private final Map<Integer, Weight> byNode = new HashMap<>();
   private final Loads loads;
+  private final boolean roomy;
   private final double meanCores;
   private final double cpuScale;
   private final double memoryScale;
@@ -40,16 +41,14 @@ final class Pressure {
 
   Pressure(ClusterMap map, Loads loads, List<Member> nodes) {
     this.loads = loads;
+    this.roomy = nodes.size() >= MANY_NODES && map.lanes().size() <= 0.6 * nodes.size();
     for (ShardCopy copy : map.shards()) {
       if (!copy.leaving()) {
         add(copy.node(), Weight.of(loads.of(Range.positionsOf(copy))));
       }
     }
     for (LogChain log : map.logs()) {
-      add(log.candidates().getFirst(), Weight.ofPrimary(loads.ofLog(log.id())));
-      if (nodes.size() >= MANY_NODES && map.lanes().size() <= 0.6 * nodes.size()) {
-        add(log.candidates().getFirst(), ELBOW_ROOM);
-      }
+      add(log.candidates().getFirst(), ofPrimary(log.id()));
       if (log.candidates().size() > 1) {
         add(log.candidates().get(1), Weight.ofBackup(loads.ofLog(log.id())));
       }
@@ -65,6 +64,10 @@ final class Pressure {
     cpuScale = Math.max(leastShare, total.cores() / cores);
     memoryScale = Math.max(PLENTIFUL_MEMORY_SHARE, total.bytes() / bytes);
     connectionScale = Math.max(PLENTIFUL_CONNECTIONS, total.connections() / count);
+  }
+
+  Weight ofPrimary(int log) {
+    return Weight.ofPrimary(loads.ofLog(log)).plus(roomy ? ELBOW_ROOM : Weight.NOTHING);
   }
 
   void add(int node, Weight weight) {

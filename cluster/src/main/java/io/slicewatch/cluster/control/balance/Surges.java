@@ -30,10 +30,12 @@ public final class Surges {
 
   private record Surge(List<Long> cuts, double stepsPerSecond) {}
 
+  private final Demand demand;
   private final Map<Range, Surge> found = new LinkedHashMap<>();
 
   /** Finds the surges. That is cheap, unlike a {@link Plan}. */
   public Surges(ClusterMap map, Demand demand) {
+    this.demand = demand;
     if (map.shards().isEmpty()) {
       return;
     }
@@ -83,6 +85,7 @@ public final class Surges {
       return;
     }
     found.forEach((range, surge) -> {
+      demand.shifted();
       int pieces = surge.cuts.size() + 1;
       plan.scatter(range, surge.cuts, Demand.CORES_A_STEP_A_SECOND * surge.stepsPerSecond / pieces);
       plan.note(

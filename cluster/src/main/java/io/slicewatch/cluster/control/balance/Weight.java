@@ -13,9 +13,6 @@ record Weight(double cores, double bytes, double connections) {
 
   private static final double IDLE_CORES = 0.03;
 
-  /** What other threads and the kernel spend on sending an event to the twins of its shards. */
-  private static final double SENDING_CORES_AN_EVENT_A_SECOND = 1e-6;
-
   private static final double BACKUP_SHARE = 0.25;
 
   /** Sources may come to any lane at any moment, so room is kept for some. */
@@ -27,10 +24,7 @@ record Weight(double cores, double bytes, double connections) {
 
   static Weight ofPrimary(LaneLoad load) {
     int expected = load.lane() == LogChain.VERDICTS ? 0 : EXPECTED_CONNECTIONS;
-    return new Weight(
-        load.cpuCores() + SENDING_CORES_AN_EVENT_A_SECOND * load.eventsPerSecond() + IDLE_CORES,
-        0,
-        Math.max(expected, load.connections()));
+    return new Weight(load.cpuCores() + IDLE_CORES, 0, Math.max(expected, load.connections()));
   }
 
   static Weight ofBackup(LaneLoad load) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.engine.PositionRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -164,6 +166,27 @@ class BalancerTest {
   }
 
   @Test
+  void piecesThatAreCutAgainStayOffTheNodesOfTheDrowningCopiesAndOfTheLanes() {
+    Model model = new Model(1, 128, 128, 1);
+    model.run(30);
+    model.threadsSaturate = true;
+    model.lanesSample = true;
+    model.spread(ALL, 3, 1e6);
+    for (int step = 0; step < 2; step++) {
+      model.addHotAccount(0.5 + step, 1e5);
+      model.run(1);
+    }
+
+    List<Integer> taken = new ArrayList<>();
+    model.map.lanes().forEach(lane -> taken.add(lane.primary().node()));
+    model.map.shards().stream().filter(ShardCopy::leaving).forEach(copy -> taken.add(copy.node()));
+    assertThat(model.map.shards())
+        .filteredOn(copy -> !copy.live())
+        .hasSizeGreaterThan(16)
+        .noneMatch(copy -> taken.contains(copy.node()));
+  }
+
+  @Test
   void aSurgeOnOneSliceIsNotCutAgainAndAgain() {
     Model model = new Model(1, 16, 16, 1);
     model.lanesSample = true;
@@ -255,6 +278,7 @@ class BalancerTest {
 
   private static Loads lanesWith(int connections) {
     LaneLoad each = new LaneLoad(0, 0.1, 0, connections);
-    return new Loads(Map.of(), Map.of(0, each, 1, each, 2, each), Map.of(), Map.of(), 0, false);
+    return new Loads(
+        Map.of(), Map.of(0, each, 1, each, 2, each), Map.of(), Map.of(), 0, false, false);
   }
 }
