@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a whole trace out among ranges of positions, and then plays each range's part in the
@@ -36,9 +37,28 @@ public final class TraceSorter implements AutoCloseable {
   /** How much is added to an inbox between two looks at its frontier. */
   private static final int FEED_BYTES = 256 << 10;
 
-  private record Part(Pile pile, Inbox inbox, FileSpill spill) {}
+  private final class Part {
+    final FileSpill spill;
+    final Pile pile;
+
+    /** It keeps the arrays of its largest sort, so it is dropped once the part has been played. */
+    @Nullable Inbox inbox;
+
+    Part(FileSpill spill, AtomicLong pileBytes) {
+      this.spill = spill;
+      this.pile = new Pile(spill, pileBytes);
+    }
+
+    Inbox inbox() {
+      if (inbox == null) {
+        inbox = new Inbox(program, sources, spill);
+      }
+      return inbox;
+    }
+  }
 
   private final Program program;
+  private final Sources sources;
   private final List<PositionRange> ranges = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
   private final List<Input> inputs = new ArrayList<>();
@@ -49,14 +69,14 @@ public final class TraceSorter implements AutoCloseable {
   /** Cuts the positions into {@code count} equal ranges. */
   public TraceSorter(Program program, Sources sources, int count, Resources resources) {
     this.program = program;
+    this.sources = sources;
     long halfBytes = resources.sortBytes() / 2;
     this.inboxBytes = halfBytes / Math.min(count, resources.threads());
     this.flushBytes = Math.min((long) count * BATCH_BYTES, halfBytes / resources.threads());
     AtomicLong pileBytes = new AtomicLong(halfBytes);
     for (int i = 0; i < count; i++) {
-      FileSpill spill = new FileSpill(resources.tempDirectory());
       ranges.add(PositionRange.part(i, count));
-      parts.add(new Part(new Pile(spill, pileBytes), new Inbox(program, sources, spill), spill));
+      parts.add(new Part(new FileSpill(resources.tempDirectory()), pileBytes));
     }
   }
 
@@ -153,15 +173,15 @@ public final class TraceSorter implements AutoCloseable {
       feed(part);
       long frontierNs = Math.min(untilNs, part.pile.beforeNs());
       for (boolean more = true; more; ) {
-        more = part.inbox.advance(sink, _ -> frontierNs);
+        more = part.inbox().advance(sink, _ -> frontierNs);
         release(part, sink::cutNs);
         progress.accept(program.rules().isEmpty() ? frontierNs : sink.cutNs(0));
       }
-      if (part.inbox.isDamaged()) {
+      if (part.inbox().isDamaged()) {
         throw Pile.damaged();
       }
     } while (!part.pile.isEmpty());
-    part.inbox.clear();
+    part.inbox = null;
     part.spill.close();
   }
 
@@ -170,13 +190,13 @@ public final class TraceSorter implements AutoCloseable {
     long wanted = Math.min(inboxBytes, FEED_BYTES + 1024L * program.rules().size());
     for (long added = 0; added <= wanted && !part.pile.isEmpty(); ) {
       byte[] batch = part.pile.take();
-      part.inbox.addLocal(batch);
+      part.inbox().addLocal(batch);
       added += batch.length;
     }
   }
 
   private void release(Part part, IntToLongFunction cutNs) {
-    part.inbox.release(cutNs, inboxBytes);
+    part.inbox().release(cutNs, inboxBytes);
     collectSpilled();
   }
 

@@ -41,6 +41,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TraceCheck {
   private static final long BYTES_FOR_A_RANGE = 12 << 20;
+
+  /** Each engine prepares each rule, which should be a small part of its work. */
+  private static final long BYTES_FOR_A_RULE = 32 << 10;
+
   private static final int RANGES_FOR_A_PIPE = 16;
   private static final int MAX_RANGES = 64;
 
@@ -132,8 +136,8 @@ public final class TraceCheck {
     @Override
     public void start(Events sample, boolean isLarge) {
       long bytes = input.expectedBytes();
-      long wanted =
-          bytes == 0 ? RANGES_FOR_A_PIPE : Math.min(bytes / BYTES_FOR_A_RANGE, MAX_RANGES);
+      long rangeBytes = BYTES_FOR_A_RANGE + BYTES_FOR_A_RULE * program.rules().size();
+      long wanted = bytes == 0 ? RANGES_FOR_A_PIPE : Math.min(bytes / rangeBytes, MAX_RANGES);
       // Each range is one more copy of every broadcast. Let those add a quarter to the work at
       // most.
       long affordable = sample.size() / (4 * broadcasts(sample) + 1);
