@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.engine.Verdict;
@@ -18,6 +19,7 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -78,6 +80,24 @@ class SourceMovesTest {
         source.emit("tick", Map.of("counter", "c", "n", (long) ++ticks));
         world.runFor(Duration.ofMillis(5));
       }
+    }
+
+    /** What a lane reports once a source has emitted 2,000 ticks a second for a while. */
+    double loadOf(int lane, Application source) {
+      List<Double> reports = new ArrayList<>();
+      world
+          .network()
+          .addObserver((_, _, message) -> {
+            if (message instanceof LaneLoad load && load.lane() == lane) {
+              reports.add(load.cpuCores());
+            }
+          });
+      for (int ms = 0; ms < 5_000; ms += 5) {
+        IntStream.range(0, 10)
+            .forEach(_ -> source.emit("tick", Map.of("counter", "c", "n", (long) ++ticks)));
+        world.runFor(Duration.ofMillis(5));
+      }
+      return reports.getLast();
     }
 
     void shed(int lane, double share) {
@@ -204,18 +224,12 @@ class SourceMovesTest {
     Application busy = rig.connect("busy");
     int lane = rig.laneOfOnlySource();
     IntStream.range(0, 40).forEach(i -> rig.connect("idle-" + i));
-    for (int ms = 0; ms < 4_000; ms += 5) {
-      IntStream.range(0, 10)
-          .forEach(_ -> busy.emit("tick", Map.of("counter", "c", "n", (long) ++rig.ticks)));
-      rig.world.runFor(Duration.ofMillis(5));
-    }
-    int idle = rig.status(lane).openSources() - 1;
+    double before = rig.loadOf(lane, busy);
 
     rig.shed(lane, 0.25);
-    rig.count(busy, 1_000);
 
+    assertThat(rig.loadOf(lane, busy) / before).isBetween(0.72, 0.8);
     assertThat(rig.status(lane).sources()).anyMatch(source -> source.name().equals("busy"));
-    assertThat(rig.status(lane).openSources() - 1).isBetween(idle / 4, 3 * idle / 4);
     rig.world.shutDown();
   }
 }

@@ -16,7 +16,9 @@ import java.util.function.ObjIntConsumer;
  * lane shares its thread, so costs are estimated from the events and frames that it has handled.
  */
 final class Shedder {
-  private static final long EVENT_COST_NS = 300;
+  /** With routing, and sending to the twins. */
+  private static final long EVENT_COST_NS = 1_000;
+
   private static final long FRAME_COST_NS = 8_000;
   private static final long NS_BETWEEN_MOVES = 2_500_000;
   private static final int MOST_MOVES_AT_ONCE = 40;
