@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
@@ -12,11 +13,14 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import io.netty.handler.ssl.SslHandler;
+import io.slicewatch.server.security.Token;
 import java.io.IOException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An emitter's plain connection, which the loop's epoll calls directly.
+ * An emitter's connection, which the loop's epoll calls directly.
  *
  * <p>With thousands of connections that each speak a few times a second, every object on a frame's
  * path is a cache miss, and a channel with its pipeline is over a dozen objects. So the channel is
@@ -32,30 +36,44 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
 
   private final Channel channel;
   private final Socket socket;
+  private final @Nullable TlsRecords tls;
   private @Nullable IoRegistration registration;
   private @Nullable ByteBuf unwritten;
   private boolean closeWhenWritten;
   private boolean aborted;
 
-  private DirectEmitter(EpollSocketChannel channel, Listening listening) {
-    super(listening, null);
+  private DirectEmitter(
+      EpollSocketChannel channel,
+      Listening listening,
+      @Nullable Token token,
+      @Nullable TlsRecords tls) {
+    super(listening, token);
     this.channel = channel;
     this.socket = new Socket(channel.fd().intValue());
+    this.tls = tls;
   }
 
-  /** Takes a channel that is not reading away from its loop, with the bytes read from it so far. */
-  static void takeOver(EpollSocketChannel channel, Listening listening, ByteBuf received) {
+  /**
+   * Takes a channel that is not reading away from its loop.
+   *
+   * @param received where its pipeline puts what it reads
+   */
+  static void takeOver(
+      EpollSocketChannel channel, Listening listening, @Nullable Token token, ByteBuf received) {
     Sockets.when(
         channel.deregister(),
         _ -> {
           if (channel.isOpen()) {
-            DirectEmitter emitter = new DirectEmitter(channel, listening);
-            listening.loop.execute(() -> emitter.start(received));
+            ByteBuf plain = Unpooled.copiedBuffer(received.readSlice(received.readableBytes()));
+            SslHandler handler = channel.pipeline().get(SslHandler.class);
+            TlsRecords tls = handler == null ? null : TlsRecords.takeOver(channel, handler);
+            DirectEmitter emitter = new DirectEmitter(channel, listening, token, tls);
+            listening.loop.execute(() -> emitter.start(plain, received));
           }
         });
   }
 
-  private void start(ByteBuf received) {
+  private void start(ByteBuf plain, ByteBuf unread) {
     // On the loop's own thread, registering finishes at once.
     registration = loop.register(this).getNow();
     if (registration == null) {
@@ -64,7 +82,24 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
     }
     await(READING);
     open();
-    read(received);
+    read(plain);
+    try {
+      take(unread);
+    } catch (SSLException broken) {
+      abort();
+    }
+  }
+
+  private void take(ByteBuf arrived) throws SSLException {
+    if (tls == null) {
+      read(arrived);
+      return;
+    }
+    for (boolean more = arrived.isReadable(); more && !aborted; ) {
+      ByteBuf plain = loop.decryptedBuffer();
+      more = tls.decrypt(arrived, plain);
+      read(plain);
+    }
   }
 
   @Override
@@ -85,7 +120,7 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
           abort();
           return;
         }
-        read(in.setIndex(0, count));
+        take(in.setIndex(0, count));
         if (count < in.capacity()) {
           return;
         }
@@ -101,8 +136,12 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
   }
 
   /** Sends what the loop's buffer holds for this connection, and keeps what does not fit. */
-  void flush(ByteBuf out) {
+  void flush(ByteBuf plain) {
+    ByteBuf out = plain;
     try {
+      if (tls != null && !aborted) {
+        out = tls.encrypt(plain, loop.encryptedBuffer());
+      }
       if (unwritten == null && !aborted) {
         send(out);
       }
@@ -144,6 +183,9 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
     Sockets.abort(channel);
     loop.execute(() -> {
       dropUnwritten();
+      if (tls != null) {
+        tls.release();
+      }
       ended();
     });
   }

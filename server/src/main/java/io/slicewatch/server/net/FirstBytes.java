@@ -185,10 +185,11 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     seats.reserve(channel);
     if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (tls == null && channel instanceof EpollSocketChannel epoll) {
+    } else if ((tls == null || TlsRecords.canTakeOver(tls))
+        && channel instanceof EpollSocketChannel epoll) {
       decide();
       channel.config().setAutoRead(false);
-      DirectEmitter.takeOver(epoll, listening, received);
+      DirectEmitter.takeOver(epoll, listening, token, received);
     } else {
       Token checked = token;
       handOver(

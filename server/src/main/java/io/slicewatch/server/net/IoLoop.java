@@ -44,6 +44,8 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   private byte @Nullable [] scratch;
   private @Nullable ByteBuf readBuffer;
   private @Nullable ByteBuf writeBuffer;
+  private @Nullable ByteBuf decryptedBuffer;
+  private @Nullable ByteBuf encryptedBuffer;
   private @Nullable DirectEmitter writer;
   private long windowStartNs = System.nanoTime();
   private long lastVisitNs;
@@ -63,7 +65,9 @@ public final class IoLoop extends SingleThreadIoEventLoop {
         RejectedExecutionHandlers.reject(),
         MAX_TASKS_BETWEEN_READS_MS);
     terminationFuture()
-        .addListener(_ -> Stream.of(readBuffer, writeBuffer).forEach(ReferenceCountUtil::release));
+        .addListener(_ ->
+            Stream.of(readBuffer, writeBuffer, decryptedBuffer, encryptedBuffer)
+                .forEach(ReferenceCountUtil::release));
   }
 
   public static IoLoop of(Channel channel) {
@@ -129,6 +133,20 @@ public final class IoLoop extends SingleThreadIoEventLoop {
       writer = connection;
     }
     return writeBuffer;
+  }
+
+  ByteBuf decryptedBuffer() {
+    if (decryptedBuffer == null) {
+      decryptedBuffer = ByteBufAllocator.DEFAULT.directBuffer(READ_BYTES, READ_BYTES);
+    }
+    return decryptedBuffer;
+  }
+
+  ByteBuf encryptedBuffer() {
+    if (encryptedBuffer == null) {
+      encryptedBuffer = ByteBufAllocator.DEFAULT.directBuffer(READ_BYTES);
+    }
+    return encryptedBuffer;
   }
 
   void flushWriteBuffer() {

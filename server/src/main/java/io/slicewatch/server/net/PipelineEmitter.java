@@ -9,7 +9,10 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.slicewatch.server.security.Token;
 import org.jspecify.annotations.Nullable;
 
-/** An emitter's connection through Netty's pipeline: with TLS, or where there is no epoll. */
+/**
+ * An emitter's connection through Netty's pipeline: where there is no epoll, or TLS without
+ * BoringSSL.
+ */
 final class PipelineEmitter extends EmitterConnection {
   private static final WriteBufferWaterMark UNCOUNTED_BYTES = new WriteBufferWaterMark(1, 16 << 10);
 

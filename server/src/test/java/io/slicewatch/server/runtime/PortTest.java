@@ -5,11 +5,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Route;
+import io.slicewatch.server.security.ClusterKey;
+import io.slicewatch.server.security.Guard;
+import io.slicewatch.server.security.Role;
 import io.slicewatch.wire.Protocol;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -60,10 +67,43 @@ class PortTest {
 
   @Test
   void framesSurviveAnyCuttingOfTheStream() throws IOException {
+    try (Socket socket = node.connect()) {
+      assertEchoesInPieces(socket, new byte[0]);
+    }
+  }
+
+  @Test
+  void soDoTheyInsideTls(@TempDir Path folder) throws Exception {
+    ClusterKey key = ClusterKey.generate(List.of());
+    byte[] token = key.sign(ClusterKey.newToken(Role.EMIT)).getBytes(UTF_8);
+    JdkSslContext client =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(new ByteArrayInputStream(key.certificateFile().getBytes(UTF_8)))
+                .build();
+
+    try (TestNode secured = new TestNode(folder, 1, 0, 0, new Guard(key), List.of());
+        Socket socket =
+            client
+                .context()
+                .getSocketFactory()
+                .createSocket(secured.connect(), "localhost", 0, true)) {
+      secured.spawnEcho(Address.log(0, LANE), context -> context.listen(LANE, echoing("lane")));
+      assertEchoesInPieces(socket, frame(token));
+      socket.shutdownOutput();
+
+      assertThat(closed.poll(60, SECONDS)).isEqualTo("lane");
+      assertThat(secured.failures).isEmpty();
+    }
+  }
+
+  private static void assertEchoesInPieces(Socket socket, byte[] token) throws IOException {
     Random random = new Random(1);
     List<byte[]> payloads = new ArrayList<>();
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
     stream.write(Protocol.preamble(LANE));
+    stream.write(token);
     for (int i = 0; i < 200; i++) {
       payloads.add(
           new byte
@@ -72,16 +112,14 @@ class PortTest {
       stream.write(frame(payloads.getLast()));
     }
 
-    try (Socket socket = node.connect()) {
-      byte[] bytes = stream.toByteArray();
-      for (int at = 0, piece; at < bytes.length; at += piece) {
-        piece =
-            Math.min(bytes.length - at, 1 + random.nextInt(at < 100 ? 3 : 1 << random.nextInt(14)));
-        socket.getOutputStream().write(bytes, at, piece);
-      }
-      for (byte[] payload : payloads) {
-        assertThat(readFrame(socket)).isEqualTo(payload);
-      }
+    byte[] bytes = stream.toByteArray();
+    for (int at = 0, piece; at < bytes.length; at += piece) {
+      piece =
+          Math.min(bytes.length - at, 1 + random.nextInt(at < 100 ? 3 : 1 << random.nextInt(14)));
+      socket.getOutputStream().write(bytes, at, piece);
+    }
+    for (byte[] payload : payloads) {
+      assertThat(readFrame(socket)).isEqualTo(payload);
     }
   }
 
