@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a copy checkpoints, writes each checkpoint in the background, and reports it.
  *
- * <p>A copy waits until the lanes have grown by its own size times the number of ranges. Whatever
- * the shards' sizes, all checkpoints together then write about as much as the log does, and the log
- * stays about as large as the state. Twins start in alternate seconds, and a checkpoint takes a few
- * milliseconds of the copy's time between syncs, so it delays no alert.
+ * <p>A copy waits until the lanes have grown by twice its own size times the number of ranges, or
+ * for two minutes. Whatever the shards' sizes, checkpoints of a small state then write about half
+ * as much as the log does, and the log stays within twice the state. Twins start in alternate
+ * seconds, and a checkpoint takes a few milliseconds of the copy's time between syncs, so it delays
+ * no alert.
  */
 final class Checkpoints {
   private static final int BYTES_PER_SYNC = 4 << 20;
@@ -23,6 +24,7 @@ final class Checkpoints {
 
   private static final long LOW_DISK_PERIOD_NS = 15 * SECOND_NS;
   private static final long IDLE_PERIOD_NS = 900 * SECOND_NS;
+  private static final int LOG_RATIO = 2;
   private static final int IDLE_RATIO = 16;
 
   /** A checkpoint this small is not worth putting off, however idle the lanes are. */
@@ -87,7 +89,7 @@ final class Checkpoints {
             * home.map().shards().size()
             / 2;
     boolean due =
-        (ageNs >= MIN_PERIOD_NS && grownBytes >= stateBytes)
+        (ageNs >= MIN_PERIOD_NS && grownBytes >= LOG_RATIO * stateBytes)
             || (ageNs >= BUSY_PERIOD_NS
                 && (sizeBytes <= CHEAP_BYTES || grownBytes * IDLE_RATIO >= stateBytes))
             || ageNs >= IDLE_PERIOD_NS

@@ -34,13 +34,12 @@ final class History {
    * is longer than a limit is abandoned, and then this returns false.
    */
   boolean gather(Lists lists, Binding binding, long afterNs, int limit) {
-    int hash = threads.hash(binding, lists.mask());
     int firstCell = trail.firstCell();
-    int head = lists.heads().get(hash);
+    int head = lists.heads().get(threads.hash(binding, lists.mask()));
     int left = limit;
     for (int cell = head; cell >= firstCell; cell = trail.previous(cell)) {
       if (left-- == 0) {
-        lists.heads().put(hash, Heads.ABANDONED, firstCell);
+        threads.abandon(lists, binding);
         return false;
       }
       long body = trail.body(cell);

@@ -30,6 +30,9 @@ final class Lookout {
   /** So is an event that matches more instances than this. */
   private static final int MAX_MATCHES = 4096;
 
+  /** Looking at this many matches is part of an event's usual cost. */
+  private static final int FREE_MATCHES = 2;
+
   /** What the lookouts of one expedition share. */
   record Camp(Engine engine, Threads threads, History history, VerdictSink sink) {}
 
@@ -51,6 +54,7 @@ final class Lookout {
   /** For each delay after which a timer may fail, how far the trail has been looked through. */
   private final Map<Long, Integer> cursorByDelay = new TreeMap<>();
 
+  private final Allowance allowance = new Allowance();
   private final Suspects upcoming = new Suspects();
   private Suspects uncertain = new Suspects();
   private Map<String, Long> overdue = Map.of();
@@ -154,7 +158,8 @@ final class Lookout {
   }
 
   private void look(Binding binding, Route route, EventBlock block, int event) {
-    if (gather(binding)
+    if (!upcoming.isFull()
+        && gather(binding)
         && replay.fails(
             binding, camp.history.endingWith(block, event), route, block.timeNs(event))) {
       upcoming.add(Suspects.of(binding, route, block, event));
@@ -163,6 +168,7 @@ final class Lookout {
 
   /** Rehearses the suspects up to a time, up to which the known events have been looked at. */
   void reach(long timeNs) {
+    allowance.reach(timeNs);
     if (horizonNs < timeNs) {
       lookAtTimers(timeNs + prospects.foresightNs());
     }
@@ -233,7 +239,8 @@ final class Lookout {
     Set<Binding> matches = new HashSet<>(route.isLevel() ? Set.of(binding) : Set.of());
     Lists creators = creatorsByMask.get(binding.mask());
     camp.history.clear();
-    if (creators != null && !camp.history.gather(creators, binding, cutNs(), MAX_MATCHES)) {
+    if (allowance.isSpent()
+        || (creators != null && !camp.history.gather(creators, binding, cutNs(), MAX_MATCHES))) {
       return Set.of();
     }
     EventBlock creating = camp.history.until(Long.MAX_VALUE);
@@ -251,8 +258,14 @@ final class Lookout {
         row -> {
           if (matches.size() <= MAX_MATCHES) {
             matches.add(row.binding());
+          } else {
+            allowance.spend(1);
           }
         });
+    allowance.spend(Math.max(0, matches.size() - FREE_MATCHES));
+    if (creators != null && matches.size() > MAX_MATCHES) {
+      camp.threads.abandon(creators, binding);
+    }
     return matches.size() <= MAX_MATCHES ? matches : Set.of();
   }
 
@@ -273,9 +286,10 @@ final class Lookout {
     Binding binding = suspect.binding();
     long timeNs = suspect.timeNs();
     Route route = suspect.route();
-    if (!isAhead(timeNs) || !reports(binding, route) || !gather(binding)) {
+    if (allowance.isSpent() || !isAhead(timeNs) || !reports(binding, route) || !gather(binding)) {
       return;
     }
+    allowance.spend(Allowance.REHEARSAL);
     EventBlock event = suspect.event();
     EventBlock history =
         event == null ? camp.history.until(timeNs) : camp.history.endingWith(event, 0);

@@ -151,6 +151,11 @@ final class Threads implements AutoCloseable {
     }
   }
 
+  /** Gives up a binding's list, as not worth reading or adding to. */
+  void abandon(Lists lists, Binding binding) {
+    lists.heads.put(hash(binding, lists.mask), Heads.ABANDONED, trail.firstCell());
+  }
+
   /** The hash of the list for a binding's keys in a mask. */
   int hash(Binding binding, int mask) {
     byte[] keys = binding.keys();

@@ -238,6 +238,25 @@ class ScoutTest {
     }
   }
 
+  @Test
+  void aStormIsLeftToTheEngineAndTheScoutGoesOnAfterIt() {
+    try (StalledShard shard = stalledBy("hold")) {
+      int before = shard.early.size();
+      Tallyfin storm = new Tallyfin(100);
+      for (int i = 0; i < 30_000; i++) {
+        storm.hold(41, "shut", "h" + i);
+      }
+      shard.deliver(storm.hold(43, "shut", "last").inputs());
+      shard.turn(at(41), Map.of("hold", at(20)), AT_ONCE);
+      shard.turn(at(43), Map.of("hold", at(20)), AT_ONCE);
+
+      assertThat(shard.early.size() - before).isBetween(5_000, 15_000);
+      assertThat(shard.early.getLast().timeNs()).isEqualTo(at(43));
+      shard.turn(at(43), Map.of(), AT_ONCE);
+      assertThat(shard.exact).filteredOn(verdict -> verdict.timeNs() == at(41)).hasSize(30_000);
+    }
+  }
+
   /** Returns a shard at 40 s, whose sources of some types have been silent since 20 s. */
   private static StalledShard stalledBy(String... types) {
     Tallyfin trace = new Tallyfin(0);
