@@ -44,26 +44,29 @@ public final class Buckets {
         | zeroBytes(Memory.getLong(other(home, hash)) ^ tags) >>> 6;
   }
 
-  /** Returns the value of the first candidate if it has this hash, and otherwise 0. */
-  public static int value(long home, int hash, long candidates) {
+  /** Returns the slot of the first candidate: the address of its tag. With none, any slot. */
+  public static long slot(long home, int hash, long candidates) {
     int bit = Long.numberOfTrailingZeros(candidates);
-    long entry = Memory.getLong(entryWord(bucketOf(home, hash, bit), bit >>> 3)) >>> 8;
-    return (int) (entry >>> 32) == hash >>> 8 ? (int) entry : 0;
+    return (home ^ (distance(hash) & -(bit & 1))) + ((bit >>> 3) & 7);
+  }
+
+  /** Returns the value in a slot if it has this hash, and otherwise 0, without a branch. */
+  public static int value(long slot, int hash) {
+    long entry = Memory.getLong(entryWord(slot));
+    long mismatch = ((entry >>> 40) ^ (hash >>> 8)) | ((Memory.getByte(slot) & 0xFF) ^ tag(hash));
+    return (int) ((entry >>> 8) & ((mismatch - 1) >> 63));
   }
 
   /**
-   * Returns the value of some entry with this hash, or 0. Whether there is one cannot be predicted,
-   * so this branches only where several tags match.
+   * Returns a slot with this hash, or if there is none any other. Whether there is one cannot be
+   * predicted, so this branches only where several tags match.
    */
-  public static int anyValue(long home, int hash) {
+  public static long anySlot(long home, int hash) {
     long bits = candidates(home, hash);
-    while ((bits & (bits - 1)) != 0 && value(home, hash, bits) == 0) {
+    while ((bits & (bits - 1)) != 0 && value(slot(home, hash, bits), hash) == 0) {
       bits &= bits - 1;
     }
-    int bit = Long.numberOfTrailingZeros(bits);
-    long entry = Memory.getLong(entryWord(bucketOf(home, hash, bit), (bit >>> 3) & 7)) >>> 8;
-    int mismatch = ((int) (entry >>> 32) ^ (hash >>> 8)) | (bit >>> 6);
-    return (int) entry & ((mismatch - 1) >> 31);
+    return slot(home, hash, bits);
   }
 
   /** Adds an entry. If the block is too full, returns some {@link #pair} that was left out. */
@@ -71,15 +74,12 @@ public final class Buckets {
     return addIfRoom(home, hash, value) ? NOTHING : kick(home, hash, value);
   }
 
-  static void replace(long home, int hash, int value, int newValue) {
-    int bit = locate(home, hash, value);
-    Memory.putInt(entryWord(bucketOf(home, hash, bit), bit >>> 3) + 1, newValue);
+  static void replace(long slot, int newValue) {
+    Memory.putInt(entryWord(slot) + 1, newValue);
   }
 
-  static void remove(long home, int hash, int value) {
-    int bit = locate(home, hash, value);
-    long bucket = bucketOf(home, hash, bit);
-    Memory.putLong(bucket, Memory.getLong(bucket) & ~(0xFFL << (bit & ~7)));
+  static void remove(long slot) {
+    Memory.putByte(slot, (byte) 0);
   }
 
   /** Lists the {@link #pair}s of a block, and returns how many there are. */
@@ -87,7 +87,7 @@ public final class Buckets {
     int count = 0;
     for (long bucket = block; bucket < block + Slabs.BLOCK_BYTES; bucket += BUCKET_BYTES) {
       for (int slot = 0; slot < Long.BYTES; slot++) {
-        pairs[count] = pairIn(bucket, slot);
+        pairs[count] = pairIn(bucket + slot);
         count += ((int) ((pairs[count] >>> 32) & 0xFF) + 0xFF) >>> 8;
       }
     }
@@ -108,7 +108,7 @@ public final class Buckets {
       return false;
     }
     long bucket = home ^ (distance(hash) & otherIsEmptier);
-    put(bucket, Long.numberOfTrailingZeros(free) >>> 3, hash, value);
+    put(bucket + (Long.numberOfTrailingZeros(free) >>> 3), hash, value);
     return true;
   }
 
@@ -117,9 +117,9 @@ public final class Buckets {
     long bucket = home;
     long homeless = pair(hash, value);
     for (int kicks = 1; kicks <= MAX_KICKS; kicks++) {
-      int slot = (int) (((homeless + kicks) * 0x9E37_79B9_7F4A_7C15L) >>> 61);
-      long evicted = pairIn(bucket, slot);
-      put(bucket, slot, (int) (homeless >>> 32), (int) homeless);
+      long slot = bucket + (((homeless + kicks) * 0x9E37_79B9_7F4A_7C15L) >>> 61);
+      long evicted = pairIn(slot);
+      put(slot, (int) (homeless >>> 32), (int) homeless);
       homeless = evicted;
       bucket = other(bucket, (int) (homeless >>> 32));
       if (addIfRoom(bucket, (int) (homeless >>> 32), (int) homeless)) {
@@ -129,39 +129,32 @@ public final class Buckets {
     return homeless;
   }
 
-  private static int locate(long home, int hash, int value) {
+  /** Returns the slot of a value that is present. */
+  static long locate(long home, int hash, int value) {
     for (long bits = candidates(home, hash); bits != 0; bits &= bits - 1) {
-      if (value(home, hash, bits) == value) {
-        return Long.numberOfTrailingZeros(bits);
+      long slot = slot(home, hash, bits);
+      if (value(slot, hash) == value) {
+        return slot;
       }
     }
     throw new IllegalStateException("a row is missing from its index");
   }
 
-  private static long pairIn(long bucket, int slot) {
-    int tag = (int) (Memory.getLong(bucket) >>> (slot * 8)) & 0xFF;
-    long entry = Memory.getLong(entryWord(bucket, slot)) >>> 8;
-    return pair((int) (entry >>> 32) << 8 | tag, (int) entry);
+  private static long pairIn(long slot) {
+    long entry = Memory.getLong(entryWord(slot)) >>> 8;
+    return pair((int) (entry >>> 32) << 8 | (Memory.getByte(slot) & 0xFF), (int) entry);
   }
 
-  private static void put(long bucket, int slot, int hash, int value) {
-    long tags = (Memory.getLong(bucket) & ~(0xFFL << (slot * 8))) | tag(hash) << (slot * 8);
-    setEntry(bucket, slot, hash, value);
-    Memory.putLong(bucket, tags);
-  }
-
-  private static void setEntry(long bucket, int slot, int hash, int value) {
-    long word = entryWord(bucket, slot);
-    Memory.putLong(word, pair(hash >>> 8, value) << 8 | (Memory.getLong(word) & 0xFF));
+  private static void put(long slot, int hash, int value) {
+    long word = entryWord(slot);
+    Memory.putInt(word + Integer.BYTES, hash);
+    Memory.putInt(word + 1, value);
+    Memory.putByte(slot, (byte) tag(hash));
   }
 
   /** An entry is the top seven bytes of a little-endian word that starts in the one before. */
-  private static long entryWord(long bucket, int slot) {
-    return bucket + Long.BYTES - 1 + (long) slot * ENTRY_BYTES;
-  }
-
-  private static long bucketOf(long home, int hash, int candidateBit) {
-    return home ^ (distance(hash) & -(candidateBit & 1));
+  private static long entryWord(long slot) {
+    return slot + Long.BYTES - 1 + (slot & 7) * (ENTRY_BYTES - 1);
   }
 
   /** The lowest bit is left out, because a tag of 0 is stored as 1. */

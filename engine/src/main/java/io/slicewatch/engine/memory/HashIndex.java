@@ -47,6 +47,9 @@ public final class HashIndex {
   private long maxQuietSize;
   private int settled;
 
+  /** Whether a block has been freed or moved since the last {@link #homeForHint}. */
+  private boolean hintsAreStale;
+
   public HashIndex(Slabs slabs) {
     this.slabs = slabs;
   }
@@ -62,11 +65,15 @@ public final class HashIndex {
     return at < drained ? rebuiltHome(hash) : Buckets.home(addresses[at], hash);
   }
 
+  /** Does the same for a look-up whose slot will be given back as a hint. */
+  public long homeForHint(int hash) {
+    hintsAreStale = false;
+    return home(hash);
+  }
+
   public void add(int hash, int value) {
     if (blocks.length == 0) {
-      startRebuild(1);
-      startBlocks(0);
-      finishRebuild();
+      start();
     }
     long leftOut = Buckets.add(home(hash), hash, value);
     if (leftOut != Buckets.NOTHING) {
@@ -77,14 +84,14 @@ public final class HashIndex {
     }
   }
 
-  /** Changes a value that is present. */
-  public void replace(int hash, int value, int newValue) {
-    Buckets.replace(home(hash), hash, value, newValue);
+  /** Changes a value that is present. The hint is its {@linkplain #homeForHint slot}, or 0. */
+  public void replace(int hash, int value, int newValue, long hint) {
+    Buckets.replace(slot(hash, value, hint), newValue);
   }
 
   /** Removes a value that is present. */
-  public void remove(int hash, int value) {
-    Buckets.remove(home(hash), hash, value);
+  public void remove(int hash, int value, long hint) {
+    Buckets.remove(slot(hash, value, hint));
     if (--size < minQuietSize) {
       resizeSomewhat();
     }
@@ -102,6 +109,7 @@ public final class HashIndex {
       }
       settled = settled + 1 < blocks.length ? settled + 1 : 0;
       if (settled >= drained) {
+        hintsAreStale = true;
         blocks[settled] = slabs.settle(blocks[settled]);
         addresses[settled] = slabs.address(blocks[settled]);
       }
@@ -109,6 +117,7 @@ public final class HashIndex {
   }
 
   public void clear() {
+    hintsAreStale = true;
     for (; drained < blocks.length; drained++) {
       slabs.free(blocks[drained]);
     }
@@ -119,6 +128,18 @@ public final class HashIndex {
     rebuiltAddresses = NO_ADDRESSES;
     finishRebuild();
     size = 0;
+  }
+
+  private long slot(int hash, int value, long hint) {
+    return hint != 0 && !hintsAreStale && Buckets.value(hint, hash) == value
+        ? hint
+        : Buckets.locate(home(hash), hash, value);
+  }
+
+  private void start() {
+    startRebuild(1);
+    startBlocks(0);
+    finishRebuild();
   }
 
   private void resizeSomewhat() {
@@ -158,6 +179,7 @@ public final class HashIndex {
         throw collisions();
       }
     }
+    hintsAreStale = true;
     slabs.free(blocks[drained++]);
     if (drained == blocks.length) {
       finishRebuild();

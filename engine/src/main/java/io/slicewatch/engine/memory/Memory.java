@@ -24,6 +24,9 @@ public final class Memory {
   /** Up to this size a loop over words beats a call to the bulk copy. */
   private static final int SHORT_COPY_BYTES = 128;
 
+  /** Up to this size, three words that may overlap cover a value with no loop. */
+  private static final int THREE_WORDS = 3 * Long.BYTES;
+
   /** No address has more bits. Saying so lets the compiler drop the segment's bounds check. */
   private static final long ADDRESS = (1L << 48) - 1;
 
@@ -31,6 +34,10 @@ public final class Memory {
 
   public static byte getByte(long address) {
     return ALL.get(JAVA_BYTE, address & ADDRESS);
+  }
+
+  public static void putByte(long address, byte value) {
+    ALL.set(JAVA_BYTE, address & ADDRESS, value);
   }
 
   public static int getInt(long address) {
@@ -82,28 +89,24 @@ public final class Memory {
   /** Copies from an array into memory. */
   public static void write(long address, byte[] bytes, int offset, int length) {
     int last = length - Long.BYTES;
-    if (last < 0 || length > SHORT_COPY_BYTES) {
+    if (last < 0 || length > THREE_WORDS) {
       writeAnyLength(address, bytes, offset, length);
       return;
     }
-    for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
-      putLong(address + at, word(bytes, offset + at));
-    }
+    putLong(address, word(bytes, offset));
+    putLong(address + (last >>> 1), word(bytes, offset + (last >>> 1)));
     putLong(address + last, word(bytes, offset + last));
   }
 
   /** Compares from the front, and reads at most seven bytes past the first that differs. */
   public static boolean matches(long address, byte[] bytes, int offset, int length) {
     int last = length - Long.BYTES;
-    if (last < 0) {
-      return matchesShort(address, bytes, offset, length);
+    if (last < 0 || length > THREE_WORDS) {
+      return matchesAnyLength(address, bytes, offset, length);
     }
-    for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
-      if (getLong(address + at) != word(bytes, offset + at)) {
-        return false;
-      }
-    }
-    return getLong(address + last) == word(bytes, offset + last);
+    return getLong(address) == word(bytes, offset)
+        && getLong(address + (last >>> 1)) == word(bytes, offset + (last >>> 1))
+        && getLong(address + last) == word(bytes, offset + last);
   }
 
   private static void readAnyLength(long address, byte[] bytes, int offset, int length) {
@@ -117,16 +120,31 @@ public final class Memory {
   }
 
   private static void writeAnyLength(long address, byte[] bytes, int offset, int length) {
-    if (length >= Long.BYTES) {
+    int last = length - Long.BYTES;
+    if (length > SHORT_COPY_BYTES) {
       MemorySegment.copy(bytes, offset, ALL, JAVA_BYTE, address, length);
-      return;
-    }
-    for (int i = 0; i < length; i++) {
-      ALL.set(JAVA_BYTE, address + i, bytes[offset + i]);
+    } else if (last >= 0) {
+      for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
+        putLong(address + at, word(bytes, offset + at));
+      }
+      putLong(address + last, word(bytes, offset + last));
+    } else {
+      for (int i = 0; i < length; i++) {
+        putByte(address + i, bytes[offset + i]);
+      }
     }
   }
 
-  private static boolean matchesShort(long address, byte[] bytes, int offset, int length) {
+  private static boolean matchesAnyLength(long address, byte[] bytes, int offset, int length) {
+    int last = length - Long.BYTES;
+    if (last >= 0) {
+      for (int at = 0; at != ((last + 7) & -Long.BYTES); at += Long.BYTES) {
+        if (getLong(address + at) != word(bytes, offset + at)) {
+          return false;
+        }
+      }
+      return getLong(address + last) == word(bytes, offset + last);
+    }
     if (offset <= bytes.length - Long.BYTES) {
       return ((getLong(address) ^ word(bytes, offset)) & ~(-1L << (length * Byte.SIZE))) == 0;
     }

@@ -36,13 +36,12 @@ final class BoundKeys {
   int hash;
 
   /** Looks at the keys that an event binds. */
-  void view(DecodedEvents events, int record, Plan plan) {
+  void view(DecodedEvents events, long match, int mask) {
     view(events.bytes, events.cells);
-    cell = record + plan.bindingCell;
-    long span = events.cells[cell];
-    wholeMask = plan.mask;
-    offset = events.offset(record) + (int) (span >>> Integer.SIZE);
-    length = (int) span;
+    cell = Matches.cell(match);
+    wholeMask = mask;
+    offset = events.offset(Matches.record(match), cell);
+    length = events.length(cell);
     hash = (int) events.cells[cell + HASH];
   }
 

@@ -12,7 +12,7 @@ import java.util.Arrays;
  *
  * <pre>
  * record = time; flags above source; index in the block above offset of the bytes;
- *          for each field: what {@link EventType#decode} gives, and its hash if it is a bound key;
+ *          for each field: the cells that {@link EventType#decode} gives;
  *          for each binding of several keys: the cells that {@link BoundKeys} views
  * </pre>
  */
@@ -51,16 +51,16 @@ final class DecodedEvents {
     into[record + PLACE] = (long) event << Integer.SIZE | start;
     into[record + ORIGIN] = (long) flags << Integer.SIZE | block.source(event);
     into[record] = block.timeNs(event);
-    append(from, offset, plan.type.decode(from, offset, flags != 0, into, record + FIELDS));
-    for (int keyCell : plan.keyCells) {
-      long span = into[record + keyCell];
-      into[record + keyCell + BoundKeys.HASH] =
-          program.hashKey(from, offset + (int) (span >>> Integer.SIZE), (int) span);
-    }
-    for (TypePlan.Joined joined = plan.joined; joined != null; joined = joined.next) {
-      join(joined, record, start);
-    }
+    append(
+        from, offset, plan.type.decode(from, offset, flags != 0, program, into, record + FIELDS));
     return record;
+  }
+
+  /** Fills in the bindings of several keys, in the record that was added last. */
+  void join(TypePlan plan, int record) {
+    for (TypePlan.Joined joined = plan.joined; joined != null; joined = joined.next) {
+      join(joined, record, offset(record));
+    }
   }
 
   /** Fills in a binding of several keys, and copies them if they do not follow one another. */
@@ -115,6 +115,16 @@ final class DecodedEvents {
   /** Returns where the event starts in {@link #bytes}. */
   int offset(int record) {
     return (int) cells[record + PLACE];
+  }
+
+  /** Returns where the keys of a record's binding start in {@link #bytes}. */
+  int offset(int record, int bindingCell) {
+    return offset(record) + (int) (cells[bindingCell] >>> Integer.SIZE);
+  }
+
+  /** Returns the length of those keys. */
+  int length(int bindingCell) {
+    return (int) cells[bindingCell];
   }
 
   /** Returns the hash of a key or a binding. */

@@ -1,7 +1,6 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.rules.program.Route;
 import java.util.BitSet;
 
 /**
@@ -13,15 +12,17 @@ final class EventLoop {
   private final DecodedEvents events;
   private final Prefetch prefetch;
   private final Watchers watchers;
+  private final PlainSteps plain;
   private final Stepper stepper;
   private final Timers timers;
 
   EventLoop(RowEngine engine, RowStore store, Watchers watchers, Stepper stepper, Timers timers) {
     this.engine = engine;
     this.prefetch = store.prefetch;
-    this.matched = new MatchedBlock(engine, engine.range(), prefetch);
+    this.matched = new MatchedBlock(engine, engine.range());
     this.events = matched.events;
     this.watchers = watchers;
+    this.plain = new PlainSteps(store, matched);
     this.stepper = stepper;
     this.timers = timers;
   }
@@ -31,11 +32,12 @@ final class EventLoop {
     for (int event = 0; event < block.size(); ) {
       long firstNs = block.timeNs(event);
       event = matched.fill(block, event, rules);
-      for (int match = 0; match < matched.matches(); ) {
-        int end = matched.prefetch(match);
-        applyMatches(block, match, end, firstNs);
-        engine.afterSteps(end - match);
-        match = end;
+      for (int from = 0; from < matched.size; from += Prefetch.STEPS) {
+        int steps = fetch(from);
+        for (int step = 0; step < steps; ) {
+          step = applyToOneRule(block, from, step, steps, firstNs);
+        }
+        engine.afterSteps(steps);
       }
     }
   }
@@ -44,8 +46,8 @@ final class EventLoop {
   void warm(EventBlock block, BitSet rules) {
     for (int event = 0; event < block.size(); ) {
       event = matched.fill(block, event, rules);
-      for (int match = 0; match < matched.matches(); ) {
-        match = matched.prefetch(match);
+      for (int from = 0; from < matched.size; ) {
+        from += fetch(from);
       }
     }
   }
@@ -54,50 +56,69 @@ final class EventLoop {
     matched.forgetPlans();
   }
 
+  private int fetch(int from) {
+    int steps = Math.min(matched.size - from, Prefetch.STEPS);
+    prefetch.fetchSteps(matched, from, steps);
+    return steps;
+  }
+
   /**
-   * A timer that cannot affect an event need not fire before it. So where an event touches one row,
-   * only the timers from before the block fire first, together in one tight loop.
+   * Takes the fetched steps from one on, as long as they are its rule's, and returns the next.
+   *
+   * <p>A timer that cannot affect an event need not fire before it. So where an event touches one
+   * row, only the timers from before the block fire first, together in one tight loop.
    */
-  private void applyMatches(EventBlock block, int from, int to, long firstNs) {
-    for (int match = from; match < to; match++) {
-      Plan plan = matched.plan(match);
-      int record = matched.record(match);
-      RuleRun run = plan.run;
-      long timeNs = events.timeNs(record);
-      if (timeNs <= engine.cutNs(run.index)) {
-        throw new IllegalArgumentException("an event is not after the cut of " + run.rule);
+  private int applyToOneRule(EventBlock block, int from, int first, int steps, long firstNs) {
+    long[] matches = matched.matches.byRule;
+    Plan[] plans = matched.plans;
+    RuleRun run = plans[Matches.plan(matches[from + first])].run;
+    if (events.timeNs(Matches.record(matches[from + first])) <= engine.cutNs(run.index)) {
+      throw new IllegalArgumentException("an event is not after the cut of " + run.rule);
+    }
+    int end = Math.min(steps, matched.matches.endOf(run.index) - from);
+    run.matches += end - first;
+    fireBefore(run, firstNs);
+    boolean idle = watchers.interest(run.index).isIdle();
+    for (int step = first; step < end; step++) {
+      if (idle && (step = plain.take(from, step, end)) == end) {
+        break;
       }
-      run.matches++;
-      boolean watched = events.isFlagged(record) || !watchers.interest(run.index).isIdle();
-      long fireBeforeNs = plan.touchesOneRow && !watched ? firstNs : timeNs;
-      if (run.timers.firstDueNs() < fireBeforeNs) {
-        timers.fire(run, fireBeforeNs - 1);
+      long match = matches[from + step];
+      Plan plan = plans[Matches.plan(match)];
+      int record = Matches.record(match);
+      if (!idle || events.isFlagged(record)) {
+        applyWatched(block, plan, match);
+        idle = watchers.interest(run.index).isIdle();
+      } else if (!plan.touchesOneRow || !stepper.applyEvent(plan, events, match)) {
+        fireBefore(run, events.timeNs(record));
+        stepper.applyEvent(plan, events, match);
       }
-      stepper.startEvent(plan, events, record, watched);
-      if (watched && !tellHooks(block, events.event(record), plan.route)) {
-        continue;
-      }
-      if (!stepper.applyEvent(plan, prefetch.hint(match - from))) {
-        timers.fire(run, timeNs - 1);
-        match--;
-        run.matches--;
-      }
+    }
+    return end;
+  }
+
+  private void fireBefore(RuleRun run, long timeNs) {
+    if (run.timers.firstDueNs() < timeNs) {
+      timers.fire(run, timeNs - 1);
     }
   }
 
-  /** Shows an event to the gap hooks, and tells whether it is one to apply. */
-  private boolean tellHooks(EventBlock block, int event, Route route) {
-    int rule = route.rule().index();
+  /** Shows an event to the gap hooks, and applies it unless it was lost and has no stand-in. */
+  private void applyWatched(EventBlock block, Plan plan, long match) {
+    int rule = plan.run.index;
+    int event = events.event(Matches.record(match));
+    fireBefore(plan.run, block.timeNs(event));
+    byte[] standIn = null;
     if (block.flags(event) != 0) {
-      byte[] standIn = watchers.hooks.lost(route, block, event);
+      standIn = watchers.hooks.lost(plan.route, block, event);
       watchers.ask(rule);
       if (standIn == null) {
-        return false;
+        return;
       }
-      stepper.standIn(route, standIn);
-    } else if (watchers.interest(rule).inEvent(route.trigger())) {
-      watchers.tell(rule, hooks -> hooks.beforeEvent(route, block, event));
+    } else if (watchers.interest(rule).inEvent(plan.trigger)) {
+      watchers.hooks.beforeEvent(plan.route, block, event);
+      watchers.ask(rule);
     }
-    return true;
+    stepper.applyWatched(plan, events, match, standIn);
   }
 }

@@ -66,7 +66,7 @@ final class Kin {
     int hash = keys.hash(mask);
     long home = index.home(hash);
     for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
-      int found = Buckets.value(home, hash, bits);
+      int found = Buckets.value(Buckets.slot(home, hash, bits), hash);
       if (found == NONE) {
         continue;
       }
@@ -125,7 +125,7 @@ final class Kin {
       long first = store.address(found);
       bound += mark(first);
       setPrevious(first, ref);
-      index.replace(keys.hash(mask), found, ref);
+      index.replace(keys.hash(mask), found, ref, 0);
     }
     setLinks(address, NONE, found, bound);
     if (bound / (MEASURE_FACTOR * UNASKED_FACTOR) >= familySize) {
@@ -160,7 +160,7 @@ final class Kin {
       table.loadKeys(address, memberKeys);
       groups.join(family, ref, address, table.layout.weight(address, memberKeys.hash));
     }
-    index.replace(family.hash, first, RowStore.tag(family.id));
+    index.replace(family.hash, first, RowStore.tag(family.id), 0);
     return RowStore.tag(family.id);
   }
 
@@ -168,7 +168,7 @@ final class Kin {
     if (mark(address) < 0) {
       Family family = groups.leave(address, weight);
       if (family.size == 0) {
-        index.remove(family.hash, RowStore.tag(family.id));
+        index.remove(family.hash, RowStore.tag(family.id), 0);
         families.remove(family.id);
         store.kinBytes -= Family.HEAP_BYTES;
       }
@@ -177,9 +177,9 @@ final class Kin {
     int next = next(address);
     if (previous(address) == NONE) {
       if (next == NONE) {
-        index.remove(keys.hash(mask), ref);
+        index.remove(keys.hash(mask), ref, 0);
       } else {
-        index.replace(keys.hash(mask), ref, next);
+        index.replace(keys.hash(mask), ref, next, 0);
       }
     }
     unlink(address);
@@ -209,7 +209,7 @@ final class Kin {
     if (previous != NONE) {
       setNext(store.address(previous), newRef);
     } else if (mark >= 0) {
-      index.replace(keys.hash(mask), ref, newRef);
+      index.replace(keys.hash(mask), ref, newRef, 0);
     } else {
       groups.root(mark).head = newRef;
     }

@@ -19,10 +19,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class MatchedBlock {
   final DecodedEvents events = new DecodedEvents();
+  final Matches matches = new Matches();
+
+  /** By the numbers that matches have for them. */
+  Plan[] plans = {};
+
+  /** How many of the matches are to be applied. */
+  int size;
 
   private final RowEngine engine;
-  private final Prefetch prefetch;
-  private final Matches matches = new Matches();
 
   /** The top halves of the range's first position, and of its last less that. */
   private final long firstTop;
@@ -30,13 +35,11 @@ final class MatchedBlock {
   private final long topSpan;
 
   private @Nullable TypePlan[] typePlans = {};
-  private Plan[] plans = {};
   private int planCount;
   private long[] hashByField = {};
 
-  MatchedBlock(RowEngine engine, PositionRange range, Prefetch prefetch) {
+  MatchedBlock(RowEngine engine, PositionRange range) {
     this.engine = engine;
-    this.prefetch = prefetch;
     this.firstTop = range.first() >>> Integer.SIZE;
     this.topSpan = (range.last() >>> Integer.SIZE) - firstTop;
   }
@@ -58,57 +61,34 @@ final class MatchedBlock {
       TypePlan type = typePlan(block.type(event));
       match(type, events.add(block, event, type, program), block, rules);
     }
-    matches.sort();
+    size = matches.sort(rules);
     return event;
   }
 
-  int matches() {
-    return matches.size();
-  }
-
-  int record(int match) {
-    return matches.record(match);
-  }
-
-  Plan plan(int match) {
-    return plans[matches.plan(match)];
-  }
-
-  /**
-   * Fetches what some matches will need, from one on, and returns the match after the last. Each
-   * one's {@link Prefetch#hint} is numbered from the first.
-   */
-  int prefetch(int from) {
-    int steps = Math.min(matches.size() - from, Prefetch.STEPS);
-    prefetch.startSteps(steps);
-    for (int step = 0; step < steps; step++) {
-      int record = matches.record(from + step);
-      Plan plan = plan(from + step);
-      prefetch.setStep(step, plan.table, (int) events.hash(record, plan.bindingCell));
-      for (Plan.Lookup lookup = plan.lookups; lookup != null; lookup = lookup.next()) {
-        prefetch.add(lookup.index(), (int) events.hash(record, lookup.cell()), lookup.layout());
-      }
-    }
-    prefetch.fetchLookups();
-    return from + steps;
-  }
-
   private void match(TypePlan type, int record, EventBlock block, BitSet rules) {
+    long[] cells = events.cells;
     long timeNs = events.timeNs(record);
+    boolean joins = false;
     for (Gate gate = type.first; gate != null; ) {
       boolean onEdge = false;
       if (gate.leadingCell != 0) {
-        long top = (events.hash(record, gate.leadingCell) >>> Integer.SIZE) - firstTop;
+        long top = (cells[record + gate.leadingCell + BoundKeys.HASH] >>> Integer.SIZE) - firstTop;
         if (Long.compareUnsigned(top, topSpan) > 0) {
           gate = gate.nextKey;
           continue;
         }
         onEdge = top == 0 || top == topSpan;
       }
-      if (gate.isOpen(rules, timeNs) && (!onEdge || touches(gate.route, record, block))) {
-        matches.add(record, gate.plan == Gate.NO_PLAN ? addPlan(type, gate) : gate.plan, gate.rule);
+      if (gate.isOpen(timeNs)
+          && (!onEdge || touches(gate.route, record, block))
+          && (gate.plan != Gate.NO_PLAN || addPlan(type, gate, rules))) {
+        matches.add(gate.plan, record, gate.rule);
+        joins |= gate.joins;
       }
       gate = gate.next;
+    }
+    if (joins) {
+      events.join(type, record);
     }
   }
 
@@ -132,19 +112,25 @@ final class MatchedBlock {
 
   private TypePlan typePlan(int type) {
     TypePlan plan = typePlans[type];
-    if (plan == null) {
-      plan = new TypePlan(engine.program().type(type));
-      typePlans[type] = plan;
-    }
+    return plan != null ? plan : addTypePlan(type);
+  }
+
+  private TypePlan addTypePlan(int type) {
+    TypePlan plan = new TypePlan(engine.program().type(type));
+    typePlans[type] = plan;
     return plan;
   }
 
-  private int addPlan(TypePlan type, Gate gate) {
+  /** Gives a gate its plan, unless that would start a rule that is not wanted. */
+  private boolean addPlan(TypePlan type, Gate gate, BitSet rules) {
+    if (!rules.get(gate.rule)) {
+      return false;
+    }
     if (planCount == plans.length) {
       plans = Arrays.copyOf(plans, 2 * planCount);
     }
     plans[planCount] = new Plan(gate.route, type, engine.run(gate.rule));
-    gate.plan = planCount++;
-    return gate.plan;
+    gate.plan = Matches.of(planCount++, type.bindingCell(gate.route, gate.route.mask()));
+    return true;
   }
 }

@@ -1,57 +1,92 @@
 package io.slicewatch.engine.rows;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
-/** Pairs of a decoded event and the number of a plan to apply it by, to be taken rule by rule. */
+/**
+ * A block's matches, to be taken rule by rule. A match is a long: the number of a plan, the cell of
+ * the binding that it steps, and the {@linkplain DecodedEvents record} of the event.
+ */
 final class Matches {
+  private static final int CELL_BITS = 20;
+  private static final int CELL_MASK = (1 << CELL_BITS) - 1;
+
+  /** The matches, once they are sorted. */
+  long[] byRule = new long[64];
+
   private long[] inOrder = new long[64];
   private int[] rules = new int[64];
-  private long[] byRule = new long[64];
-  private int[] countByRule = {};
+
+  /** For each rule: how many matches it has, and once they are sorted where they end. */
+  private int[] ends = {};
+
   private int size;
+
+  /** Returns the match that a plan would make with record 0. */
+  static long of(int plan, int bindingCell) {
+    return ((long) plan << CELL_BITS | bindingCell) << CELL_BITS;
+  }
+
+  static int plan(long match) {
+    return (int) (match >>> (2 * CELL_BITS));
+  }
+
+  static int cell(long match) {
+    return (int) (match >>> CELL_BITS) & CELL_MASK;
+  }
+
+  static int record(long match) {
+    return (int) match & CELL_MASK;
+  }
 
   void clear(int ruleCount) {
     size = 0;
-    if (countByRule.length == ruleCount) {
-      Arrays.fill(countByRule, 0);
+    if (ends.length == ruleCount) {
+      Arrays.fill(ends, 0);
     } else {
-      countByRule = new int[ruleCount];
+      ends = new int[ruleCount];
     }
   }
 
-  void add(int record, int plan, int rule) {
+  /** Adds the match of a record with what {@link #of} gave. */
+  void add(long plan, int record, int rule) {
     if (size == inOrder.length) {
-      inOrder = Arrays.copyOf(inOrder, 2 * size);
-      rules = Arrays.copyOf(rules, 2 * size);
-      byRule = new long[2 * size];
+      grow();
     }
-    inOrder[size] = (long) plan << Integer.SIZE | record;
+    inOrder[size] = plan + record * (CELL_MASK + 2L);
     rules[size++] = rule;
-    countByRule[rule]++;
+    ends[rule]++;
   }
 
-  /** Sorts by rule, and otherwise keeps the order. Call it once, after the last {@link #add}. */
-  void sort() {
-    int[] next = countByRule;
-    for (int rule = 0, start = 0; rule < next.length; rule++) {
+  /** Sorts by rule and otherwise keeps the order. Returns how many are of the wanted rules. */
+  int sort(BitSet wanted) {
+    int[] next = ends;
+    int front = 0;
+    int back = size;
+    for (int rule = 0; rule < next.length; rule++) {
       int count = next[rule];
-      next[rule] = start;
-      start += count;
+      if (count == 0 || wanted.get(rule)) {
+        next[rule] = front;
+        front += count;
+      } else {
+        back -= count;
+        next[rule] = back;
+      }
     }
     for (int i = 0; i < size; i++) {
       byRule[next[rules[i]]++] = inOrder[i];
     }
+    return front;
   }
 
-  int size() {
-    return size;
+  /** Returns the index after a rule's last match. */
+  int endOf(int rule) {
+    return ends[rule];
   }
 
-  int record(int match) {
-    return (int) byRule[match];
-  }
-
-  int plan(int match) {
-    return (int) (byRule[match] >>> Integer.SIZE);
+  private void grow() {
+    inOrder = Arrays.copyOf(inOrder, 2 * size);
+    rules = Arrays.copyOf(rules, 2 * size);
+    byRule = new long[2 * size];
   }
 }

@@ -17,10 +17,7 @@ final class Plan {
   final @Nullable Line[] firstLines;
   final int trigger;
 
-  /** The bound parameters, and the cell of their binding. */
   final int mask;
-
-  final int bindingCell;
 
   /** The table of the event's own binding, if that is at a level. */
   final @Nullable Table table;
@@ -33,8 +30,8 @@ final class Plan {
   /** Whether an event can step or copy no row but the one with its own binding. */
   final boolean touchesOneRow;
 
-  /** Whether an event at a level may do anything to a binding that has no row. */
-  final boolean stepsCopies;
+  /** The same table again, if {@link PlainSteps} may take the steps. */
+  final @Nullable Table plainTable;
 
   Plan(Route route, TypePlan type, RuleRun run) {
     this.route = route;
@@ -42,9 +39,8 @@ final class Plan {
     this.firstLines = route.firstLines();
     this.trigger = route.trigger();
     this.mask = route.mask();
-    this.bindingCell = type.bindingCell(route, mask);
     this.table = route.isLevel() ? run.tables[route.level()] : null;
-    this.stepsCopies = route.level() > 0 || firstLines[0] != null;
+    boolean mayAddRow = route.level() > 0 || firstLines[0] != null;
     List<Kin> below = new ArrayList<>();
     Lookup needed = null;
     for (Table each : run.tables) {
@@ -55,7 +51,7 @@ final class Plan {
         if (kin.mask == mask) {
           below.add(kin);
         }
-        if (kin.mask == mask || each.mask == mask) {
+        if (kin.mask == mask || (each.mask == mask && mayAddRow)) {
           needed = new Lookup(kin.index, each.layout, type.bindingCell(route, kin.mask), needed);
         }
       }
@@ -63,5 +59,6 @@ final class Plan {
     this.kins = below.isEmpty() ? null : below.toArray(new Kin[0]);
     this.lookups = needed;
     this.touchesOneRow = route.level() == 0 && below.isEmpty();
+    this.plainTable = kins == null && table != null && table.layout.isPlain() ? table : null;
   }
 }

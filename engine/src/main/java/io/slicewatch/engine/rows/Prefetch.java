@@ -7,7 +7,6 @@ import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings into the cache what some steps are about to need.
@@ -16,121 +15,148 @@ import org.jspecify.annotations.Nullable;
  * page table and the links of its neighbours. One after another each costs 130 ns or more. Java has
  * no prefetch, but the processor overlaps the loads of a loop that does nothing else, and then each
  * costs about 7 ns. So this takes a few hundred chains one link at a time.
- *
- * <p>The row that it finds for a step is kept as a {@linkplain #hint hint}, which the step must
- * check, because earlier steps may have changed things.
  */
 final class Prefetch {
   /** How many steps to fetch for at a time. */
   static final int STEPS = 192;
 
-  private static final int CAPACITY = 4 * STEPS;
+  private static final int CAPACITY = 3 * STEPS;
   private static final int LINE_BYTES = 64;
   private static final int LAST_IN_BLOCK = Slabs.BLOCK_BYTES - 1;
-  private static final int MAX_ROW_LINES = 6;
+
+  /**
+   * A look-up is three longs: its home bucket, its hash, and the {@link #shape} of its row. Once it
+   * is fetched, the bucket gives way to a slot, and the ref found there is above the hash.
+   */
+  static final int LOOKUP = 3;
 
   private final Pages pages;
   private final BoundKeys keys = new BoundKeys();
-  private final int[] hints = new int[CAPACITY];
+  private final Hints hints;
+  private final long[] lookups = new long[LOOKUP * CAPACITY];
 
-  /** For each look-up: its home bucket and its hash. Then for some rows: address and ref. */
-  private final long[] addresses = new long[CAPACITY];
+  /** Pairs: a ref and its shape, and then that row's address and shape. */
+  private final long[] rows = new long[2 * (STEPS + CAPACITY + 1)];
 
-  private final int[] values = new int[CAPACITY];
+  /** The neighbours' refs, each above the offset of the link that will change. */
+  private final long[] neighbours = new long[CAPACITY + 2];
 
-  /** For each of those, what to fetch of the row: its size, links and links' end, in 16 bits. */
-  private final long[] shapes = new long[CAPACITY];
-
-  private final long[] lines = new long[CAPACITY * MAX_ROW_LINES];
-  private final int[] neighbours = new int[CAPACITY + 1];
-  private final int[] linkOffsets = new int[CAPACITY + 1];
-  private int lookups;
+  private int lookupCount;
   private int neighbourCount;
 
   /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
   long touched;
 
-  Prefetch(Pages pages) {
+  Prefetch(Pages pages, Hints hints) {
     this.pages = pages;
+    this.hints = hints;
   }
 
-  /** Reserves the first look-ups, for {@link #setStep}. */
-  void startSteps(int steps) {
-    lookups = steps;
+  /** Fetches for some matches, and sets their hints, which are numbered from the first. */
+  void fetchSteps(MatchedBlock matched, int from, int steps) {
+    long[] into = hints.lookups;
+    long[] matches = matched.matches.byRule;
+    long[] cells = matched.events.cells;
+    Plan[] plans = matched.plans;
+    for (int step = 0; step < steps; step++) {
+      long match = matches[from + step];
+      Plan plan = plans[Matches.plan(match)];
+      int hash = (int) cells[Matches.cell(match) + BoundKeys.HASH];
+      Table table = plan.table;
+      into[LOOKUP * step + 2] = table == null ? 0 : table.layout.shape;
+      into[LOOKUP * step + 1] = hash;
+      into[LOOKUP * step] =
+          table == null ? HashIndex.emptyHome(hash) : table.index.homeForHint(hash);
+      if (plan.lookups != null) {
+        addOthers(plan.lookups, cells, Matches.record(match));
+      }
+    }
+    hints.forgetAdded();
+    fetchLookups(steps);
   }
 
-  /** Sets the look-up of a step's own row, which has no table if its event is at no level. */
-  void setStep(int step, @Nullable Table table, int hash) {
-    values[step] = hash;
-    if (table == null) {
-      addresses[step] = HashIndex.emptyHome(hash);
-    } else {
-      addresses[step] = table.index.home(hash);
-      shapes[step] = table.layout.shape;
+  private void addOthers(Plan.Lookup first, long[] cells, int record) {
+    for (Plan.Lookup lookup = first; lookup != null; lookup = lookup.next()) {
+      add(lookup.index(), (int) cells[record + lookup.cell() + BoundKeys.HASH], lookup.layout());
     }
   }
 
   /** Adds a look-up, unless there is no room. The index must not change until it is fetched. */
   void add(HashIndex index, int hash, RowLayout layout) {
-    if (lookups < CAPACITY) {
-      addresses[lookups] = index.home(hash);
-      shapes[lookups] = (char) layout.shape;
-      values[lookups++] = hash;
+    if (lookupCount < CAPACITY) {
+      int at = LOOKUP * lookupCount++;
+      lookups[at + 2] = (char) layout.shape;
+      lookups[at + 1] = hash;
+      lookups[at] = index.home(hash);
     }
   }
 
-  /** Returns the row that had a step's hash when it was fetched, or NONE. */
-  int hint(int step) {
-    return hints[step];
-  }
-
-  /** Fetches the look-ups' buckets, the rows that they name, and the neighbours of steps' rows. */
+  /** Fetches the look-ups' buckets and the rows that they name. */
   void fetchLookups() {
-    int count = lookups;
+    fetchLookups(0);
+  }
+
+  private void fetchLookups(int steps) {
+    touchBuckets(hints.lookups, steps);
+    int others = lookupCount;
     fetchBuckets();
-    int rows = 0;
-    for (int i = 0; i < count; i++) {
-      int ref = Buckets.anyValue(addresses[i], values[i]);
-      hints[i] = ref;
-      values[rows] = ref;
-      shapes[rows] = shapes[i];
-      rows += RowStore.oneIfRow(ref);
-    }
-    int linked = fetchRows(rows, true);
-    for (int i = 0; i < linked; i++) {
-      addNeighbours(addresses[i], shapes[i]);
+    int end = fetchRows(listRows(lookups, others, listRows(hints.lookups, steps, 0)), steps > 0);
+    for (int i = 0; i < end; i += 2) {
+      if (rows[i + 1] >>> 16 != 0) {
+        addNeighbours(rows[i], rows[i + 1]);
+      }
     }
     fetchNeighbours();
   }
 
   /** Fetches the look-ups' buckets and nothing more. */
   void fetchBuckets() {
+    touchBuckets(lookups, lookupCount);
+    lookupCount = 0;
+  }
+
+  private void touchBuckets(long[] all, int count) {
     int sum = 0;
-    for (int i = 0; i < lookups; i++) {
-      sum += Memory.getByte(addresses[i]) + Memory.getByte(Buckets.other(addresses[i], values[i]));
+    for (int at = 0; at < LOOKUP * count; at += LOOKUP) {
+      long home = all[at];
+      sum += Memory.getByte(home) + Memory.getByte(Buckets.other(home, (int) all[at + 1]));
     }
     touched += sum;
-    lookups = 0;
+  }
+
+  /** Adds the rows that look-ups name to the list, and returns its new end. */
+  private int listRows(long[] all, int count, int start) {
+    for (int at = 0; at < LOOKUP * count; at += LOOKUP) {
+      int hash = (int) all[at + 1];
+      long slot = Buckets.anySlot(all[at], hash);
+      all[at] = slot;
+      all[at + 1] = (long) Buckets.value(slot, hash) << Integer.SIZE | Integer.toUnsignedLong(hash);
+    }
+    long[] into = rows;
+    int end = start;
+    for (int at = 0; at < LOOKUP * count; at += LOOKUP) {
+      int ref = (int) (all[at + 1] >>> Integer.SIZE);
+      into[end + 1] = all[at + 2];
+      into[end] = ref;
+      end += 2 * RowStore.oneIfRow(ref);
+    }
+    return end;
   }
 
   /** Fetches what it takes to change some of the listed rows. Returns the index after the last. */
   int fetchListed(Table table, IntStack listed, int from) {
-    int rows = Math.min(listed.size() - from, STEPS);
-    for (int i = 0; i < rows; i++) {
-      values[i] = listed.get(from + i);
-      shapes[i] = table.layout.shape;
+    int count = Math.min(listed.size() - from, STEPS);
+    for (int i = 0; i < count; i++) {
+      rows[2 * i] = listed.get(from + i);
+      rows[2 * i + 1] = table.layout.shape;
     }
-    fetchRows(rows, false);
-    for (int i = 0; i < rows; i++) {
-      int ref = listed.get(from + i);
-      long page = pages.addressIfNear(RowStore.pageOf(ref));
-      if (page != 0) {
-        addRow(table, page + RowStore.offsetOf(ref));
-      }
+    int end = fetchRows(2 * count, false);
+    for (int i = 0; i < end; i += 2) {
+      addRow(table, rows[i]);
     }
     fetchBuckets();
     fetchNeighbours();
-    return from + rows;
+    return from + count;
   }
 
   /** Fetches a page, and what it takes to change its rows. */
@@ -148,16 +174,13 @@ final class Prefetch {
 
   /** Fetches the first block's worth of a page. */
   void fetchBlock(long base) {
-    int sum = 0;
-    for (int offset = 0; offset < Slabs.BLOCK_BYTES; offset += LINE_BYTES) {
-      sum += Memory.getByte(base + offset);
-    }
-    touched += sum;
+    touched += touchLines(base, Slabs.BLOCK_BYTES);
   }
 
   /** Packs what to fetch of a table's rows. */
   static long shape(int rowBytes, int linksOffset, int linksEnd) {
-    return (long) linksEnd << 32 | (long) linksOffset << 16 | Math.min(rowBytes, LAST_IN_BLOCK);
+    long links = linksOffset == linksEnd ? 0 : (long) linksEnd << 32 | (long) linksOffset << 16;
+    return links | Math.min(rowBytes, LAST_IN_BLOCK);
   }
 
   private void addRow(Table table, long row) {
@@ -171,42 +194,48 @@ final class Prefetch {
     addNeighbours(row, table.layout.shape);
   }
 
-  /** Fetches the rows that are not cold, keeps those that have links, and returns how many do. */
-  private int fetchRows(int rows, boolean areHints) {
-    int linked = 0;
-    int count = 0;
-    for (int i = 0; i < rows; i++) {
-      int id = RowStore.pageOf(values[i]);
+  /**
+   * Turns the listed refs into addresses, leaves out cold rows, and fetches the others. Returns the
+   * new end of the list.
+   */
+  private int fetchRows(int end, boolean areHints) {
+    long[] all = rows;
+    int near = 0;
+    for (int i = 0; i < end; i += 2) {
+      int ref = (int) all[i];
+      int id = RowStore.pageOf(ref);
       long page = areHints ? pages.note(id) : pages.addressIfNear(id);
       if (page != 0) {
-        int offset = RowStore.offsetOf(values[i]);
-        long shape = shapes[i];
-        count = listLines(page, offset, Math.min(offset + (char) shape - 1, LAST_IN_BLOCK), count);
-        addresses[linked] = page + offset;
-        shapes[linked] = shape;
-        linked += ((char) (shape >>> 16) - (int) (shape >>> 32)) >>> 31;
+        all[near + 1] = all[i + 1];
+        all[near] = page + RowStore.offsetOf(ref);
+        near += 2;
       }
     }
-    touchLines(count);
-    return linked;
+    touchRows(near);
+    return near;
   }
 
-  private int listLines(long page, int first, int last, int count) {
-    lines[count + 1] = page + last;
-    lines[count] = page + first;
-    int end = count + 2;
-    for (int at = first + LINE_BYTES; at < last && end < count + MAX_ROW_LINES; at += LINE_BYTES) {
-      lines[end++] = page + at;
-    }
-    return end;
-  }
-
-  private void touchLines(int count) {
+  /** Any other work in a loop like this would leave fewer misses under way at once. */
+  private void touchRows(int end) {
+    long[] all = rows;
     int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += Memory.getByte(lines[i]);
+    for (int i = 0; i < end; i += 2) {
+      long row = all[i];
+      int last = Math.min((char) all[i + 1] - 1, ~(int) row & LAST_IN_BLOCK);
+      sum += Memory.getByte(row) + Memory.getByte(row + (last >>> 1)) + Memory.getByte(row + last);
+      if (last >= 2 * LINE_BYTES) {
+        sum += touchLines(row, last);
+      }
     }
     touched += sum;
+  }
+
+  private static int touchLines(long start, int bytes) {
+    int sum = 0;
+    for (int offset = 0; offset < bytes; offset += LINE_BYTES) {
+      sum += Memory.getByte(start + offset);
+    }
+    return sum;
   }
 
   private void addNeighbours(long row, long shape) {
@@ -218,20 +247,25 @@ final class Prefetch {
 
   /** Whether a row has a neighbour cannot be predicted, so this counts it without a branch. */
   private void addNeighbour(int ref, int link) {
-    linkOffsets[neighbourCount] = link;
-    neighbours[neighbourCount] = ref;
+    neighbours[neighbourCount] = (long) ref << Integer.SIZE | link;
     neighbourCount = Math.min(CAPACITY, neighbourCount + ((ref | -ref) >>> 31));
   }
 
   private void fetchNeighbours() {
-    int count = 0;
+    long[] all = neighbours;
+    int near = 0;
     for (int i = 0; i < neighbourCount; i++) {
-      long page = pages.addressIfNear(RowStore.pageOf(neighbours[i]));
+      int ref = (int) (all[i] >>> Integer.SIZE);
+      long page = pages.addressIfNear(RowStore.pageOf(ref));
       if (page != 0) {
-        lines[count++] = page + RowStore.offsetOf(neighbours[i]) + linkOffsets[i];
+        all[near++] = page + RowStore.offsetOf(ref) + (int) all[i];
       }
     }
-    touchLines(count);
+    int sum = 0;
+    for (int i = 0; i < near; i++) {
+      sum += Memory.getByte(all[i]);
+    }
+    touched += sum;
     neighbourCount = 0;
   }
 }

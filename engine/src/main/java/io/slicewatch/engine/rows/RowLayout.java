@@ -44,7 +44,7 @@ final class RowLayout {
   final int keysOffset;
   final int linksOffset;
 
-  /** See {@link Prefetch#shape}. The size of the row that was last made stands for all. */
+  /** See {@link Prefetch#shape}. */
   long shape;
 
   private final int changedOffset;
@@ -95,6 +95,26 @@ final class RowLayout {
 
   static int state(long row) {
     return (int) (Memory.getLong(row + HEAD) >>> STATE_SHIFT) & 0xFFF;
+  }
+
+  /** Returns the state, or a negative number if the row has ended or overflowed. */
+  static int liveState(long row) {
+    long head = Memory.getLong(row + HEAD);
+    return (int) (((head | (head << 1)) >> 63) | (head >>> STATE_SHIFT));
+  }
+
+  /** Tells whether rows hold no text and no deadline of their own. */
+  boolean isPlain() {
+    return !hasTexts && deadlineOffset == ABSENT;
+  }
+
+  /** Returns the deadline of a plain row that is in this state and has not overflowed. */
+  long plainDeadlineNs(long row, int state) {
+    return Timer.fixedDeadlineNs(Memory.getLong(row + ENTERED_NS), durationsNs[state]);
+  }
+
+  int plainSize(int keysLength) {
+    return padded(keysOffset + keysLength);
   }
 
   static boolean isOverflowed(long row) {
@@ -176,72 +196,96 @@ final class RowLayout {
     }
   }
 
-  void readVariables(long row, Frame into) {
-    if (hasVariables) {
-      readEachVariable(row, into);
-    }
-  }
-
-  private void readEachVariable(long row, Frame into) {
-    int i = 0;
-    for (int at = numbersOffset; at != linksOffset; at += Long.BYTES) {
-      into.setNumber(numbers[i++], Memory.getLong(row + at));
+  /** Gives a frame the row's variables, and returns the hash of the numbers. */
+  long readVariables(long row, Frame into) {
+    if (!hasVariables) {
+      return 0;
     }
     if (hasTexts) {
-      long text = textsAddress(row);
-      for (int variable : texts) {
-        int length = Memory.getInt(text);
-        Memory.read(text + Integer.BYTES, into.reserveText(variable, length), 0, length);
-        text += Integer.BYTES + length;
-      }
+      readTexts(row, into);
+    }
+    long hash = 0;
+    int i = 0;
+    for (int at = numbersOffset; at != linksOffset; at += Long.BYTES) {
+      long number = Memory.getLong(row + at);
+      into.setNumber(numbers[i++], number);
+      hash = (hash + number) * MIX;
+    }
+    return hash;
+  }
+
+  private void readTexts(long row, Frame into) {
+    long text = textsAddress(row);
+    for (int variable : texts) {
+      int length = Memory.getInt(text);
+      Memory.read(text + Integer.BYTES, into.reserveText(variable, length), 0, length);
+      text += Integer.BYTES + length;
     }
   }
 
-  /** Writes what never changes: the opening and the keys. */
-  void writeOpening(long row, Row from, BoundKeys keys) {
+  static void writeOpened(long row, long timeNs, long cause) {
     // A cause is written as a whole word, of which the time that follows takes the top.
-    Memory.putLong(row + OPENED_CAUSE, from.openedCause);
-    Memory.putLong(row + OPENED_NS, from.openedNs);
-    keys.store(row + keysOffset);
+    Memory.putLong(row + OPENED_CAUSE, cause);
+    Memory.putLong(row + OPENED_NS, timeNs);
   }
 
-  /** Writes the rest but for the links. The keys must be there already. */
+  static void writeEntered(long row, int state, long timeNs, long cause) {
+    Memory.putLong(row + ENTERED_NS, timeNs);
+    Memory.putLong(row + HEAD, (long) state << STATE_SHIFT | cause);
+  }
+
+  void writeChanged(long row, long timeNs, long cause) {
+    if (changedOffset != ABSENT) {
+      Memory.putLong(row + changedOffset, cause);
+      Memory.putLong(row + changedOffset + CAUSE_BYTES, timeNs);
+    }
+  }
+
+  /** Writes all that a step may change. The keys must be there already. */
   void write(long row, Row from, Frame frame) {
     long flags = from.overflowed ? OVERFLOWED : 0;
-    Memory.putLong(row + ENTERED_NS, from.enteredNs);
-    Memory.putLong(row + HEAD, flags | (long) from.state << STATE_SHIFT | from.enteredCause);
-    if (changedOffset != ABSENT && from.changedNs != Row.AS_STORED) {
-      Memory.putLong(row + changedOffset, from.changedCause);
-      Memory.putLong(row + changedOffset + CAUSE_BYTES, from.changedNs);
+    writeEntered(row, from.state, from.enteredNs, flags | from.enteredCause);
+    if (from.changedNs != Row.AS_STORED) {
+      writeChanged(row, from.changedNs, from.changedCause);
     }
     if (deadlineOffset != ABSENT) {
       Memory.putLong(row + deadlineOffset, from.deadlineNs);
     }
-    if (hasVariables) {
-      writeVariables(row, frame);
+    writeNumbers(row, frame);
+    if (hasTexts) {
+      writeTexts(row, frame);
     }
   }
 
-  private void writeVariables(long row, Frame frame) {
+  /** Stores a frame's numbers, and returns their hash. */
+  long writeNumbers(long row, Frame frame) {
+    long hash = 0;
     int i = 0;
     for (int at = numbersOffset; at != linksOffset; at += Long.BYTES) {
-      Memory.putLong(row + at, frame.number(numbers[i++]));
+      long number = frame.number(numbers[i++]);
+      Memory.putLong(row + at, number);
+      hash = (hash + number) * MIX;
     }
-    if (hasTexts) {
-      long text = textsAddress(row);
-      for (int variable : texts) {
-        int length = frame.textLength(variable);
-        Memory.putInt(text, length);
-        Memory.write(text + Integer.BYTES, frame.textBytes(variable), 0, length);
-        text += Integer.BYTES + length;
-      }
+    return hash;
+  }
+
+  private void writeTexts(long row, Frame frame) {
+    long text = textsAddress(row);
+    for (int variable : texts) {
+      int length = frame.textLength(variable);
+      Memory.putInt(text, length);
+      Memory.write(text + Integer.BYTES, frame.textBytes(variable), 0, length);
+      text += Integer.BYTES + length;
     }
   }
 
   /** Returns an odd hash of a row's keys and variables: its weight in the table's digest. */
   long weight(long row, int keysHash) {
-    long weight = 2L * keysHash + 1;
-    return hasVariables ? weight * (2 * hashVariables(row) + 1) : weight;
+    return weightOf(keysHash, hasVariables ? hashVariables(row) : 0);
+  }
+
+  static long weightOf(int keysHash, long variablesHash) {
+    return (2L * keysHash + 1) * (2 * variablesHash + 1);
   }
 
   private long hashVariables(long row) {
@@ -266,6 +310,13 @@ final class RowLayout {
 
   private long textsAddress(long row) {
     return row + keysOffset + BoundKeys.storedLength(row + keysOffset, mask);
+  }
+
+  /** Notes the size of a new row, which stands for all when fetching ahead. */
+  void noteSize(int size) {
+    if (size != (char) shape) {
+      shape = Prefetch.shape(size, linksOffset, keysOffset);
+    }
   }
 
   private static int padded(int size) {

@@ -26,7 +26,8 @@ final class RowStore implements AutoCloseable {
 
   final Slabs slabs = new Slabs();
   final Pages pages = new Pages(slabs);
-  final Prefetch prefetch = new Prefetch(pages);
+  final Hints hints = new Hints();
+  final Prefetch prefetch = new Prefetch(pages, hints);
 
   /** Open snapshots, which must copy a page before its rows change. */
   final ArrayList<SnapshotWriter> snapshots = new ArrayList<>();

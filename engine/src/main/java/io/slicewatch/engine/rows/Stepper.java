@@ -36,8 +36,8 @@ final class Stepper {
   private EventBlock block = new EventBlock(0);
   private int event;
 
-  /** Whether the event was lost, so that its steps report nothing. */
-  private boolean isStandIn;
+  /** The fields to use if the event was lost. Its steps then report nothing. */
+  private byte @Nullable [] standIn;
 
   /** Whether the gap hooks may want to hear what the event does to its own row. */
   private boolean isWatched;
@@ -55,54 +55,57 @@ final class Stepper {
     block = events;
   }
 
-  /** Sets the event for {@link #applyEvent}. No timer may fire in between. */
-  void startEvent(Plan plan, DecodedEvents events, int record, boolean watched) {
-    timeNs = events.timeNs(record);
-    cause = Cause.of(events.source(record), plan.trigger, 0);
-    event = events.event(record);
-    isStandIn = false;
-    isWatched = watched;
-    eventKeys.view(events, record, plan);
-    frame.event(
-        events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
-  }
-
-  /** Gives the event, which was lost, fields. */
-  void standIn(Route route, byte[] fields) {
-    isStandIn = true;
-    frame.event(route.type(), fields, 0, timeNs);
+  /** Applies an event that the gap hooks have an interest in. Earlier timers must have fired. */
+  void applyWatched(Plan plan, DecodedEvents events, long match, byte @Nullable [] fields) {
+    isWatched = true;
+    if (fields != null) {
+      standIn = fields;
+    }
+    applyEvent(plan, events, match);
+    isWatched = false;
+    standIn = null;
   }
 
   /**
-   * Applies the event through one route. Earlier timers must have fired, unless the plan touches
-   * one row: then this does nothing, and returns false, if that row's own timer is overdue.
-   *
-   * @param hint see {@link Prefetch#hint}
+   * Applies an event through one route. Earlier timers must have fired, unless the plan touches one
+   * row: then this does nothing, and returns false, if that row's own timer is overdue.
    */
-  boolean applyEvent(Plan plan, int hint) {
+  boolean applyEvent(Plan plan, DecodedEvents events, long match) {
+    int record = Matches.record(match);
+    timeNs = events.timeNs(record);
+    cause = Cause.of(events.source(record), plan.trigger, 0);
+    event = events.event(record);
+    eventKeys.view(events, match, plan.mask);
+    if (standIn == null) {
+      frame.event(
+          events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
+    } else {
+      frame.event(plan.route.type(), standIn, 0, timeNs);
+    }
     Table table = plan.table;
     if (table != null) {
-      int ref = hint;
-      long address = table.follow(hint, eventKeys);
-      if (address == 0) {
-        ref = table.find(eventKeys);
-        address = ref == NONE ? 0 : store.address(ref);
-      }
-      if (address != 0 && readLive(table, ref, address)) {
+      int ref = table.find(eventKeys);
+      long address = ref == NONE ? 0 : store.address(ref);
+      if (ref != NONE && readLive(table, ref, address)) {
         if (row.deadlineNs < timeNs) {
           return false;
         }
         step(table, ref, address, eventKeys, plan.route, plan.firstLines[row.state]);
-      } else if (!plan.stepsCopies || !stepCopy(table, plan)) {
+      } else if (!stepCopy(table, plan)) {
         untraced(table, plan.route, Glimpse.ABSENT, false);
       }
     }
     if (plan.kins != null) {
-      for (Kin kin : plan.kins) {
-        stepKin(kin, eventKeys, plan.route);
-      }
+      stepKins(plan.kins, plan.route);
     }
     return true;
+  }
+
+  private void stepKins(Kin[] kins, Route route) {
+    isWatched = false;
+    for (Kin kin : kins) {
+      stepKin(kin, eventKeys, route);
+    }
   }
 
   /** Fires the timer of one row. */
@@ -132,7 +135,6 @@ final class Stepper {
     timeNs = deadlineNs;
     cause = Cause.of(Cause.TIMER, 0, 0);
     frame.timer(deadlineNs);
-    isStandIn = false;
   }
 
   /** Tells whether a state's timer only ends the instance, with nobody watching. */
@@ -163,7 +165,6 @@ final class Stepper {
     }
     Line first = (route == null ? table.run.timerLines : route.firstLines())[row.state];
     if (first != null) {
-      isWatched = false;
       table.loadKeys(address, rowKeys);
       step(table, ref, address, rowKeys, route, first);
     }
@@ -260,7 +261,7 @@ final class Stepper {
   }
 
   private void overflow(Table table, BoundKeys keys, @Nullable Route route) {
-    if (!isStandIn) {
+    if (standIn == null) {
       reporter.setEvent(block, event);
       reporter.overflow(table, keys, row, route, timeNs);
     }
@@ -270,7 +271,7 @@ final class Stepper {
 
   /** Reports what a line calls for, and applies it to {@link #row}. */
   private void conclude(Table table, BoundKeys keys, @Nullable Route route, Line line) {
-    if (line.fails() && !isStandIn) {
+    if (line.fails() && standIn == null) {
       reporter.setEvent(block, event);
       reporter.violation(table, keys, row, route, timeNs, line.target(), frame.message());
     }

@@ -36,7 +36,7 @@ final class Table {
   /**
    * The kins again, as a list: most tables have none or one, and a loop over an array costs more.
    */
-  private final @Nullable Kin firstKin;
+  final @Nullable Kin firstKin;
 
   /** Live instances by their true state. */
   final long[] countByState;
@@ -88,26 +88,13 @@ final class Table {
     int hash = keys.hash(mask);
     long home = index.home(hash);
     for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
-      int ref = Buckets.value(home, hash, bits);
+      int ref = Buckets.value(Buckets.slot(home, hash, bits), hash);
       if (ref != RowStore.NONE
           && keys.matches(mask, store.address(ref) + layout.keysOffset, mask)) {
         return ref;
       }
     }
     return RowStore.NONE;
-  }
-
-  /**
-   * Returns the address of a {@linkplain Prefetch#hint hint} from this table's index if that is
-   * still the row with these keys, and otherwise 0.
-   */
-  long follow(int hint, BoundKeys keys) {
-    // Until a page is freed, a row in it can only give way to another of its table and size.
-    long page = store.pages.addressIfNoted(RowStore.pageOf(hint));
-    long address = page + RowStore.offsetOf(hint);
-    return page != 0 && !RowLayout.isEnded(address) && keys.matches(address + layout.keysOffset)
-        ? address
-        : 0;
   }
 
   /** Returns the group that overrules a row, if one does. */
@@ -158,12 +145,11 @@ final class Table {
   /** The first half of an insert: stores a row, which cannot be found until it is linked. */
   int append(BoundKeys keys, Row row, Frame frame) {
     int size = layout.size(keys, frame);
-    if (size != (char) layout.shape) {
-      layout.shape = Prefetch.shape(size, layout.linksOffset, layout.keysOffset);
-    }
+    layout.noteSize(size);
     int ref = shelves.place(size, row.state, row.deadlineNs);
     long address = store.address(ref);
-    layout.writeOpening(address, row, keys);
+    RowLayout.writeOpened(address, row.openedNs, row.openedCause);
+    keys.store(address + layout.keysOffset);
     layout.write(address, row, frame);
     admit(address, keys.hash, row);
     return ref;
@@ -171,6 +157,7 @@ final class Table {
 
   void link(int ref, BoundKeys keys) {
     index.add(keys.hash, ref);
+    store.hints.noteAdded(this, keys.hash);
     for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
       long address = store.address(ref);
       kin.add(ref, address, keys, layout.weight(address, keys.hash));
@@ -192,7 +179,7 @@ final class Table {
       newRef = shelves.place(size, row.state, row.deadlineNs);
       newAddress = store.address(newRef);
       Memory.copy(address, newAddress, layout.keysOffset + keys.length);
-      index.replace(keys.hash, ref, newRef);
+      index.replace(keys.hash, ref, newRef, 0);
     }
     layout.write(newAddress, row, frame);
     long weight = admit(newAddress, keys.hash, row);
@@ -217,7 +204,7 @@ final class Table {
   void removeUnlinked(int ref, long address, int hash, int size, Row row) {
     store.beforeChange(RowStore.pageOf(ref));
     retire(address, hash, row);
-    index.remove(hash, ref);
+    index.remove(hash, ref, 0);
     shelves.end(ref, address, size);
   }
 
@@ -242,7 +229,7 @@ final class Table {
     int newRef = shelves.placeAtEnd(size, RowLayout.state(address), deadlineNs);
     long newAddress = store.address(newRef);
     Memory.copy(address, newAddress, size);
-    index.replace(keys.hash, ref, newRef);
+    index.replace(keys.hash, ref, newRef, 0);
     for (Kin kin : kins) {
       kin.relink(ref, address, newRef, newAddress, keys);
     }
@@ -276,11 +263,16 @@ final class Table {
     }
   }
 
+  /** Changes the number of instances in a state, and the digest. */
+  void count(int state, int instances, long digestChange) {
+    countByState[state] += instances;
+    digest += digestChange;
+  }
+
   /** Counts a row that was just written, and returns its weight. */
   private long admit(long address, int hash, Row row) {
     long weight = layout.weight(address, hash);
-    countByState[row.state]++;
-    digest += weight * row.digestFactor();
+    count(row.state, 1, weight * row.digestFactor());
     return weight;
   }
 
@@ -288,8 +280,7 @@ final class Table {
   private long retire(long address, int hash, Row row) {
     long weight = layout.weight(address, hash);
     if (row.readState != Line.DONE) {
-      countByState[row.readState]--;
-      digest -= weight * row.readFactor;
+      count(row.readState, -1, -weight * row.readFactor);
     }
     return weight;
   }

@@ -3,16 +3,15 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Route;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Which keys of one event type an engine hashes, and which of its routes an event takes. */
+/** The bindings in one event type's records, and which of its routes an event takes. */
 final class TypePlan {
   /** One route, with what it takes to turn an event away laid out flat. */
   static final class Gate {
-    static final int NO_PLAN = -1;
+    static final long NO_PLAN = -1;
 
     final Route route;
     final int rule;
@@ -25,7 +24,11 @@ final class TypePlan {
     /** The next gate with another leading key. */
     @Nullable Gate nextKey;
 
-    int plan = NO_PLAN;
+    /** What {@link Matches#add} takes, once an event has passed. */
+    long plan = NO_PLAN;
+
+    /** Whether the route binds several keys. */
+    final boolean joins;
 
     private final long fromNs;
     private final long untilNs;
@@ -34,13 +37,14 @@ final class TypePlan {
       int[] leading = route.leadingFields();
       this.route = route;
       this.rule = route.rule().index();
+      this.joins = Integer.bitCount(route.mask()) > 1;
       this.fromNs = route.fromNs();
       this.untilNs = route.untilNs();
       this.leadingCell = leading.length == 0 ? 0 : DecodedEvents.cellOf(leading[0]);
     }
 
-    boolean isOpen(BitSet rules, long timeNs) {
-      return timeNs >= fromNs && timeNs < untilNs && rules.get(rule);
+    boolean isOpen(long timeNs) {
+      return timeNs >= fromNs && timeNs < untilNs;
     }
   }
 
@@ -66,9 +70,6 @@ final class TypePlan {
 
   final EventType type;
 
-  /** The cells of the keys that routes bind. */
-  final int[] keyCells;
-
   /** Gates with the same leading key are together, so that one test of it turns all away. */
   final @Nullable Gate first;
 
@@ -79,11 +80,6 @@ final class TypePlan {
 
   TypePlan(EventType type) {
     this.type = type;
-    this.keyCells =
-        Arrays.stream(type.routes())
-            .flatMapToInt(route -> Arrays.stream(keyCells(route, route.mask())))
-            .distinct()
-            .toArray();
     this.cells = DecodedEvents.FIELDS + type.usedCells();
     for (Route route : type.routes()) {
       for (Route inner : route.rule().routes()) {

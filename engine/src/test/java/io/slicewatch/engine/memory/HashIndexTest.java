@@ -27,8 +27,8 @@ class HashIndexTest {
     assertThat(slabs.usedBytes() / hashes.length).isBetween(10L, 14L);
 
     for (int i = 0; i < hashes.length - 100; i++) {
-      index.replace(hashes[i], i + 1, -i - 1);
-      index.remove(hashes[i], -i - 1);
+      index.replace(hashes[i], i + 1, -i - 1, 0);
+      index.remove(hashes[i], -i - 1, 0);
       assertThat(contains(hashes[i], i + 1)).isFalse();
     }
     assertThat(IntStream.range(hashes.length - 100, hashes.length))
@@ -59,7 +59,7 @@ class HashIndexTest {
   private boolean contains(int hash, int value) {
     long home = index.home(hash);
     for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
-      if (Buckets.value(home, hash, bits) == value) {
+      if (Buckets.value(Buckets.slot(home, hash, bits), hash) == value) {
         return true;
       }
     }

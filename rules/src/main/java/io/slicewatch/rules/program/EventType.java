@@ -5,12 +5,20 @@ import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One declaration of an event type, and the routes from it to rules. */
 public final class EventType {
-  /** {@link #decode} fills the first of a field's cells. The second is the caller's. */
+  /** For each field, {@link #decode} has a cell for its value and one for its hash. */
   public static final int FIELD_CELLS = 2;
+
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
   private final int index;
   private final EventSchema schema;
@@ -18,15 +26,22 @@ public final class EventType {
   private Route[] routes = {};
   private int usedCells;
 
+  /** Whether some route binds each field. */
+  private final boolean[] isBound;
+
   EventType(int index, EventSchema schema) {
     this.index = index;
     this.schema = schema;
     this.fieldTypes = schema.types();
+    this.isBound = new boolean[fieldTypes.length];
   }
 
   void connect(List<Route> routes) {
     this.routes = routes.toArray(new Route[0]);
     this.usedCells = FIELD_CELLS * routes.stream().mapToInt(Route::usedFields).max().orElse(0);
+    for (Route route : routes) {
+      route.boundFields().forEach(field -> isBound[field] = true);
+    }
   }
 
   public int index() {
@@ -95,17 +110,27 @@ public final class EventType {
    * in the event, in the high half, and its length.
    *
    * @param keysOnly true for a lost event, which has only its key fields
+   * @param hashing gives the hashes of the keys that rules bind, if they are wanted
    */
-  public int decode(byte[] bytes, int offset, boolean keysOnly, long[] cells, int firstCell) {
+  public int decode(
+      byte[] bytes,
+      int offset,
+      boolean keysOnly,
+      @Nullable Program hashing,
+      long[] cells,
+      int firstCell) {
     int at = offset;
     for (int cell = 0; cell != usedCells; cell += FIELD_CELLS) {
       FieldType type = fieldTypes[cell >>> 1];
       if (type == FieldType.KEY) {
         int length = Keys.length(bytes, at);
         cells[firstCell + cell] = (long) (at - offset) << Integer.SIZE | length;
+        if (hashing != null && isBound[cell >>> 1]) {
+          cells[firstCell + cell + 1] = hashing.hashKey(bytes, at, length);
+        }
         at += length;
       } else if (!keysOnly) {
-        long value = Varints.read(bytes, at);
+        long value = varint(bytes, at);
         at += Varints.size(value);
         if (type == FieldType.TEXT) {
           cells[firstCell + cell] = (long) (at - offset) << Integer.SIZE | value;
@@ -116,6 +141,15 @@ public final class EventType {
       }
     }
     return at - offset;
+  }
+
+  /** Lengths are too mixed to predict, so this reads a whole word where there is one. */
+  private static long varint(byte[] bytes, int at) {
+    long word = at <= bytes.length - Long.BYTES ? (long) WORD.get(bytes, at) : HIGH_BITS;
+    long ends = ~word & HIGH_BITS;
+    return ends == 0
+        ? Varints.read(bytes, at)
+        : Long.compress(word & (ends ^ (ends - 1)), ~HIGH_BITS);
   }
 
   @Override

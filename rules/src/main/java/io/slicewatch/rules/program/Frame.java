@@ -49,7 +49,7 @@ public final class Frame {
     if (ownCells.length < type.usedCells()) {
       ownCells = new long[type.usedCells()];
     }
-    type.decode(bytes, offset, false, ownCells, 0);
+    type.decode(bytes, offset, false, null, ownCells, 0);
     event(bytes, offset, ownCells, 0, timeNs);
   }
 
@@ -124,27 +124,26 @@ public final class Frame {
   /** Does the same, given the first of the lines. */
   public @Nullable Line step(@Nullable Line first) {
     overflowed = false;
-    for (Line line = first; line != null; line = line.next) {
-      boolean holds = line.guard == null || line.guard.number(this) != 0;
-      if (holds) {
+    Line line = first;
+    while (line != null && line.guard != null && line.guard.number(this) == 0 && !overflowed) {
+      line = line.next;
+    }
+    if (line != null && !overflowed) {
+      if (line.isSimple() && line.onlyNumber != null) {
+        numbers[line.onlyVariable] = line.onlyNumber.number(this);
+        deadlineNs = line.deadlineNs(timeNs);
+      } else {
         take(line);
       }
-      if (overflowed) {
-        return null;
-      } else if (holds) {
-        return line;
-      }
     }
-    return null;
+    return overflowed ? null : line;
   }
 
   private void take(Line line) {
     if (line.fails()) {
       message = line.fixedMessage() != null ? line.fixedMessage() : format(line.messageParts);
     }
-    if (line.onlyNumber != null) {
-      numbers[line.onlyVariable] = line.onlyNumber.number(this);
-    } else if (line.sets()) {
+    if (line.sets()) {
       assign(line.assignedVariables, line.assignedValues);
     }
     if (line.enteredTimer != null) {

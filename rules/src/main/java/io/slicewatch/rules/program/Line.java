@@ -4,6 +4,7 @@ import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,12 @@ public final class Line {
   final Node[] messageParts;
   final @Nullable Timer enteredTimer;
   final boolean isTimer;
+
+  private final boolean isSimple;
+  private final boolean isBare;
+
+  /** Of the state that the arrow enters. See {@link Timer#durationNs}. */
+  private final long durationNs;
 
   /** The value, if the line sets just one variable and that is a number. */
   final @Nullable Node onlyNumber;
@@ -65,6 +72,12 @@ public final class Line {
     this.onlyVariable = sets ? assignedVariables[0] : -1;
     List<Expr> parts = source.failure() == null ? List.of() : source.failure();
     this.fails = source.failure() != null;
+    this.durationNs = enteredTimer == null ? 0 : enteredTimer.durationNs();
+    this.isSimple =
+        !fails
+            && Arrays.stream(assignedValues).noneMatch(value -> value.isText)
+            && (enteredTimer == null || !enteredTimer.isComputed());
+    this.isBare = isSimple && guard == null && !sets;
     this.messageParts = new Node[parts.size()];
     for (int i = 0; i < messageParts.length; i++) {
       messageParts[i] = Node.compile(parts.get(i), event);
@@ -123,9 +136,24 @@ public final class Line {
     return target >= 0 || (target == STAY && sets());
   }
 
+  /** Whether the line does not fail, sets no text, and computes no deadline. */
+  public boolean isSimple() {
+    return isSimple;
+  }
+
+  /** Whether it is simple, and has no guard and no {@code set}, so that it needs no frame. */
+  public boolean isBare() {
+    return isBare;
+  }
+
+  /** The deadline after a simple line's arrow. */
+  public long deadlineNs(long timeNs) {
+    return Timer.fixedDeadlineNs(timeNs, durationNs);
+  }
+
   /** Whether the line does nothing but end the instance, whatever the variables and fields are. */
   public boolean onlyEnds() {
-    return target == DONE && guard == null && !fails && !sets;
+    return isBare && target == DONE;
   }
 
   /** The message, if the line fails and its message shows no values. */

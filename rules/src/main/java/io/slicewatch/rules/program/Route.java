@@ -6,6 +6,7 @@ import io.slicewatch.rules.ast.Trigger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,9 +96,13 @@ public final class Route {
     return -1;
   }
 
+  IntStream boundFields() {
+    return Arrays.stream(fieldByParameter).filter(field -> field >= 0);
+  }
+
   /** Returns how many fields there are up to the last that this binds or reads. */
   int usedFields() {
-    int last = Arrays.stream(fieldByParameter).max().orElse(-1);
+    int last = boundFields().max().orElse(-1);
     for (Line[] lines : linesByState) {
       for (Line line : lines) {
         last = Math.max(last, line.lastField);

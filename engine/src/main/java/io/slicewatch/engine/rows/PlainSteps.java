@@ -1,0 +1,181 @@
+package io.slicewatch.engine.rows;
+
+import static io.slicewatch.engine.rows.RowStore.NONE;
+
+import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.Line;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A short cut for the steps that nearly all events take: one that reports nothing, on the event's
+ * own row, which holds only numbers and is where the {@link Hints} say.
+ *
+ * <p>It writes straight to the row, in half the instructions of a {@link Stepper}. Whenever a step
+ * turns out to need more, it gives up before it has changed anything, and the stepper takes it.
+ */
+final class PlainSteps {
+  private final RowStore store;
+  private final Hints hints;
+  private final MatchedBlock matched;
+  private final DecodedEvents events;
+  private final Frame frame = new Frame();
+  private final BoundKeys keys = new BoundKeys();
+
+  PlainSteps(RowStore store, MatchedBlock matched) {
+    this.store = store;
+    this.hints = store.hints;
+    this.matched = matched;
+    this.events = matched.events;
+  }
+
+  /**
+   * Takes some of the fetched steps of a rule that the gap hooks have no interest in, and returns
+   * the first that it does not.
+   *
+   * @param from the match that step 0 is
+   */
+  int take(int from, int first, int end) {
+    long[] matches = matched.matches.byRule;
+    Plan[] plans = matched.plans;
+    for (int step = first; step < end; step++) {
+      long match = matches[from + step];
+      Plan plan = plans[Matches.plan(match)];
+      Table table = plan.plainTable;
+      if (table == null
+          || events.isFlagged(Matches.record(match))
+          || !(hints.ref(step) == NONE
+              ? stepFresh(plan, table, match, hints.hash(step))
+              : stepStored(plan, table, match, step))) {
+        return step;
+      }
+    }
+    return end;
+  }
+
+  private boolean stepFresh(Plan plan, Table table, long match, int hash) {
+    if (!plan.touchesOneRow || hints.mayHaveAdded(table, hash)) {
+      return false;
+    }
+    int record = Matches.record(match);
+    long timeNs = events.timeNs(record);
+    Line line = plan.firstLines[0];
+    if (line == null || timeNs >= plan.run.drainFromNs) {
+      return true;
+    }
+    RowLayout layout = table.layout;
+    layout.initialVariables(frame);
+    if (!line.isBare()) {
+      line = run(line, record, timeNs);
+      if (line == null || !line.isSimple()) {
+        return line == null && !frame.overflowed();
+      }
+    }
+    if (!line.keepsCopy()) {
+      return true;
+    }
+    int state = Math.max(0, line.target());
+    long deadlineNs = line.deadlineNs(timeNs);
+    int cell = Matches.cell(match);
+    int length = events.length(cell);
+    int size = layout.plainSize(length);
+    layout.noteSize(size);
+    int ref = table.shelves.place(size, state, deadlineNs);
+    long address = store.address(ref);
+    long cause = Cause.of(events.source(record), plan.trigger, 0);
+    RowLayout.writeOpened(address, timeNs, Cause.in(cause, state));
+    if (line.target() == Line.STAY) {
+      RowLayout.writeEntered(address, state, Row.NO_TIME, 0);
+      layout.writeChanged(address, timeNs, cause);
+    } else {
+      RowLayout.writeEntered(address, state, timeNs, cause);
+      layout.writeChanged(address, Row.NO_TIME, 0);
+    }
+    Memory.write(address + layout.keysOffset, events.bytes, events.offset(record, cell), length);
+    long weight = RowLayout.weightOf(hash, layout.writeNumbers(address, frame));
+    table.count(state, 1, weight * Row.digestFactor(state, deadlineNs));
+    table.index.add(hash, ref);
+    hints.noteAdded(table, hash);
+    for (Kin kin = table.firstKin; kin != null; kin = kin.nextKin) {
+      keys.view(events, match, plan.mask);
+      kin.add(ref, address, keys, weight);
+    }
+    return true;
+  }
+
+  private boolean stepStored(Plan plan, Table table, long match, int step) {
+    int ref = hints.ref(step);
+    // Until a page is freed, a row in it can only give way to another of its table and size.
+    long page = store.pages.addressIfNoted(RowStore.pageOf(ref));
+    long address = page + RowStore.offsetOf(ref);
+    int state = page == 0 ? -1 : RowLayout.liveState(address);
+    int record = Matches.record(match);
+    int cell = Matches.cell(match);
+    int length = events.length(cell);
+    RowLayout layout = table.layout;
+    if (state < 0
+        || !Memory.matches(
+            address + layout.keysOffset, events.bytes, events.offset(record, cell), length)
+        || table.movedGroup(address) != null) {
+      return false;
+    }
+    long timeNs = events.timeNs(record);
+    long deadlineNs = layout.plainDeadlineNs(address, state);
+    Line line = plan.firstLines[state];
+    if (deadlineNs < timeNs || line == null) {
+      return deadlineNs >= timeNs;
+    }
+    int hash = hints.hash(step);
+    long weight = RowLayout.weightOf(hash, layout.readVariables(address, frame));
+    if (!line.isBare()) {
+      line = run(line, record, timeNs);
+      if (line == null || !line.isSimple()) {
+        return line == null && !frame.overflowed();
+      }
+    }
+    int target = line.target();
+    if (target != Line.DONE && (table.firstKin != null || !line.keepsCopy())) {
+      return !line.keepsCopy();
+    }
+    store.beforeChange(RowStore.pageOf(ref));
+    long factor = Row.digestFactor(state, deadlineNs);
+    long cause = Cause.of(events.source(record), plan.trigger, state);
+    if (target == Line.STAY) {
+      layout.writeChanged(address, timeNs, cause);
+      table.digest +=
+          (RowLayout.weightOf(hash, layout.writeNumbers(address, frame)) - weight) * factor;
+      return true;
+    }
+    table.count(state, -1, -weight * factor);
+    int size = layout.plainSize(length);
+    if (target == Line.DONE) {
+      for (Kin kin = table.firstKin; kin != null; kin = kin.nextKin) {
+        keys.view(events, match, plan.mask);
+        kin.remove(ref, address, keys, weight);
+      }
+      table.index.remove(hash, ref, hints.slot(step));
+      table.shelves.end(ref, address, size);
+      return true;
+    }
+    long newDeadlineNs = line.deadlineNs(timeNs);
+    if (newDeadlineNs != deadlineNs) {
+      int newRef = table.shelves.place(size, target, newDeadlineNs);
+      long newAddress = store.address(newRef);
+      Memory.copy(address, newAddress, size);
+      table.index.replace(hash, ref, newRef, hints.slot(step));
+      table.shelves.end(ref, address, size);
+      address = newAddress;
+    }
+    RowLayout.writeEntered(address, target, timeNs, cause);
+    layout.writeChanged(address, Row.NO_TIME, 0);
+    weight = RowLayout.weightOf(hash, layout.writeNumbers(address, frame));
+    table.count(target, 1, weight * Row.digestFactor(target, newDeadlineNs));
+    return true;
+  }
+
+  private @Nullable Line run(Line first, int record, long timeNs) {
+    frame.event(
+        events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
+    return frame.step(first);
+  }
+}
