@@ -11,6 +11,7 @@ import io.slicewatch.faultcheck.load.Workload;
 import io.slicewatch.faultcheck.local.Harm;
 import io.slicewatch.faultcheck.local.LocalCluster;
 import io.slicewatch.faultcheck.local.Nemesis;
+import io.slicewatch.faultcheck.local.Soak;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,14 +62,15 @@ public final class Main {
         description = "The slicewatch command. 'record' can do without.")
     @Nullable Path command;
 
-    Workload workload(Duration sourceWait) {
+    Workload workload(int round, Duration sourceWait, boolean shared) {
       return new Workload(
-          seed,
+          seed + round,
           Duration.ofSeconds(seconds),
           rate,
           sources,
           sourceWait,
           Duration.ofSeconds(settleSeconds),
+          shared,
           command);
     }
   }
@@ -97,7 +99,7 @@ public final class Main {
           int sourceWaitSeconds,
       @Option(names = "--out", required = true, paramLabel = "FILE") Path out)
       throws IOException, InterruptedException {
-    Workload workload = load.workload(Duration.ofSeconds(sourceWaitSeconds));
+    Workload workload = load.workload(0, Duration.ofSeconds(sourceWaitSeconds), true);
     try (History history = new History(out)) {
       new Recorder(new Api(cluster, credentials), history, workload).record(() -> {});
       return report(history.entries());
@@ -140,6 +142,12 @@ public final class Main {
               description = "Only these, of: ${COMPLETION-CANDIDATES}.")
           @Nullable List<Harm> only,
       @Option(
+              names = "--rounds",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "More than one is a soak: runs of --seconds each, on one cluster.")
+          int rounds,
+      @Option(
               names = "--data",
               paramLabel = "DIR",
               description = "A new folder for the nodes, their logs and the history.")
@@ -149,7 +157,10 @@ public final class Main {
     List<Harm> harms =
         only != null
             ? only
-            : Arrays.stream(Harm.values()).filter(h -> partitions || !h.isPartition()).toList();
+            : Arrays.stream(Harm.values())
+                .filter(h -> partitions || !h.isPartition())
+                .filter(h -> rounds == 1 || h != Harm.KILL_ALL)
+                .toList();
     if (command == null
         || nodes < 3
         || nodes > LocalCluster.MOST_NODES
@@ -160,15 +171,41 @@ public final class Main {
     Path folder =
         data == null ? Files.createTempDirectory("faultcheck") : Files.createDirectory(data);
     System.err.println("the nodes' folders, their logs and history.jsonl are in " + folder);
-    Workload workload = load.workload(LocalCluster.SOURCE_WAIT);
-    try (History history = new History(folder.resolve("history.jsonl"));
-        LocalCluster cluster =
-            new LocalCluster(command, folder.toAbsolutePath(), port, partitions)) {
-      cluster.found(nodes);
-      Nemesis nemesis = new Nemesis(cluster, history, load.seed);
-      new Recorder(cluster.api(), history, workload)
-          .record(() -> nemesis.run(harms, workload.length()));
-      return report(history.entries());
+    try (LocalCluster cluster =
+        new LocalCluster(command, folder.toAbsolutePath(), port, partitions)) {
+      // A round ends with a list of all its verdicts, and those of earlier rounds may expire.
+      cluster.found(nodes, Duration.ofSeconds(2L * load.seconds + 3L * load.settleSeconds));
+      Nemesis nemesis = new Nemesis(cluster, load.seed, rounds > 1);
+      Soak soak = new Soak(cluster);
+      int status = 0;
+      for (int round = 0; round < rounds; round++) {
+        Workload workload = load.workload(round, LocalCluster.SOURCE_WAIT, status != 0);
+        Path file = folder.resolve("history.jsonl");
+        int outcome;
+        try (History history = new History(file)) {
+          new Recorder(cluster.api(), history, workload)
+              .record(() -> {
+                Duration calm = rounds > 1 ? Soak.CALM : Duration.ZERO;
+                nemesis.run(harms, workload.length().minus(calm), history);
+                if (rounds > 1) {
+                  soak.calm();
+                }
+              });
+          outcome = report(history.entries());
+          soak.note(history.entries());
+        }
+        status = Math.max(status, outcome);
+        if (rounds > 1) {
+          System.out.print(soak);
+          if (outcome != 0) {
+            Files.move(file, folder.resolve("history-" + (round + 1) + ".jsonl"));
+          }
+        }
+      }
+      if (rounds > 1) {
+        System.out.println(status == 0 ? "EVERY ROUND PASSED" : "A ROUND FAILED");
+      }
+      return status;
     }
   }
 

@@ -41,16 +41,17 @@ class LocalFaultsTest {
             8,
             LocalCluster.SOURCE_WAIT,
             Duration.ofMinutes(2),
+            false,
             COMMAND);
     try (History history = new History(file);
         LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(), false)) {
-      cluster.found(NODES);
-      Nemesis nemesis = new Nemesis(cluster, history, 1);
+      cluster.found(NODES, Duration.ofDays(1));
+      Nemesis nemesis = new Nemesis(cluster, 1, false);
       new Recorder(cluster.api(), history, workload)
           .record(() -> {
             Thread.sleep(3000);
             for (Harm harm : List.of(Harm.EMPTY_DISK, Harm.KILL_ALL)) {
-              nemesis.inflict(harm);
+              nemesis.inflict(harm, history);
             }
           });
     }
@@ -64,6 +65,9 @@ class LocalFaultsTest {
             Promise.NO_FALSE_ALERT,
             Promise.NO_LOST_ALERT,
             Promise.RULES_CHANGE_AT_ONE_TIME,
+            Promise.THE_PAST_IS_A_GAP,
+            Promise.GAPS_END_AS_TOLD,
+            Promise.TWINS_AGREE,
             Promise.TWO_NODES_TO_ACCEPT);
   }
 

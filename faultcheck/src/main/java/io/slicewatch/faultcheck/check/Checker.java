@@ -20,8 +20,11 @@ public final class Checker {
   /** Every verdict that any reader got, by ID. */
   private final Map<String, Verdict> verdicts = new LinkedHashMap<>();
 
+  private final List<Verdict> lines;
+
   private Checker(List<Entry> history) {
     this.history = history;
+    lines = Verdict.byLine(history);
   }
 
   public static Findings check(List<Entry> history) {
@@ -37,11 +40,11 @@ public final class Checker {
   private void checkReaders() {
     Map<String, List<String>> followed = new HashMap<>();
     for (Entry.Seen seen : only(Entry.Seen.class, history)) {
-      followed.computeIfAbsent(seen.follower(), _ -> new ArrayList<>()).add(read(seen.json()));
+      followed.computeIfAbsent(seen.follower(), _ -> new ArrayList<>()).add(read(seen.line()));
     }
     Map<String, List<String>> listed = new LinkedHashMap<>();
     for (Entry.Listed list : only(Entry.Listed.class, history)) {
-      listed.put(list.reader(), list.verdicts().stream().map(this::read).toList());
+      listed.put(list.reader(), list.lines().stream().map(this::read).toList());
     }
     findings.require(Promise.COMPLETE_LISTS, !listed.isEmpty(), () -> "no list could be read");
     listed.forEach((reader, ids) -> {
@@ -77,14 +80,14 @@ public final class Checker {
     return length;
   }
 
-  private String read(String line) {
-    Verdict verdict = Verdict.parse(line);
+  private String read(int line) {
+    Verdict verdict = lines.get(line);
     Verdict before = verdicts.putIfAbsent(verdict.id(), verdict);
     if (before != null) {
       findings.require(
           Promise.STABLE_IDS,
-          before.json().equals(verdict.json()),
-          () -> "one ID for " + before.json() + " and " + line);
+          before.sameAs(verdict),
+          () -> "one ID for " + before.json() + " and " + verdict.json());
     }
     return verdict.id();
   }
@@ -133,6 +136,9 @@ public final class Checker {
             within.isEmpty(),
             () -> within.getFirst() + " in " + fault);
       }
+    }
+    for (Entry.Digests digests : only(Entry.Digests.class, history)) {
+      findings.require(Promise.TWINS_AGREE, digests.mismatches() == 0, digests::toString);
     }
     String stuck =
         only(Entry.Stuck.class, history).stream()

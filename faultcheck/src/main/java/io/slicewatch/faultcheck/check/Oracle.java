@@ -1,5 +1,6 @@
 package io.slicewatch.faultcheck.check;
 
+import static io.slicewatch.faultcheck.check.Truth.after;
 import static io.slicewatch.faultcheck.history.Times.SECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
@@ -17,12 +18,24 @@ import java.util.TreeMap;
 /**
  * Works out from the events that were sent what faultcheck.rules must report.
  *
- * <p>It is not an interpreter. It knows those six rules, and that the clients use each key for one
- * story. So it shares no code, and no mistake, with the product.
+ * <p>It is not an interpreter. It knows those rules, and that the clients use each key for one
+ * story. So it shares no code, and no mistake, with the product. {@link GapOracle} has the rules
+ * whose gaps have unknown keys.
  */
 final class Oracle {
   static final Set<String> RULES =
-      Set.of("counts", "counts_restarts", "settled", "ends_with_account", "answered", "edited");
+      Set.of(
+          "counts",
+          "counts_restarts",
+          "settled",
+          "ends_with_account",
+          "answered",
+          "edited",
+          "badged",
+          "quoted",
+          "shipped",
+          "repaid",
+          "delivered");
 
   /** One binding of one rule. */
   record Slice(String rule, String key) {}
@@ -32,20 +45,6 @@ final class Oracle {
 
   /** A dropped event that must make a slice inconclusive. */
   record Drop(Slice slice, Span time, boolean certain) {}
-
-  private enum Truth {
-    NO,
-    MAYBE,
-    YES;
-
-    Truth and(Truth other) {
-      return compareTo(other) < 0 ? this : other;
-    }
-
-    Truth not() {
-      return values()[YES.ordinal() - ordinal()];
-    }
-  }
 
   final List<Due> violations = new ArrayList<>();
   final List<Drop> drops = new ArrayList<>();
@@ -144,20 +143,18 @@ final class Oracle {
     due(Truth.YES, new Slice(rule, probe.key()), "counted " + probe.n(), probe.time());
   }
 
+  boolean wasLost(String type, Sent story) {
+    Sent event = byTypeAndKey.get(type + " " + story.key());
+    return event != null && event.lost();
+  }
+
   /** When the event of this type in the same story happened. */
-  private Span timeOf(String type, Sent story) {
+  Span timeOf(String type, Sent story) {
     Sent event = byTypeAndKey.get(type + " " + story.key());
     return event == null ? Span.NEVER : event.time();
   }
 
-  private static Truth after(Span one, Span other) {
-    if (one.earliestNs() > other.latestNs()) {
-      return Truth.YES;
-    }
-    return one.latestNs() > other.earliestNs() ? Truth.MAYBE : Truth.NO;
-  }
-
-  private void due(Truth broken, Slice slice, String message, Span time) {
+  void due(Truth broken, Slice slice, String message, Span time) {
     if (broken != Truth.NO) {
       violations.add(new Due(slice, message, time, broken == Truth.YES));
     }

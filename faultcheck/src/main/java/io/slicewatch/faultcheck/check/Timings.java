@@ -16,8 +16,12 @@ import java.util.Set;
  */
 public final class Timings {
 
-  /** These rules wait for sources that are slow on purpose. */
-  private static final Set<String> SLOW_RULES = Set.of("answered", "counts_restarts");
+  /**
+   * These rules wait for sources that are slow on purpose, or for clients that a fault may have
+   * delayed.
+   */
+  private static final Set<String> SLOW_RULES =
+      Set.of("answered", "counts_restarts", "repaid", "quoted", "shipped");
 
   /** A wait counts against the last fault that began before it ended. */
   private record Wait(long endMs, long lengthMs) {}
@@ -28,7 +32,7 @@ public final class Timings {
   static List<Entry.Acknowledged> acknowledgements(List<Entry> history) {
     List<Entry.Acknowledged> all = new ArrayList<>(only(Entry.Acknowledged.class, history));
     for (Entry.Posted post : only(Entry.Posted.class, history)) {
-      if (post.status() == 200 && !post.again()) {
+      if (post.status() == 200 && !post.again() && post.events() > 0) {
         all.add(new Entry.Acknowledged("http", post.sentMs(), post.atMs()));
       }
     }
@@ -63,15 +67,22 @@ public final class Timings {
     }
     long events = only(Entry.Closed.class, history).stream().mapToLong(c -> c.accepted()).sum();
     return text
-        + "%d events accepted from emitters, %d alerts timed%n".formatted(events, alerts.size());
+        + "%d events accepted from emitters, %d alerts timed, %d moves of sources between lanes%n"
+            .formatted(events, alerts.size(), only(Entry.Moved.class, history).size());
+  }
+
+  /** The 99th percentile of the waits for the alerts that came between two times, or -1. */
+  public static long alertP99Ms(List<Entry> history, long fromMs, long untilMs) {
+    return quantileMs(alerts(history), fromMs, untilMs, 0.99);
   }
 
   /** From each violation's time until the first follower had it. */
   private static List<Wait> alerts(List<Entry> history) {
     List<Wait> waits = new ArrayList<>();
     Set<String> ids = new HashSet<>();
+    List<Verdict> lines = Verdict.byLine(history);
     for (Entry.Seen seen : only(Entry.Seen.class, history)) {
-      Verdict verdict = Verdict.parse(seen.json());
+      Verdict verdict = lines.get(seen.line());
       if (verdict.violation() && !SLOW_RULES.contains(verdict.rule()) && ids.add(verdict.id())) {
         long lateMs = (seen.timeNs() - verdict.timeNs()) / MILLISECOND;
         waits.add(new Wait(seen.atMs(), lateMs));
@@ -81,12 +92,17 @@ public final class Timings {
   }
 
   private static String quantile(List<Wait> waits, long fromMs, long untilMs, double share) {
+    long lengthMs = quantileMs(waits, fromMs, untilMs, share);
+    return lengthMs < 0 ? "-" : lengthMs + " ms";
+  }
+
+  private static long quantileMs(List<Wait> waits, long fromMs, long untilMs, double share) {
     long[] lengths =
         waits.stream()
             .filter(wait -> wait.endMs() >= fromMs && wait.endMs() < untilMs)
             .mapToLong(Wait::lengthMs)
             .sorted()
             .toArray();
-    return lengths.length == 0 ? "-" : lengths[(int) Math.ceil(share * lengths.length) - 1] + " ms";
+    return lengths.length == 0 ? -1 : lengths[(int) Math.ceil(share * lengths.length) - 1];
   }
 }

@@ -1,6 +1,9 @@
 package io.slicewatch.faultcheck.check;
 
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.History;
 import io.slicewatch.faultcheck.history.Times;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -9,8 +12,21 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param key the binding's values in the order of their names, with a space between
  */
-record Verdict(String id, boolean violation, String rule, String key, long timeNs, JsonNode json) {
-  static Verdict parse(String line) {
+record Verdict(
+    String id,
+    boolean violation,
+    String rule,
+    String key,
+    long timeNs,
+    String message,
+    boolean hasReason,
+    String json) {
+  /** The verdicts that a history's readers got, by the numbers of their lines. */
+  static List<Verdict> byLine(List<Entry> history) {
+    return History.only(Entry.Line.class, history).stream().map(l -> parse(l.json())).toList();
+  }
+
+  private static Verdict parse(String line) {
     JsonNode json = JsonMapper.shared().readTree(line);
     JsonNode binding = json.path("binding");
     return new Verdict(
@@ -24,11 +40,22 @@ record Verdict(String id, boolean violation, String rule, String key, long timeN
                 .map(p -> binding.path(p).asString())
                 .toList()),
         Times.parse(json.path("time").asString()),
-        json);
+        json.path("message").asString(""),
+        !json.path("reason").asString("").isEmpty(),
+        line);
   }
 
-  String message() {
-    return json.path("message").asString("");
+  boolean sameAs(Verdict other) {
+    return json.equals(other.json) || tree().equals(other.tree());
+  }
+
+  /** Whether it hangs on a gap with this cause. */
+  boolean blames(String cause) {
+    return tree().path("gaps").findValuesAsString("cause").contains(cause);
+  }
+
+  private JsonNode tree() {
+    return JsonMapper.shared().readTree(json);
   }
 
   Oracle.Slice slice() {
@@ -42,9 +69,9 @@ record Verdict(String id, boolean violation, String rule, String key, long timeN
             violation ? "violation" : "inconclusive",
             rule,
             key,
-            message(),
+            message,
             Times.format(timeNs),
             id,
-            json.path("gaps"));
+            tree().path("gaps"));
   }
 }

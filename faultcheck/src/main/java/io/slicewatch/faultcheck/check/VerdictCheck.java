@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Compares the verdicts that readers got with those that the {@link Oracle} expects. */
@@ -25,32 +26,40 @@ final class VerdictCheck {
   private final List<Entry> history;
   private final Findings findings;
   private final Oracle oracle;
+  private final GapOracle gapOracle;
 
   VerdictCheck(List<Entry> history, Findings findings) {
     this.history = history;
     this.findings = findings;
     this.oracle = new Oracle(history);
+    this.gapOracle = new GapOracle(history, oracle);
   }
 
   void check(Collection<Verdict> all) {
     Entry.Began began = only(Entry.Began.class, history).getFirst();
-    // A cluster may have served earlier runs, whose timers still fire.
-    List<Verdict> ours =
-        all.stream()
-            .filter(v -> Oracle.RULES.contains(v.rule()))
-            .filter(v ->
-                v.key().isEmpty()
-                    ? v.timeNs() > began.timeNs() - SECOND
-                    : v.key().startsWith(began.run()))
-            .toList();
+    List<Verdict> ours = all.stream().filter(v -> !began.shared() || isOf(began, v)).toList();
     checkViolations(ours.stream().filter(Verdict::violation).toList());
     checkDoubts(ours.stream().filter(v -> !v.violation()).toList());
+    Set<Slice> judged = ours.stream().map(Verdict::slice).collect(Collectors.toSet());
+    for (Slice slice : gapOracle.failing) {
+      findings.require(
+          Promise.NO_LOST_ALERT,
+          judged.contains(slice),
+          () -> "no verdict of any kind for " + slice);
+    }
     for (Entry.RulesEdited edit : only(Entry.RulesEdited.class, history)) {
       findings.require(
           Promise.RULES_CHANGE_AT_ONE_TIME,
           edit.badFileStatus() == 400,
           () -> "a bad file got " + edit.badFileStatus());
     }
+  }
+
+  private static boolean isOf(Entry.Began run, Verdict verdict) {
+    return Oracle.RULES.contains(verdict.rule())
+        && (verdict.key().isEmpty()
+            ? verdict.timeNs() > run.timeNs() - SECOND
+            : verdict.key().startsWith(run.run()));
   }
 
   private void checkViolations(List<Verdict> violations) {
@@ -90,6 +99,9 @@ final class VerdictCheck {
           verdict.key().contains("relay") ? Promise.CAUSAL_ORDER : Promise.EXACTLY_ONCE_IN_ORDER;
       case "counts_restarts" -> Promise.SOURCES_RESTART_SAFELY;
       case "edited" -> Promise.RULES_CHANGE_AT_ONE_TIME;
+      case "badged" -> Promise.THE_PAST_IS_A_GAP;
+      case "quoted", "shipped" -> Promise.DELAYS_BLAME_NOBODY;
+      case "repaid" -> Promise.GAPS_END_AS_TOLD;
       default -> Promise.NO_FALSE_ALERT;
     };
   }
@@ -106,6 +118,7 @@ final class VerdictCheck {
         reportedGaps.add(gap);
         explained =
             gaps.contains(gap)
+                || gapOracle.explains(doubt)
                 || (doubt.rule().equals("answered") && oracle.inSilence(doubt.timeNs()));
       } else {
         reportedSlices.add(doubt.slice());
@@ -113,9 +126,16 @@ final class VerdictCheck {
       }
       findings.require(Promise.NO_NEEDLESS_DOUBT, explained, doubt::toString);
       findings.require(
+          Promise.DROPS_ARE_REPORTED, doubt.hasReason(), () -> "no reason in " + doubt);
+    }
+    List<Verdict> reports = doubts.stream().filter(doubt -> doubt.key().isEmpty()).toList();
+    for (GapOracle.Stretch stretch : gapOracle.stretches) {
+      findings.require(
           Promise.DROPS_ARE_REPORTED,
-          !doubt.json().path("reason").asString("").isEmpty(),
-          () -> "no reason in " + doubt);
+          reports.stream()
+              .anyMatch(
+                  r -> r.rule().equals(stretch.rule()) && stretch.time().contains(r.timeNs())),
+          () -> "no report of " + stretch);
     }
     for (Oracle.Drop drop : oracle.drops) {
       findings.require(

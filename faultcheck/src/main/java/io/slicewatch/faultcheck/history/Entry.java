@@ -9,8 +9,12 @@ import java.util.List;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
 public sealed interface Entry {
-  /** The first line. Every key and source of the run starts with {@code run}. */
-  record Began(int version, String run, long atMs, long timeNs) implements Entry {}
+  /**
+   * The clients start. Every key and source of the run starts with {@code run}.
+   *
+   * @param shared whether earlier runs may have left timers that still fire
+   */
+  record Began(int version, String run, long atMs, long timeNs, boolean shared) implements Entry {}
 
   /** The last line: the clients have finished, or have given up. */
   record Ended(long atMs) implements Entry {}
@@ -27,6 +31,23 @@ public sealed interface Entry {
 
   /** What an emitter had been given by {@code sentMs} was answered for by {@code atMs}. */
   record Acknowledged(String source, long sentMs, long atMs) implements Entry {}
+
+  /** An event that was posted without a time was stamped within this span. */
+  record Arrived(String type, String key, Span time) implements Entry {}
+
+  /** A full buffer dropped events in this stretch, and kept the keys of the first few only. */
+  record Overflowed(Span stretch) implements Entry {}
+
+  /**
+   * A source was lost for good, and the operator retired it.
+   *
+   * @param stretch from its last promise until it was no longer listed
+   * @param dismissed whether the operator dismissed its gap too
+   */
+  record Vanished(Span stretch, boolean dismissed) implements Entry {}
+
+  /** An open source was listed on another lane than before. */
+  record Moved(String source, int fromLane, int toLane) implements Entry {}
 
   /** An emitter's last figures, beside the count of its {@code emit} calls that were buffered. */
   record Closed(String source, long buffered, long accepted, long refused, String delivery)
@@ -54,8 +75,14 @@ public sealed interface Entry {
   /** The rules were edited, after a bad file had got {@code badFileStatus}. */
   record RulesEdited(long effectiveNs, int badFileStatus) implements Entry {}
 
-  /** A follower got a verdict, as this line of JSON. */
-  record Seen(String follower, long atMs, long timeNs, String json) implements Entry {}
+  /** A rule was edited without {@code --fresh}. */
+  record RuleRevised(long effectiveNs) implements Entry {}
+
+  /** The JSON of a verdict. Readers' entries give its number, since most get the same text. */
+  record Line(int number, String json) implements Entry {}
+
+  /** A follower got a verdict. */
+  record Seen(String follower, long atMs, long timeNs, int line) implements Entry {}
 
   /**
    * A node said where the verdict log ends, when some follower had already reached {@code read}.
@@ -63,10 +90,13 @@ public sealed interface Entry {
   record LogEnd(String node, long atMs, long read, long end) implements Entry {}
 
   /** A whole list of the verdicts, read after everything else. */
-  record Listed(String reader, List<String> verdicts) implements Entry {}
+  record Listed(String reader, List<Integer> lines) implements Entry {}
 
   /** Harm was done to the cluster. With {@code alone}, at most one node ran for all that time. */
   record Fault(String what, long fromMs, long untilMs, boolean alone) implements Entry {}
+
+  /** What one node said of itself, in {@code /metrics}. */
+  record Digests(String node, long atMs, long mismatches) implements Entry {}
 
   /** Something did not finish, or stopped, although no fault was left to explain it. */
   record Stuck(String what) implements Entry {}

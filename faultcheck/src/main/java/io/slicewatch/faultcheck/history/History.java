@@ -6,15 +6,18 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A history that is being written, by any number of threads, as one line of JSON an entry. */
 public final class History implements AutoCloseable {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   private final List<Entry> entries = new ArrayList<>();
+  private final Map<String, Integer> lines = new HashMap<>();
   private final Writer file;
 
   public History(Path path) throws IOException {
@@ -46,6 +49,16 @@ public final class History implements AutoCloseable {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  /** Returns the number of a verdict's {@link Entry.Line}, which is added if it is new. */
+  public synchronized int line(String json) {
+    return lines.computeIfAbsent(
+        json,
+        _ -> {
+          add(new Entry.Line(lines.size(), json));
+          return lines.size();
+        });
   }
 
   public synchronized List<Entry> entries() {

@@ -20,6 +20,10 @@ public record Span(long earliestNs, long latestNs) {
     return earliestNs <= timeNs && timeNs <= latestNs;
   }
 
+  public boolean overlaps(Span other) {
+    return earliestNs <= other.latestNs && other.earliestNs <= latestNs;
+  }
+
   @Override
   public String toString() {
     return Times.format(earliestNs) + ".." + Times.format(latestNs);

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class Payments {
   private static final int COUNTERS = 2000;
   private static final int STORM_HOLDS = 400;
+  private static final int MOST_STORM_HOLDS = 20_000;
 
   private enum Ending {
     CAPTURE,
@@ -116,7 +117,10 @@ final class Payments {
     }
     if (second % 13 == 3) {
       String account = name + "-storm" + second;
-      for (int i = 0; i < STORM_HOLDS; i++) {
+      // Every sixth storm is a large one, with two alerts for each hold.
+      double size =
+          second % 78 == 29 ? Math.min(eventsPerSecond / 2, MOST_STORM_HOLDS) : STORM_HOLDS;
+      for (int i = 0; i < size; i++) {
         run.history.add(hold(account, false));
       }
       close(account);

@@ -2,23 +2,26 @@ package io.slicewatch.faultcheck.load;
 
 import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
 
-import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.Span;
 import io.slicewatch.faultcheck.history.Times;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A client that posts numbered events to any node, and repeats requests. */
+/**
+ * A client that posts numbered ticks to any node. Only its own order and its tags matter, so its
+ * events do happen on arrival, and every count must be exact through any fault.
+ */
 final class Poster {
   private static final int BATCH = 40;
 
   private final Run run;
   private final String name;
-  private long sequence;
+  private final Posts posts;
 
   Poster(Run run, String name) {
     this.run = run;
     this.name = run.name(name);
+    posts = new Posts(run, this.name, Posts.Choice.RANDOM);
   }
 
   /** Counts on one counter. */
@@ -65,34 +68,7 @@ final class Poster {
     return "{\"event\":\"tick\",\"counter\":\"%s\",\"n\":%d%s}".formatted(key, n, more);
   }
 
-  /** Posts until the events are accepted, every third request twice, and returns their tag. */
   private long post(List<String> lines) throws InterruptedException {
-    Api.Answer answer = insist(lines, false);
-    if (sequence / lines.size() % 3 == 0) {
-      answer = insist(lines, true);
-    }
-    sequence += lines.size();
-    return Times.parse(answer.json().path("tag").asString());
-  }
-
-  private Api.Answer insist(List<String> lines, boolean again) throws InterruptedException {
-    String path = "/v1/events?source=%s&incarnation=one&sequence=%d".formatted(name, sequence);
-    long sentMs = System.currentTimeMillis();
-    while (true) {
-      Api.Answer answer = run.api.send(run.api.anyNode(), "POST", path, String.join("\n", lines));
-      run.history.add(
-          new Entry.Posted(
-              sentMs,
-              System.currentTimeMillis(),
-              lines.size(),
-              again,
-              answer.status(),
-              answer.headers().firstValue("Retry-After").isPresent(),
-              answer.body()));
-      if (answer.status() == 200 || answer.status() == 422) {
-        return answer;
-      }
-      Thread.sleep(200);
-    }
+    return posts.post(lines, "&on_arrival=true");
   }
 }

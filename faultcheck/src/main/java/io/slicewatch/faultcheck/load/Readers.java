@@ -93,7 +93,7 @@ final class Readers {
     Path command = run.workload.command();
     if (command != null) {
       Process alerts = alerts(command);
-      List<String> lines = alerts.inputReader(UTF_8).lines().toList();
+      List<Integer> lines = alerts.inputReader(UTF_8).lines().map(run.history::line).toList();
       run.history.add(
           alerts.waitFor() == 0
               ? new Entry.Listed("alerts", lines)
@@ -102,14 +102,14 @@ final class Readers {
   }
 
   private void listFrom(String node) throws InterruptedException {
-    List<String> lines = new ArrayList<>();
+    List<Integer> lines = new ArrayList<>();
     long end = Long.MAX_VALUE;
     for (long cursor = firstCursor; cursor < end; ) {
       Api.Answer page = run.api.get(node, "/v1/verdicts?from=" + cursor);
       if (page.status() != 200) {
         return;
       }
-      page.body().lines().forEach(lines::add);
+      page.body().lines().map(run.history::line).forEach(lines::add);
       cursor = page.cursor("Next");
       end = Math.min(end, page.cursor("End"));
     }
@@ -117,8 +117,9 @@ final class Readers {
   }
 
   private void saw(String follower, String line) {
+    long timeNs = clusterTimeNs.getAsLong();
     run.history.add(
-        new Entry.Seen(follower, System.currentTimeMillis(), clusterTimeNs.getAsLong(), line));
+        new Entry.Seen(follower, System.currentTimeMillis(), timeNs, run.history.line(line)));
     counts.merge(follower, 1, Integer::sum);
   }
 }

@@ -37,7 +37,7 @@ public final class Recorder {
 
   /** Records one run. The load goes on until its time is up and {@code faults} has returned. */
   public void record(Task faults) throws IOException, InterruptedException {
-    RuleEdit.apply(run.api, 1);
+    RuleEdit.apply(run.api, 1, 1);
     // It only tells the time, and no rule waits for it.
     Source clock = run.connect("clock", EventType.named("unused").key("key"));
     clock.emitter.connected().join();
@@ -54,11 +54,24 @@ public final class Recorder {
       for (int i = 0; i < threads; i++) {
         payments.add(new Payments(run, i, threads));
       }
+      Shop shop = new Shop(run);
+      Vanisher vanisher = new Vanisher(run);
+      Overflow overflow = new Overflow(run);
       long beganMs = System.currentTimeMillis();
       run.history.add(
-          new Entry.Began(History.VERSION, run.id, beganMs, clock.emitter.clusterTimeNs()));
+          new Entry.Began(
+              History.VERSION,
+              run.id,
+              beganMs,
+              clock.emitter.clusterTimeNs(),
+              run.workload.shared()));
       System.err.println("playing run " + run.id + " from " + beganMs);
       startWriters(payments);
+      writers.add(start("shop", shop::play));
+      writers.add(start("quotes", shop::postQuotes));
+      writers.add(start("shipments", shop::postShipments));
+      writers.add(start("vanishing sources", vanisher::play));
+      writers.add(start("overflowing source", overflow::play));
       faults.run();
       long leftMs = beganMs + run.workload.length().toMillis() - System.currentTimeMillis();
       Thread.sleep(Math.max(0, leftMs));
@@ -89,6 +102,7 @@ public final class Recorder {
     watchers.add(start("last", () -> readers.follow("last", nodes.getLast(), false)));
     watchers.add(start("roaming", () -> readers.follow("roaming", nodes.getFirst(), true)));
     watchers.add(start("ends", readers::askForEnds));
+    watchers.add(start("inspector", () -> Inspector.watch(run)));
     watchers.add(
         start(
             "acknowledgements",
@@ -110,6 +124,7 @@ public final class Recorder {
     writers.add(start("restarting source", () -> Restarts.restart(run)));
     writers.add(start("killed source", () -> Restarts.kill(run)));
     writers.add(start("doors", () -> RuleEdit.play(run)));
+    writers.add(start("gates", () -> RuleEdit.passGates(run)));
     writers.add(start("rule edit", () -> RuleEdit.editMidway(run)));
   }
 

@@ -12,15 +12,16 @@ import java.util.Map;
 import java.util.Queue;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Applies the rules, edits one midway, and plays the events that show which text is in force. */
+/** Applies the rules, edits two of them, and plays the events that show which text is in force. */
 final class RuleEdit {
   private static final int LOCKED_DOORS = 150;
+  private static final int WAITING_GATES = 40;
 
   private RuleEdit() {}
 
-  /** Applies one edition of the rules, and returns when it took effect. */
-  static long apply(Api api, int edition) throws IOException, InterruptedException {
-    Api.Answer answer = put(api, text(edition));
+  /** Applies one text of the rules, and returns when it took effect. Only a revision has a past. */
+  static long apply(Api api, int edition, int revision) throws IOException, InterruptedException {
+    Api.Answer answer = put(api, text(edition, revision), revision == 1);
     if (answer.status() != 200) {
       throw new IOException("the rules were refused: " + answer.body());
     }
@@ -29,8 +30,10 @@ final class RuleEdit {
 
   static void editMidway(Run run) throws IOException, InterruptedException {
     Thread.sleep(run.workload.length().dividedBy(2));
-    int badFileStatus = put(run.api, text(3) + "rule unfinished per door {").status();
-    run.history.add(new Entry.RulesEdited(apply(run.api, 2), badFileStatus));
+    int badFileStatus = put(run.api, text(3, 1) + "rule unfinished per door {", true).status();
+    run.history.add(new Entry.RulesEdited(apply(run.api, 2, 1), badFileStatus));
+    Thread.sleep(run.workload.length().dividedBy(10));
+    run.history.add(new Entry.RuleRevised(apply(run.api, 2, 2)));
   }
 
   /** Locks doors, and enters each a few seconds later. */
@@ -53,14 +56,34 @@ final class RuleEdit {
     run.close(source);
   }
 
-  private static String text(int edition) throws IOException {
+  /** Shows a badge at most gates, and passes each about a second later. */
+  static void passGates(Run run) throws InterruptedException {
+    Source source = run.connect("gates", Types.BADGE, Types.PASS);
+    source.emitter.connected().join();
+    for (long gate = 0; run.playing(); gate++) {
+      if (gate % 5 > 0) {
+        String key = run.name("g" + gate);
+        run.sent("badge", key, 0, source.emit(source.event(Types.BADGE).set("gate", key)));
+      }
+      if (gate >= WAITING_GATES) {
+        String key = run.name("g" + (gate - WAITING_GATES));
+        run.sent("pass", key, 0, source.emit(source.event(Types.PASS).set("gate", key)));
+      }
+      Thread.sleep(25);
+    }
+    run.close(source);
+  }
+
+  private static String text(int edition, int revision) throws IOException {
     try (InputStream in = requireNonNull(RuleEdit.class.getResourceAsStream("faultcheck.rules"))) {
-      return new String(in.readAllBytes(), UTF_8).replace("EDITION", Integer.toString(edition));
+      return new String(in.readAllBytes(), UTF_8)
+          .replace("EDITION", Integer.toString(edition))
+          .replace("REVISION", Integer.toString(revision));
     }
   }
 
-  private static Api.Answer put(Api api, String text) throws InterruptedException {
-    Map<String, Object> request = Map.of("files", Map.of("faultcheck.rules", text), "fresh", true);
+  private static Api.Answer put(Api api, String text, boolean fresh) throws InterruptedException {
+    Map<String, Object> request = Map.of("files", Map.of("faultcheck.rules", text), "fresh", fresh);
     return api.insist("PUT", "/v1/rules", JsonMapper.shared().writeValueAsString(request));
   }
 }

@@ -16,6 +16,12 @@ final class Types {
   static final EventType ANSWER = EventType.named("answer").key("request");
   static final EventType LOCK = EventType.named("lock").key("door");
   static final EventType ENTER = EventType.named("enter").key("door");
+  static final EventType BADGE = EventType.named("badge").key("gate");
+  static final EventType PASS = EventType.named("pass").key("gate");
+  static final EventType ORDER = EventType.named("order").key("order");
+  static final EventType LEND = EventType.named("lend").key("loan");
+  static final EventType DISPATCH = EventType.named("dispatch").key("parcel");
+  static final EventType DELIVER = EventType.named("deliver").key("parcel");
 
   private Types() {}
 }

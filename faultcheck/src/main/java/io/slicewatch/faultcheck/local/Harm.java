@@ -33,6 +33,10 @@ public enum Harm {
   /** Two nodes cannot reach each other. */
   CUT_LINK;
 
+  boolean endsProcess() {
+    return !isPartition() && this != PAUSE && this != STUTTER && this != ALONE && this != ADD;
+  }
+
   public boolean isPartition() {
     return compareTo(ISOLATE) >= 0;
   }

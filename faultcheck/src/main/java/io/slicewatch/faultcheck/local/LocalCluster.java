@@ -3,6 +3,7 @@ package io.slicewatch.faultcheck.local;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.faultcheck.load.Api;
+import io.slicewatch.faultcheck.load.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ import tools.jackson.databind.node.MissingNode;
  * Each claims a machine of its own. With partitions they have their own addresses, and so use TLS.
  */
 public final class LocalCluster implements AutoCloseable {
-  /** How many nodes a run can ever start, each on a port of its own. */
+  /** How many addresses there are for nodes. One that has left is used again last. */
   public static final int MOST_NODES = 12;
 
   public static final Duration SOURCE_WAIT = Duration.ofSeconds(12);
@@ -35,7 +36,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Api api;
   private final Map<Integer, Process> members = new ConcurrentSkipListMap<>();
   private final Thread onExit = new Thread(this::killAll);
-  private int nextNode;
+  private int newest;
 
   public LocalCluster(Path command, Path folder, int firstPort, boolean partitions)
       throws IOException, InterruptedException {
@@ -63,9 +64,13 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Founds the cluster, and waits until it is well. */
-  public void found(int nodes) throws IOException, InterruptedException {
-    startEmpty(nextNode++, "--init", "--source-wait=" + SOURCE_WAIT.toSeconds() + "s");
-    while (nextNode < nodes) {
+  public void found(int nodes, Duration keepVerdicts) throws IOException, InterruptedException {
+    startEmpty(
+        0,
+        "--init",
+        "--source-wait=" + SOURCE_WAIT.toSeconds() + "s",
+        "--keep-verdicts=" + keepVerdicts.toSeconds() + "s");
+    while (members.size() < nodes) {
       add();
     }
     awaitHealth();
@@ -83,13 +88,11 @@ public final class LocalCluster implements AutoCloseable {
     return folder.resolve("node-" + node);
   }
 
-  boolean canAdd() {
-    return nextNode < MOST_NODES;
-  }
-
-  int add() throws IOException {
-    join(nextNode);
-    return nextNode++;
+  void add() throws IOException {
+    do {
+      newest = (newest + 1) % MOST_NODES;
+    } while (members.containsKey(newest));
+    join(newest);
   }
 
   /** Starts a node on an empty folder. */
@@ -127,12 +130,13 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Drains a node, and then kills it for good. */
+  /** Drains a node, and then kills it and deletes its folder. */
   void drain(int node) throws IOException, InterruptedException {
     String id = describe(status(), node).path("id").asString();
     Commands.run(api.asClient(new ProcessBuilder(command.toString(), "node", "drain", id)));
     process(node).destroyForcibly().waitFor();
     members.remove(node);
+    Commands.run("rm", "-rf", data(node).toString());
     api.advertise(members.keySet().stream().limit(3).map(this::address).toList());
   }
 
@@ -145,7 +149,7 @@ public final class LocalCluster implements AutoCloseable {
         .orElse(members().getFirst());
   }
 
-  /** Waits until every member is up, and status lists no waits. */
+  /** Waits until every member is up, and status lists no waits but those for slow clients. */
   void awaitHealth() throws IOException, InterruptedException {
     long limitNs = System.nanoTime() + RECOVERY.toNanos();
     for (int calm = 0; calm < 3; ) {
@@ -163,7 +167,7 @@ public final class LocalCluster implements AutoCloseable {
       JsonNode status = status();
       boolean well =
           status.path("ready").asBoolean(false)
-              && status.path("waits").isEmpty()
+              && status.path("waits").valueStream().allMatch(LocalCluster::isForClients)
               && members.keySet().stream().allMatch(node -> isUp(status, node));
       calm = well ? calm + 1 : 0;
       if (!well && System.nanoTime() - limitNs > 0) {
@@ -174,13 +178,18 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private static boolean isForClients(JsonNode wait) {
+    return Workload.isSlowOnPurpose(wait.path("source").asString(""))
+        || wait.path("reason").asString().contains("waits for HTTP clients");
+  }
+
   private boolean isUp(JsonNode status, int node) {
     JsonNode described = describe(status, node);
     return described.path("up").asBoolean(false)
         && described.path("pid").asLong(0) == process(node).pid();
   }
 
-  private JsonNode status() throws InterruptedException {
+  JsonNode status() throws InterruptedException {
     for (int node : members.keySet()) {
       Api.Answer answer = api.get(address(node), "/v1/status");
       if (answer.status() == 200) {
@@ -190,7 +199,7 @@ public final class LocalCluster implements AutoCloseable {
     return MissingNode.getInstance();
   }
 
-  private JsonNode describe(JsonNode status, int node) {
+  JsonNode describe(JsonNode status, int node) {
     return status
         .path("nodes")
         .valueStream()

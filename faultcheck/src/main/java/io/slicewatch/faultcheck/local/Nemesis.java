@@ -27,27 +27,28 @@ public final class Nemesis {
   private static final int NOBODY = -1;
 
   private final LocalCluster cluster;
-  private final History history;
   private final Random random;
+  private final List<Harm> deck = new ArrayList<>();
+  private final int spared;
   private int damaged = NOBODY;
 
-  public Nemesis(LocalCluster cluster, History history, long seed) {
+  /** With {@code spareFirst}, the first node's process is never ended, but for {@code KILL_ALL}. */
+  public Nemesis(LocalCluster cluster, long seed, boolean spareFirst) {
     this.cluster = cluster;
-    this.history = history;
+    spared = spareFirst ? 0 : NOBODY;
     random = new Random(seed * 0x9E3779B97F4A7C15L);
   }
 
   /** Goes through these faults in a random order, again and again, for this long. */
-  public void run(List<Harm> harms, Duration length) throws InterruptedException {
+  public void run(List<Harm> harms, Duration length, History history) throws InterruptedException {
     long endNs = System.nanoTime() + length.toNanos();
-    List<Harm> deck = new ArrayList<>();
     sleep(3000, 5000);
     while (!harms.isEmpty() && System.nanoTime() - endNs < 0) {
       if (deck.isEmpty()) {
         deck.addAll(harms);
         Collections.shuffle(deck, random);
       }
-      if (!inflict(deck.removeLast())) {
+      if (!inflict(deck.removeLast(), history)) {
         return;
       }
       sleep(0, 2000);
@@ -55,11 +56,15 @@ public final class Nemesis {
   }
 
   /** Does one fault, undoes it, and returns whether the cluster got well. */
-  public boolean inflict(Harm harm) throws InterruptedException {
+  public boolean inflict(Harm harm, History history) throws InterruptedException {
     try {
       List<Integer> others = cluster.members();
       Collections.shuffle(others, random);
       int node = random.nextInt(3) == 0 ? cluster.leader() : others.getFirst();
+      if (harm.endsProcess()) {
+        others.removeAll(List.of(spared));
+        node = node == spared ? others.getFirst() : node;
+      }
       if (damaged != NOBODY
           && List.of(Harm.OLD_DISK, Harm.EMPTY_DISK, Harm.FLIP_BITS).contains(harm)) {
         node = damaged;
@@ -74,7 +79,7 @@ public final class Nemesis {
       if (harm.isPartition()) {
         partition(harm, node, others);
       } else if (harm == Harm.ALONE || harm == Harm.KILL_ALL) {
-        stopAccepting(harm, what, harm == Harm.ALONE ? others : cluster.members());
+        stopAccepting(harm, what, harm == Harm.ALONE ? others : cluster.members(), history);
       } else {
         harm(harm, node, others);
       }
@@ -89,7 +94,7 @@ public final class Nemesis {
     }
   }
 
-  private void stopAccepting(Harm harm, String what, List<Integer> nodes)
+  private void stopAccepting(Harm harm, String what, List<Integer> nodes, History history)
       throws IOException, InterruptedException {
     cluster.signal(harm == Harm.ALONE ? "STOP" : "KILL", nodes);
     long fromMs = System.currentTimeMillis();
@@ -157,7 +162,7 @@ public final class Nemesis {
 
   private void resize(Harm harm, int node) throws IOException, InterruptedException {
     int size = cluster.members().size();
-    if (cluster.canAdd() && size < (harm == Harm.ADD ? 5 : 4)) {
+    if (size < (harm == Harm.ADD ? 5 : 4)) {
       cluster.add();
       cluster.awaitHealth();
     }

@@ -6,13 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
 import io.slicewatch.faultcheck.history.Span;
-import io.slicewatch.faultcheck.history.Times;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,98 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Plants one mistake at a time in a right history, and requires the checker to name it. */
 class CheckerTest {
-  /** A right history, in which times are milliseconds and verdicts are named by their IDs. */
-  static final class Story {
-    final List<Entry> entries = new ArrayList<>();
-    final Map<String, String> verdicts = new LinkedHashMap<>();
-    Consumer<List<String>> follower = _ -> {};
-    Consumer<List<String>> lister = _ -> {};
-
-    Story() {
-      entries.add(new Entry.Began(History.VERSION, "r", 0, 0));
-      sent("probe", "", "r-c", 7, 100);
-      violation("count", "counts", "r-c", "counted 7", 100);
-      sent("probe", "", "r-relay", 3, 100);
-      violation("relay", "counts", "r-relay", "counted 3", 100);
-      sent("audit", "", "r-killed", 100, 100);
-      violation("audit", "counts_restarts", "r-killed", "counted 100", 100);
-      sent("hold", "r-a", "r-open", 0, 1000);
-      sent("hold", "r-a", "r-just", 0, 1100);
-      sent("close", "r-a", "", 0, 2000);
-      sent("capture", "", "r-just", 0, 3000);
-      violation("closed", "ends_with_account", "r-a r-open", "open after the close", 3000);
-      violation("timeout", "settled", "r-open", "not captured", 6000);
-      sent("hold", "r-b", "r-both", 0, 1000);
-      sent("capture", "", "r-both", 0, 6000);
-      sent("release", "", "r-both", 0, 6001);
-      violation("both", "settled", "r-both", "released after capture", 6001);
-      sent("hold", "r-b", "r-lost", 0, 4000);
-      entries.add(new Entry.Sent("capture", "", "r-lost", 0, Span.at(4200 * MILLISECOND), true));
-      doubt("lost", "settled", "r-lost", 4200);
-      doubt("lost too", "ends_with_account", "r-b r-lost", 4200);
-      doubt("gap", "settled", "", 4000);
-      doubt("gap too", "ends_with_account", "", 4000);
-      sent("ask", "", "r-q", 0, 1000);
-      sent("answer", "", "r-q", 0, 2000);
-      entries.add(new Entry.Stalled(0, 3000 * MILLISECOND, false));
-      sent("lock", "", "r-old", 0, 1000);
-      entries.add(new Entry.RulesEdited(1500 * MILLISECOND, 400));
-      sent("lock", "", "r-new", 0, 2000);
-      sent("enter", "", "r-old", 0, 3000);
-      sent("enter", "", "r-new", 0, 3000);
-      violation("old", "edited", "r-old", "edition 1", 3000);
-      violation("new", "edited", "r-new", "edition 2", 3000);
-      entries.add(new Entry.Fault("pause", 7000, 9000, true));
-      entries.add(new Entry.Acknowledged("r-s", 7500, 9800));
-      entries.add(new Entry.Posted(0, 10, 5, true, 200, false, "{\"repeated\":5}"));
-      entries.add(new Entry.Posted(0, 10, 5, false, 503, true, ""));
-      entries.add(new Entry.LogEnd("a", 10, 4, 4));
-      entries.add(new Entry.Closed("r-s", 50, 50, 0, "ACCEPTED"));
-      entries.add(new Entry.Ended(10_000));
-    }
-
-    void sent(String type, String account, String key, long n, long timeMs) {
-      entries.add(new Entry.Sent(type, account, key, n, Span.at(timeMs * MILLISECOND), false));
-    }
-
-    void violation(String id, String rule, String key, String message, long timeMs) {
-      verdicts.put(id, json(id, "violation", rule, key, message, timeMs));
-    }
-
-    void doubt(String id, String rule, String key, long timeMs) {
-      verdicts.put(id, json(id, "inconclusive", rule, key, "", timeMs));
-    }
-
-    List<Entry> history() {
-      List<Entry> history = new ArrayList<>(entries);
-      List<String> seen = new ArrayList<>(verdicts.values());
-      follower.accept(seen);
-      seen.forEach(line -> history.add(new Entry.Seen("f", 9900, 9900 * MILLISECOND, line)));
-      List<String> listed = new ArrayList<>(verdicts.values());
-      lister.accept(listed);
-      history.add(new Entry.Listed("a", listed));
-      return history;
-    }
-
-    private static String json(
-        String id, String kind, String rule, String key, String message, long timeMs) {
-      Map<String, String> binding = new LinkedHashMap<>();
-      for (String value : key.isEmpty() ? new String[0] : key.split(" ", -1)) {
-        binding.put("p" + binding.size(), value);
-      }
-      String time = Times.format(timeMs * MILLISECOND);
-      return JsonMapper.shared()
-          .writeValueAsString(
-              Map.of(
-                  "id", id, "verdict", kind, "rule", rule, "binding", binding, "message", message,
-                  "time", time, "reason", "a gap"));
-    }
-  }
-
   @Test
   void aRightHistoryTestsAndKeepsEveryPromiseAlsoFromAFile(@TempDir Path folder) throws Exception {
     Path file = folder.resolve("history.jsonl");
@@ -141,7 +48,7 @@ class CheckerTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @MethodSource({"wrongVerdicts", "wrongReads", "wrongAnswers"})
+  @MethodSource({"wrongVerdicts", "wrongAboutGaps", "wrongReads", "wrongAnswers"})
   void aPlantedMistakeBreaksItsPromise(String mistake, Promise promise, Consumer<Story> plant) {
     Story story = new Story();
     plant.accept(story);
@@ -213,6 +120,58 @@ class CheckerTest {
             s -> s.violation("old", "edited", "r-old", "edition 2", 3000)));
   }
 
+  static Stream<Arguments> wrongAboutGaps() {
+    return Stream.of(
+        plant(
+            "a new rule that blames the past",
+            Promise.THE_PAST_IS_A_GAP,
+            s -> s.violation("x", "badged", "r-across", "no badge in revision 2", 2000)),
+        plant(
+            "a past that never ends",
+            Promise.NO_NEEDLESS_DOUBT,
+            s -> s.doubt("bare", "badged", "r-bare", 5000)),
+        plant(
+            "a delayed post that misses its deadline",
+            Promise.DELAYS_BLAME_NOBODY,
+            s -> s.violation("ship", "shipped", "r-delayed", "not shipped", 6500)),
+        plant(
+            "a delayed post that is overtaken",
+            Promise.DELAYS_BLAME_NOBODY,
+            s -> s.violation("quote", "quoted", "r-delayed", "not quoted", 3500)),
+        plant(
+            "a timely post that is lost behind a gap",
+            Promise.NO_NEEDLESS_DOUBT,
+            s -> s.doubt("x", "quoted", "r-unshipped", 2500)),
+        plant(
+            "a post that never came, and no verdict",
+            Promise.NO_LOST_ALERT,
+            s -> s.verdicts.remove("unshipped")),
+        plant(
+            "a client without times taken for silent",
+            Promise.NO_NEEDLESS_DOUBT,
+            s -> s.doubt("x", "shipped", "", 1000)),
+        plant(
+            "a retired source taken for harmless",
+            Promise.GAPS_END_AS_TOLD,
+            s -> s.violation("x", "repaid", "r-retired", "not repaid", 2000)),
+        plant(
+            "a dismissal that releases nothing",
+            Promise.NO_LOST_ALERT,
+            s -> s.verdicts.remove("dismissed")),
+        plant(
+            "a silence with no report",
+            Promise.DROPS_ARE_REPORTED,
+            s -> s.verdicts.remove("silence")),
+        plant(
+            "a drop with unknown keys taken for none",
+            Promise.NO_FALSE_ALERT,
+            s -> s.violation("dropped", "delivered", "r-dropped", "not delivered", 3100)),
+        plant(
+            "doubt that outlasts an overflow",
+            Promise.NO_NEEDLESS_DOUBT,
+            s -> s.doubt("undelivered", "delivered", "r-undelivered", 3400)));
+  }
+
   static Stream<Arguments> wrongReads() {
     return Stream.of(
         plant(
@@ -267,6 +226,7 @@ class CheckerTest {
             "a bad file that is applied",
             Promise.RULES_CHANGE_AT_ONE_TIME,
             new Entry.RulesEdited(0, 200)),
+        added("twins that differ", Promise.TWINS_AGREE, new Entry.Digests("a", 10, 1)),
         added("a cluster that stays down", Promise.RECOVERS_UNAIDED, new Entry.Stuck("waits")),
         plant("a history with no end", Promise.RECOVERS_UNAIDED, s -> s.entries.removeLast()));
   }

@@ -1,0 +1,146 @@
+package io.slicewatch.faultcheck.check;
+
+import static io.slicewatch.faultcheck.check.Truth.after;
+import static io.slicewatch.faultcheck.history.History.only;
+import static io.slicewatch.faultcheck.history.Times.SECOND;
+
+import io.slicewatch.faultcheck.check.Oracle.Slice;
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.Entry.Sent;
+import io.slicewatch.faultcheck.history.Span;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Adds to an {@link Oracle} what is due from the rules whose gaps have unknown keys: the past of an
+ * edit, delayed posts, lost sources and long overflows.
+ */
+final class GapOracle {
+  /** A stretch that must be reported for a whole rule. */
+  record Stretch(String rule, Span time) {}
+
+  /** Slices that fail on the accepted events. Each needs a verdict, of either kind. */
+  final List<Slice> failing = new ArrayList<>();
+
+  final List<Stretch> stretches = new ArrayList<>();
+
+  private final Oracle oracle;
+  private final Map<String, Span> arrivals = new HashMap<>();
+  private final List<Entry.Vanished> vanished;
+  private final List<Span> overflows;
+  private final Span revised;
+
+  GapOracle(List<Entry> history, Oracle oracle) {
+    this.oracle = oracle;
+    only(Entry.Arrived.class, history).forEach(a -> arrivals.put(a.type() + a.key(), a.time()));
+    vanished = only(Entry.Vanished.class, history);
+    vanished.forEach(source -> stretches.add(new Stretch("repaid", source.stretch())));
+    // Drops are gathered into gaps by the second.
+    overflows =
+        only(Entry.Overflowed.class, history).stream()
+            .map(Entry.Overflowed::stretch)
+            .map(s -> new Span(s.earliestNs() / SECOND * SECOND, s.latestNs()))
+            .toList();
+    overflows.forEach(stretch -> stretches.add(new Stretch("delivered", stretch)));
+    revised =
+        only(Entry.RuleRevised.class, history).stream()
+            .map(edit -> Span.at(edit.effectiveNs()))
+            .findFirst()
+            .orElse(Span.NEVER);
+    for (Sent event : only(Sent.class, history)) {
+      switch (event.type()) {
+        case "pass" -> pass(event);
+        case "order" -> order(event);
+        case "lend" -> lend(event);
+        case "dispatch" -> dispatch(event);
+        default -> {}
+      }
+    }
+  }
+
+  /** Whether this report of a gap for a whole rule has a cause in the history. */
+  boolean explains(Verdict report) {
+    return switch (report.rule()) {
+      case "badged" -> !revised.equals(Span.NEVER) && report.blames("past");
+      // Only the cluster knows when it was in trouble.
+      case "quoted", "shipped" -> report.blames("delayed");
+      default ->
+          stretches.stream()
+              .anyMatch(s -> s.rule().equals(report.rule()) && s.time().contains(report.timeNs()));
+    };
+  }
+
+  private void pass(Sent pass) {
+    Slice slice = new Slice("badged", pass.key());
+    Span badge = oracle.timeOf("badge", pass);
+    Truth broken = after(badge, pass.time()).or(after(pass.time(), badge.plus(3 * SECOND)));
+    Truth edited = after(pass.time(), revised);
+    oracle.due(broken.and(edited.not()), slice, "no badge in revision 1", pass.time());
+    Truth remembered = after(pass.time(), revised.plus(3 * SECOND));
+    oracle.due(
+        broken.and(edited).and(remembered.or(Truth.MAYBE)),
+        slice,
+        "no badge in revision 2",
+        pass.time());
+    if (edited != Truth.NO && remembered != Truth.YES) {
+      doubt(slice, broken.or(after(badge, revised).not().and(Truth.MAYBE)).and(edited));
+    }
+  }
+
+  /** A violation must hold for the times at which things happened, and not only as stamped. */
+  private void order(Sent order) {
+    Slice quoted = new Slice("quoted", order.key());
+    Truth unquoted = after(oracle.timeOf("quote", order), order.time());
+    oracle.due(unquoted.and(Truth.MAYBE), quoted, "not quoted", order.time());
+    doubt(quoted, after(arrival("quote", order), order.time()));
+    Slice shipped = new Slice("shipped", order.key());
+    Span deadline = order.time().plus(3 * SECOND);
+    Truth unshipped = after(oracle.timeOf("ship", order), deadline);
+    oracle.due(unshipped.and(Truth.MAYBE), shipped, "not shipped", deadline);
+    doubt(shipped, after(arrival("ship", order), deadline));
+  }
+
+  private void lend(Sent loan) {
+    Slice slice = new Slice("repaid", loan.key());
+    Span deadline = loan.time().plus(SECOND);
+    Truth broken = after(oracle.timeOf("repay", loan), deadline);
+    for (Entry.Vanished source : vanished) {
+      Truth savable =
+          after(deadline, Span.at(source.stretch().earliestNs()))
+              .and(after(loan.time(), Span.at(source.stretch().latestNs())).not());
+      if (savable != Truth.NO) {
+        doubt(slice, broken);
+        broken = source.dismissed() ? broken : broken.and(savable.not());
+      }
+    }
+    oracle.due(broken, slice, "not repaid", deadline);
+  }
+
+  private void dispatch(Sent parcel) {
+    Slice slice = new Slice("delivered", parcel.key());
+    Span deadline = parcel.time().plus(SECOND);
+    Truth broken = after(oracle.timeOf("deliver", parcel), deadline);
+    Span life = new Span(parcel.time().earliestNs(), deadline.latestNs());
+    if (overflows.stream().anyMatch(life::overlaps)) {
+      doubt(slice, oracle.wasLost("deliver", parcel) ? Truth.YES : broken);
+      broken = broken.and(Truth.MAYBE);
+    }
+    oracle.due(broken, slice, "not delivered", deadline);
+  }
+
+  private Span arrival(String type, Sent story) {
+    return arrivals.getOrDefault(type + story.key(), Span.NEVER);
+  }
+
+  /** Notes a slice that a gap may bear on, given whether it fails on the accepted events. */
+  private void doubt(Slice slice, Truth fails) {
+    if (fails != Truth.NO) {
+      oracle.doubtful.add(slice);
+    }
+    if (fails == Truth.YES) {
+      failing.add(slice);
+    }
+  }
+}

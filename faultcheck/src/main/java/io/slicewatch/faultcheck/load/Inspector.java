@@ -1,0 +1,42 @@
+package io.slicewatch.faultcheck.load;
+
+import io.slicewatch.faultcheck.history.Entry;
+import java.util.HashMap;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Reads what an operator can: the lane of each source, and whether twins have disagreed. */
+final class Inspector {
+  private static final String MISMATCHES = "slicewatch_digest_mismatches ";
+
+  private Inspector() {}
+
+  /** Looks about once a second, until interrupted. */
+  static void watch(Run run) throws InterruptedException {
+    Map<String, Integer> lanes = new HashMap<>();
+    while (true) {
+      String node = run.api.anyNode();
+      Api.Answer sources = run.api.get(node, "/v1/sources");
+      if (sources.status() != 200) {
+        Thread.sleep(100);
+        continue;
+      }
+      for (JsonNode source : sources.json().path("sources")) {
+        String name = source.path("name").asString();
+        int lane = source.path("lane").asInt();
+        Integer before = lanes.put(name + " " + source.path("incarnation").asString(), lane);
+        if (before != null && before != lane) {
+          run.history.add(new Entry.Moved(name, before, lane));
+        }
+      }
+      run.api
+          .get(node, "/metrics")
+          .body()
+          .lines()
+          .filter(line -> line.startsWith(MISMATCHES))
+          .map(line -> (long) Double.parseDouble(line.substring(MISMATCHES.length())))
+          .forEach(n -> run.history.add(new Entry.Digests(node, System.currentTimeMillis(), n)));
+      Thread.sleep(1000);
+    }
+  }
+}

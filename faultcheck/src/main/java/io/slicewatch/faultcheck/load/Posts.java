@@ -1,0 +1,69 @@
+package io.slicewatch.faultcheck.load;
+
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.Times;
+import java.util.List;
+
+/** One source's numbered requests. Every try goes into the history. */
+final class Posts {
+  /** Which node gets the next try. */
+  enum Choice {
+    RANDOM,
+    /** The one that answered last, or else the next: a delay is then never the client's own. */
+    STICKY
+  }
+
+  private final Run run;
+  private final String source;
+  private final Choice choice;
+  private int turn;
+  private long requests;
+  private long sequence;
+
+  Posts(Run run, String source, Choice choice) {
+    this.run = run;
+    this.source = source;
+    this.choice = choice;
+    turn = Math.floorMod(source.hashCode(), run.api.nodes().size());
+  }
+
+  /**
+   * Posts until the events are accepted, every third request twice, and returns their tag.
+   *
+   * @param parameters more of the query, each starting with {@code &}
+   */
+  long post(List<String> lines, String parameters) throws InterruptedException {
+    String path = "/v1/events?source=%s&incarnation=one&sequence=%d".formatted(source, sequence);
+    Api.Answer answer = insist(path + parameters, lines, false);
+    if (requests++ % 3 == 0) {
+      answer = insist(path + parameters, lines, true);
+    }
+    sequence += lines.size();
+    return Times.parse(answer.json().path("tag").asString());
+  }
+
+  private Api.Answer insist(String path, List<String> lines, boolean again)
+      throws InterruptedException {
+    long sentMs = System.currentTimeMillis();
+    while (true) {
+      List<String> nodes = run.api.nodes();
+      String node = choice == Choice.RANDOM ? run.api.anyNode() : nodes.get(turn % nodes.size());
+      Api.Answer answer = run.api.send(node, "POST", path, String.join("\n", lines));
+      long retryAfterSeconds = answer.headers().firstValueAsLong("Retry-After").orElse(-1);
+      run.history.add(
+          new Entry.Posted(
+              sentMs,
+              System.currentTimeMillis(),
+              lines.size(),
+              again,
+              answer.status(),
+              retryAfterSeconds >= 0,
+              answer.body()));
+      if (answer.status() == 200 || answer.status() == 422) {
+        return answer;
+      }
+      turn = (turn + 1) % nodes.size();
+      Thread.sleep(choice == Choice.RANDOM ? 200 : Math.max(20, 1000 * retryAfterSeconds));
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.slicewatch.faultcheck.check;
+
+import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
+
+import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.history.Span;
+import io.slicewatch.faultcheck.history.Times;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A right history, in which times are milliseconds and verdicts are named by their IDs. */
+final class Story {
+  final List<Entry> entries = new ArrayList<>();
+  final Map<String, String> verdicts = new LinkedHashMap<>();
+  Consumer<List<String>> follower = _ -> {};
+  Consumer<List<String>> lister = _ -> {};
+
+  Story() {
+    entries.add(new Entry.Began(History.VERSION, "r", 0, 0, false));
+    sent("probe", "", "r-c", 7, 100);
+    violation("count", "counts", "r-c", "counted 7", 100);
+    sent("probe", "", "r-relay", 3, 100);
+    violation("relay", "counts", "r-relay", "counted 3", 100);
+    sent("audit", "", "r-killed", 100, 100);
+    violation("audit", "counts_restarts", "r-killed", "counted 100", 100);
+    sent("hold", "r-a", "r-open", 0, 1000);
+    sent("hold", "r-a", "r-just", 0, 1100);
+    sent("close", "r-a", "", 0, 2000);
+    sent("capture", "", "r-just", 0, 3000);
+    violation("closed", "ends_with_account", "r-a r-open", "open after the close", 3000);
+    violation("timeout", "settled", "r-open", "not captured", 6000);
+    sent("hold", "r-b", "r-both", 0, 1000);
+    sent("capture", "", "r-both", 0, 6000);
+    sent("release", "", "r-both", 0, 6001);
+    violation("both", "settled", "r-both", "released after capture", 6001);
+    sent("hold", "r-b", "r-lost", 0, 4000);
+    entries.add(new Entry.Sent("capture", "", "r-lost", 0, Span.at(4200 * MILLISECOND), true));
+    doubt("lost", "settled", "r-lost", 4200);
+    doubt("lost too", "ends_with_account", "r-b r-lost", 4200);
+    doubt("gap", "settled", "", 4000);
+    doubt("gap too", "ends_with_account", "", 4000);
+    sent("ask", "", "r-q", 0, 1000);
+    sent("answer", "", "r-q", 0, 2000);
+    entries.add(new Entry.Stalled(0, 3000 * MILLISECOND, false));
+    sent("lock", "", "r-old", 0, 1000);
+    entries.add(new Entry.RulesEdited(1500 * MILLISECOND, 400));
+    sent("lock", "", "r-new", 0, 2000);
+    sent("enter", "", "r-old", 0, 3000);
+    sent("enter", "", "r-new", 0, 3000);
+    violation("old", "edited", "r-old", "edition 1", 3000);
+    violation("new", "edited", "r-new", "edition 2", 3000);
+    tellOfGaps();
+    entries.add(new Entry.Digests("a", 10, 0));
+    entries.add(new Entry.Fault("pause", 7000, 9000, true));
+    entries.add(new Entry.Acknowledged("r-s", 7500, 9800));
+    entries.add(new Entry.Posted(0, 10, 5, true, 200, false, "{\"repeated\":5}"));
+    entries.add(new Entry.Posted(0, 10, 5, false, 503, true, ""));
+    entries.add(new Entry.LogEnd("a", 10, 4, 4));
+    entries.add(new Entry.Closed("r-s", 50, 50, 0, "ACCEPTED"));
+    entries.add(new Entry.Ended(10_000));
+  }
+
+  private void tellOfGaps() {
+    sent("badge", "", "r-across", 0, 1000);
+    entries.add(new Entry.RuleRevised(1500 * MILLISECOND));
+    sent("pass", "", "r-across", 0, 2000);
+    sent("pass", "", "r-bare", 0, 5000);
+    doubt("past", "badged", "", 1500, "past");
+    doubt("across", "badged", "r-across", 2000);
+    violation("bare", "badged", "r-bare", "no badge in revision 2", 5000);
+
+    posted("quote", "r-delayed", 1000, 8000);
+    sent("order", "", "r-delayed", 0, 3500);
+    posted("ship", "r-delayed", 4000, 8000);
+    doubt("delay", "shipped", "", 1000, "delayed");
+    doubt("quote", "quoted", "r-delayed", 3500);
+    doubt("ship", "shipped", "r-delayed", 6500);
+    posted("quote", "r-unshipped", 0, 0);
+    sent("order", "", "r-unshipped", 0, 2500);
+    violation("unshipped", "shipped", "r-unshipped", "not shipped", 5500);
+
+    sent("lend", "", "r-retired", 0, 1000);
+    entries.add(new Entry.Vanished(span(1500, 3000), false));
+    doubt("silence", "repaid", "", 1500);
+    doubt("retired", "repaid", "r-retired", 2000);
+    sent("lend", "", "r-dismissed", 0, 5000);
+    entries.add(new Entry.Vanished(span(5500, 7000), true));
+    doubt("silence too", "repaid", "", 5500);
+    doubt("held back", "repaid", "r-dismissed", 6000);
+    violation("dismissed", "repaid", "r-dismissed", "not repaid", 6000);
+
+    sent("dispatch", "", "r-dropped", 0, 2100);
+    entries.add(new Entry.Sent("deliver", "", "r-dropped", 0, span(2200, 2200), true));
+    entries.add(new Entry.Overflowed(span(2200, 2300)));
+    doubt("overflow", "delivered", "", 2000);
+    doubt("dropped", "delivered", "r-dropped", 3100);
+    sent("dispatch", "", "r-undelivered", 0, 2400);
+    violation("undelivered", "delivered", "r-undelivered", "not delivered", 3400);
+  }
+
+  private void posted(String type, String key, long happenedMs, long arrivedMs) {
+    sent(type, "", key, 0, happenedMs);
+    entries.add(new Entry.Arrived(type, key, span(arrivedMs, arrivedMs)));
+  }
+
+  private static Span span(long fromMs, long untilMs) {
+    return new Span(fromMs * MILLISECOND, untilMs * MILLISECOND);
+  }
+
+  void sent(String type, String account, String key, long n, long timeMs) {
+    entries.add(new Entry.Sent(type, account, key, n, Span.at(timeMs * MILLISECOND), false));
+  }
+
+  void violation(String id, String rule, String key, String message, long timeMs) {
+    verdicts.put(id, json(id, "violation", rule, key, message, timeMs, ""));
+  }
+
+  void doubt(String id, String rule, String key, long timeMs) {
+    doubt(id, rule, key, timeMs, "silent");
+  }
+
+  void doubt(String id, String rule, String key, long timeMs, String cause) {
+    verdicts.put(id, json(id, "inconclusive", rule, key, "", timeMs, cause));
+  }
+
+  List<Entry> history() {
+    List<Entry> history = new ArrayList<>(entries);
+    List<String> seen = new ArrayList<>(verdicts.values());
+    follower.accept(seen);
+    List<String> listed = new ArrayList<>(verdicts.values());
+    lister.accept(listed);
+    List<String> lines = Stream.concat(seen.stream(), listed.stream()).distinct().toList();
+    lines.forEach(json -> history.add(new Entry.Line(lines.indexOf(json), json)));
+    seen.forEach(
+        json -> history.add(new Entry.Seen("f", 9900, 9900 * MILLISECOND, lines.indexOf(json))));
+    history.add(new Entry.Listed("a", listed.stream().map(lines::indexOf).toList()));
+    return history;
+  }
+
+  private static String json(
+      String id, String kind, String rule, String key, String message, long timeMs, String cause) {
+    Map<String, String> binding = new LinkedHashMap<>();
+    for (String value : key.isEmpty() ? new String[0] : key.split(" ", -1)) {
+      binding.put("p" + binding.size(), value);
+    }
+    String time = Times.format(timeMs * MILLISECOND);
+    return JsonMapper.shared()
+        .writeValueAsString(
+            Map.of(
+                "id",
+                id,
+                "verdict",
+                kind,
+                "rule",
+                rule,
+                "binding",
+                binding,
+                "message",
+                message,
+                "time",
+                time,
+                "reason",
+                "a gap",
+                "gaps",
+                List.of(Map.of("cause", cause))));
+  }
+}
