@@ -49,5 +49,9 @@ map marks a node as down seconds after the frontier has passed the deadline. So 
 second, and the posted types' frontier never passes the oldest answer. That is inside the usual 300 ms of slack, so it
 costs no latency, and a cluster without such clients sends nothing.
 
+The first version held the frontier for as long as posts were refused. But a held rule pins the log, so a full disk and a
+client that kept retrying would have waited for each other for ever. I found that by reading, when checking backpressure
+for deadlocks. The wait now turns into a gap after 30 s.
+
 The price: for a client that posts all the time, each fault is a gap for every binding of its rules. A rule that never
 forgets then needs `gaps dismiss`. `on_arrival=true` keeps the old meaning for clients that want it.

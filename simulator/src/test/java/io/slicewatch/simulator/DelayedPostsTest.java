@@ -2,6 +2,8 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -93,6 +95,27 @@ class DelayedPostsTest {
     post("capture", "a");
 
     assertNoViolationUntilTheDoubtHasEnded();
+  }
+
+  @Test
+  void backpressureThatLastsDoesNotHoldTheFrontierForEver() {
+    settleOne();
+    cluster.hosts().forEach(host -> host.disk().setCapacity(100 << 20));
+    for (int second = 0; second < 60; second++) {
+      run(1);
+      assertThat(send("hold", "a")).containsInstanceOf(Post.Busy.class);
+    }
+
+    LaneStatus lane =
+        (LaneStatus)
+            operator
+                .await(
+                    cluster.map().log(0).primary(),
+                    new LaneMessage.Query(false),
+                    Duration.ofSeconds(1))
+                .orElseThrow();
+    assertThat(lane.frontier().lagging()).isEmpty();
+    assertThat(verdicts()).isNotEmpty().containsOnly("* delayed");
   }
 
   @Test

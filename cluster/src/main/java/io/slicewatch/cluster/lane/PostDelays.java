@@ -33,6 +33,12 @@ final class PostDelays {
   /** A wait is extended by this much more, so that lasting trouble is logged once a second. */
   private static final long STEP_NS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * Trouble that lasts longer becomes a gap at once. A held frontier pins the log, which could be
+   * the very cause of the backpressure.
+   */
+  private static final long LONGEST_WAIT_NS = Duration.ofSeconds(30).toNanos();
+
   private static final long KNOCK_NS = Duration.ofMillis(150).toNanos();
   private static final long REMEMBERED_NS = Duration.ofDays(7).toNanos();
   private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
@@ -48,6 +54,7 @@ final class PostDelays {
 
   private final Map<String, Long> gapEndNsByType = new HashMap<>();
   private long knockedNs;
+  private long waitingSinceNs;
 
   PostDelays(Context context, ClusterClock clock, Draft draft, Watch watch, SourceGaps gaps) {
     this.context = context;
@@ -55,6 +62,7 @@ final class PostDelays {
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
+    this.waitingSinceNs = clock.nowNs();
     if (watch.isInOutage()) {
       troubled();
     }
@@ -70,11 +78,13 @@ final class PostDelays {
   void arrived(Collection<String> types) {
     noticeOutage();
     remember(types);
-    long nowNs = clock.nowNs();
-    if (nowNs > draft.state().delayedUntilNs()) {
-      return;
+    if (isDelayed()) {
+      openGaps(types);
     }
+  }
 
+  private void openGaps(Collection<String> types) {
+    long nowNs = clock.nowNs();
     // A causal tag can place an event this far after its arrival.
     long untilNs = draft.state().delayedUntilNs() + Protocol.MAX_AHEAD_NS;
     types.stream()
@@ -111,7 +121,11 @@ final class PostDelays {
 
     noticeOutage();
     long allHeardNs = watchNodes(map);
-    boolean delayed = clock.nowNs() <= draft.state().delayedUntilNs();
+    boolean delayed = isDelayed();
+    if (delayed && clock.nowNs() - waitingSinceNs > LONGEST_WAIT_NS) {
+      openGaps(types);
+    }
+
     Map<String, Long> lagging = new TreeMap<>(next.lagging());
     for (String type : types) {
       long safeNs = Math.max(gapEndNs(type), delayed ? 0 : allHeardNs);
@@ -126,9 +140,13 @@ final class PostDelays {
   /** The types that rules are waiting for, because clients may still be retrying. */
   List<String> awaited() {
     long nowNs = clock.nowNs();
-    return nowNs > draft.state().delayedUntilNs()
-        ? List.of()
-        : postedTypes().stream().filter(type -> gapEndNs(type) < nowNs).toList();
+    return isDelayed()
+        ? postedTypes().stream().filter(type -> gapEndNs(type) < nowNs).toList()
+        : List.of();
+  }
+
+  private boolean isDelayed() {
+    return clock.nowNs() <= draft.state().delayedUntilNs();
   }
 
   /** Gives the time up to which every node that is up has been heard. */
@@ -155,6 +173,7 @@ final class PostDelays {
   }
 
   private void troubled() {
+    waitingSinceNs = isDelayed() ? waitingSinceNs : clock.nowNs();
     long untilNs = clock.nowNs() + RETRY_NS;
     if (untilNs > draft.state().delayedUntilNs()) {
       draft.note(new Note.Delayed(untilNs + STEP_NS));
