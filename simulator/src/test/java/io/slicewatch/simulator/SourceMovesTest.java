@@ -225,10 +225,13 @@ class SourceMovesTest {
     int lane = rig.laneOfOnlySource();
     IntStream.range(0, 40).forEach(i -> rig.connect("idle-" + i));
     double before = rig.loadOf(lane, busy);
+    int sourcesBefore = rig.status(lane).openSources();
 
     rig.shed(lane, 0.25);
 
     assertThat(rig.loadOf(lane, busy) / before).isBetween(0.72, 0.8);
+    assertThat(rig.status(lane).openSources()).isLessThan(sourcesBefore);
+    assertThat(rig.status(0).openSources() + rig.status(1).openSources()).isEqualTo(41);
     assertThat(rig.status(lane).sources()).anyMatch(source -> source.name().equals("busy"));
     rig.world.shutDown();
   }

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * are for any thread, and the rest run on the sender's.
  */
 public final class Session extends Party {
-  private static final long ACK_INTERVAL_NS = 900_000_000;
   private static final long MAX_PAUSE_NS = 2_000_000_000;
   private static final long HELLO_RETRY_NS = 500_000_000;
 
@@ -31,6 +30,7 @@ public final class Session extends Party {
   private final SendWindow window = new SendWindow();
   private final boolean sharesConnection;
   private final Flushes flushes;
+  private final AckRequests ackRequests;
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();
   private final CompletableFuture<Totals> ended = new CompletableFuture<>();
   private volatile Totals totals = new Totals(0, 0, 0);
@@ -42,8 +42,6 @@ public final class Session extends Party {
   private boolean wantsToClose;
   private long pausedUntilNs;
   private long answeredNs;
-  private long ackAskedNs;
-  private long ackAskedSequence;
 
   /** For an adopted spool that has lost records which the lane has: how many the lane has. */
   private long lostUpToSequence = -1;
@@ -54,6 +52,7 @@ public final class Session extends Party {
     this.clock = clock;
     this.ring = ring;
     this.outbox = new Outbox(spool, clock, ring);
+    this.ackRequests = new AckRequests(sender, outbox);
     this.flushes = new Flushes(outbox);
     this.sharesConnection = shares;
     this.wantsToClose = ring == null;
@@ -113,12 +112,12 @@ public final class Session extends Party {
     ring().close();
     sender.execute(() -> {
       wantsToClose = true;
+      if (other != null) {
+        other.part();
+      }
       if (state == State.APART && isUnheardOf()) {
         end(null);
       } else {
-        if (other != null) {
-          other.part();
-        }
         send(false);
       }
     });
@@ -220,7 +219,9 @@ public final class Session extends Party {
       outbox.rewind(0);
       lane.ask(hello(handle, spool.visits().number(), outbox.nextSequence()));
       state = State.GREETING;
-    } else if (state == State.OPEN && wantsToClose && isFinished()) {
+    } else if (state == State.OPEN
+        && wantsToClose
+        && (lostUpToSequence >= 0 || outbox.isDrained())) {
       long end = Math.max(outbox.nextSequence(), lostUpToSequence);
       lane.ask(new Request.Close(sender.nowNs(), handle, end, ending()));
       state = State.CLOSING;
@@ -247,10 +248,6 @@ public final class Session extends Party {
     return spool.lane() == Spool.NO_LANE && outbox.isDrained() && !outbox.isBlind();
   }
 
-  private boolean isFinished() {
-    return lostUpToSequence >= 0 || outbox.isDrained();
-  }
-
   private Request.Ending ending() {
     if (lostUpToSequence >= 0 || outbox.isBlind()) {
       return Request.Ending.UNKNOWN_TAIL;
@@ -269,22 +266,12 @@ public final class Session extends Party {
 
   private void sendFrame(LaneConnection lane) {
     byte[] bytes = sender.scratch();
-    long nowNs = sender.nowNs();
     long first = outbox.nextSequence();
-    DataFrame frame = sender.frame().begin(bytes, 0, nowNs, handle, first);
+    DataFrame frame = sender.frame().begin(bytes, 0, sender.nowNs(), handle, first);
     int blockEnd = outbox.writeBlock(bytes, frame.blockOffset(), budgetBytes());
-    Asks asks = nowNs - ackAskedNs >= ACK_INTERVAL_NS ? Asks.ROUTINELY : Asks.NOTHING;
-    if (outbox.nextSequence() > ackAskedSequence
-        && (isAwaited() || window.isHalfUsed(outbox.bytesInFlight()))) {
-      asks = Asks.URGENTLY;
-    }
-    boolean wantsAck = asks != Asks.NOTHING;
-    if (wantsAck) {
-      ackAskedNs = nowNs;
-      ackAskedSequence = outbox.nextSequence();
-    }
+    Asks asks = ackRequests.next(isAwaited() || window.isHalfUsed(outbox.bytesInFlight()));
     int count = (int) (outbox.nextSequence() - first);
-    lane.send(bytes, frame.finish(blockEnd, count, outbox.promiseNs(), asks), wantsAck);
+    lane.send(bytes, frame.finish(blockEnd, count, outbox.promiseNs(), asks), asks != Asks.NOTHING);
   }
 
   /** Returns whether something waits for the next acknowledgement. */
@@ -351,11 +338,8 @@ public final class Session extends Party {
       }
       lostUpToSequence = welcome.nextSequence();
     }
-    // Spreads the acknowledgements of sources that connected together.
-    ackAskedNs = sender.nowNs() - sender.randomBelow(ACK_INTERVAL_NS);
-    ackAskedSequence = outbox.acknowledgedSequence();
+    ackRequests.start();
     welcomed.complete(welcome.floorNs());
-    ackAskedNs -= outbox.hasUnsent() ? ACK_INTERVAL_NS : 0;
     send(true);
   }
 
@@ -383,7 +367,7 @@ public final class Session extends Party {
     problem = "the cluster is applying backpressure";
     window.shrink(outbox.bytesInFlight());
     outbox.rewind(backpressure.fromSequence());
-    ackAskedSequence = outbox.acknowledgedSequence();
+    ackRequests.rewind();
     long delayNs = Math.min(backpressure.delayNs(), MAX_PAUSE_NS);
     pausedUntilNs = sender.nowNs() + delayNs;
     sender.schedule(delayNs, () -> send(false));

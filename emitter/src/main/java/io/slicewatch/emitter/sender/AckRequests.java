@@ -1,0 +1,43 @@
+package io.slicewatch.emitter.sender;
+
+import io.slicewatch.wire.DataFrame.Asks;
+
+/**
+ * Decides which of a source's frames ask for an acknowledgement. Sending one costs a lane more than
+ * reading a frame, so that is once a second, unless something waits for records not yet asked for.
+ */
+final class AckRequests {
+  private static final long INTERVAL_NS = 900_000_000;
+
+  private final Sender sender;
+  private final Outbox outbox;
+  private long askedNs;
+  private long askedSequence;
+
+  AckRequests(Sender sender, Outbox outbox) {
+    this.sender = sender;
+    this.outbox = outbox;
+  }
+
+  /** Starts on a new connection, out of step with the sources that connected at the same time. */
+  void start() {
+    askedNs = sender.nowNs() - (outbox.hasUnsent() ? INTERVAL_NS : sender.randomBelow(INTERVAL_NS));
+    rewind();
+  }
+
+  /** The unacknowledged records are going to be sent again. */
+  void rewind() {
+    askedSequence = outbox.acknowledgedSequence();
+  }
+
+  /** Returns what the frame that has just been filled asks for. */
+  Asks next(boolean awaited) {
+    boolean urgent = awaited && outbox.nextSequence() > askedSequence;
+    if (!urgent && sender.nowNs() - askedNs < INTERVAL_NS) {
+      return Asks.NOTHING;
+    }
+    askedNs = sender.nowNs();
+    askedSequence = outbox.nextSequence();
+    return urgent ? Asks.URGENTLY : Asks.ROUTINELY;
+  }
+}
