@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Engines that share the positions between them, and are all given the same inputs. With a source
- * of randomness they are split, merged and restarted as they go, and get blocks of any size.
+ * of randomness they are split, merged and restarted as they go, and get blocks and memory of any
+ * size.
  */
 public final class Fleet {
 
@@ -29,13 +30,14 @@ public final class Fleet {
   private final Map<VerdictId, Verdict> verdicts = new LinkedHashMap<>();
   private final BitSet allRules = new BitSet();
   private final EventBlock block;
-  private long doubtRoomBytes = 1L << 30;
+  private final MemoryBudget budget;
   private long doubtBytesAtEnd;
 
   private Fleet(Program program, @Nullable RandomGenerator random) {
     this.program = program;
     this.random = random;
     this.block = new EventBlock(random == null ? 256 : 1 << random.nextInt(8));
+    this.budget = new MemoryBudget(random == null ? 1L << 30 : 1L << random.nextInt(30));
     allRules.set(0, program.rules().size());
   }
 
@@ -46,11 +48,6 @@ public final class Fleet {
 
   public static Fleet restless(Program program, RandomGenerator random) {
     return new Fleet(program, random);
-  }
-
-  public Fleet withDoubtRoom(long bytes) {
-    doubtRoomBytes = bytes;
-    return this;
   }
 
   /** Returns one verdict for each ID, by time. Any that is repeated must be the same each time. */
@@ -162,7 +159,7 @@ public final class Fleet {
   private Engine engine(PositionRange range) {
     int familySize = random == null ? RowEngine.FAMILY_SIZE : random.nextInt(1, 4);
     Engine engine = new RowEngine(program, range, sources, this::take, familySize);
-    engine.gaps().setMaxBytes(doubtRoomBytes);
+    engine.limitMemory(budget, HeapColdStore::new);
     return engine;
   }
 

@@ -27,15 +27,17 @@ public final class RandomCase {
 
   /** Long ticks let a short trace outlast the minute for which the engine remembers some things. */
   public RandomCase(int seed, int ruleCount, int eventCount) {
-    this(seed, eventCount, writer -> writer.file(ruleCount));
+    this(seed, eventCount, given -> given.writer.file(ruleCount));
   }
 
-  /** Does the same with rules that the caller writes, perhaps with the writer that it is given. */
-  public RandomCase(int seed, int eventCount, Function<RandomRules, String> file) {
+  /**
+   * Does the same with rules that the caller writes, given this with only its first three fields.
+   */
+  public RandomCase(int seed, int eventCount, Function<RandomCase, String> file) {
     random = new SplittableRandom(seed);
     tickNs = random.nextBoolean() ? 1_000_000 : 7_000_000_000L;
     writer = new RandomRules(random, tickNs);
-    text = file.apply(writer);
+    text = file.apply(this);
     rules = RuleSet.compile(text);
     program = Program.of(List.of(AppliedRules.always(rules)), random.nextLong());
     traces = new RandomTraces(random, tickNs, random.nextInt(1, 5));

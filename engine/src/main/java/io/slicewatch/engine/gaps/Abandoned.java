@@ -4,61 +4,72 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
-import java.util.HashMap;
+import io.slicewatch.rules.program.Timer;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /**
  * Bindings whose every failure is inconclusive until an operator dismisses the drops that made it
- * so. They are looked up only when their row fails.
+ * so. They are looked up only when their row fails, and at further drops.
  */
 final class Abandoned {
-  private static final int OVERHEAD_BYTES = 240;
+  private final BindingMap dropsByBinding;
 
-  private final Map<Binding, List<Stretch>> dropsByBinding = new HashMap<>();
-  private final Room.Account account;
-
-  Abandoned(Room.Account account) {
-    this.account = account;
+  Abandoned(BindingMap dropsByBinding) {
+    this.dropsByBinding = dropsByBinding;
   }
 
   boolean isEmpty() {
-    return dropsByBinding.isEmpty();
+    return dropsByBinding.size() == 0;
   }
 
   boolean has(Binding binding) {
-    return dropsByBinding.containsKey(binding);
+    return dropsByBinding.has(binding);
   }
 
   List<Stretch> drops(Binding binding) {
-    return dropsByBinding.getOrDefault(binding, List.of());
+    byte[] bytes = dropsByBinding.get(binding);
+    return bytes == null ? List.of() : decode(bytes);
   }
 
-  void add(Binding binding, List<Stretch> drops) {
-    List<Stretch> all = drops(binding);
-    account.add(all.isEmpty() ? OVERHEAD_BYTES : 0);
-    for (Stretch drop : drops) {
-      all = Drops.with(all, drop);
+  void add(Binding binding, Stretch drop) {
+    List<Stretch> before = drops(binding);
+    List<Stretch> after = Drops.with(before, drop);
+    if (!after.equals(before)) {
+      put(binding, after);
     }
-    dropsByBinding.put(binding, all);
   }
 
   void dismiss(long gapId) {
-    int before = dropsByBinding.size();
-    dropsByBinding.replaceAll((_, drops) -> Drops.without(drops, gapId));
-    dropsByBinding.values().removeIf(List::isEmpty);
-    account.add((long) OVERHEAD_BYTES * (dropsByBinding.size() - before));
+    for (Binding binding : gapId == Gap.ALL ? List.<Binding>of() : dropsByBinding.bindings()) {
+      put(binding, Drops.without(drops(binding), gapId));
+    }
+    if (gapId == Gap.ALL) {
+      clear();
+    }
+  }
+
+  void clear() {
+    dropsByBinding.clear();
+  }
+
+  private void put(Binding binding, List<Stretch> drops) {
+    if (drops.isEmpty()) {
+      dropsByBinding.remove(binding);
+    } else {
+      ByteWriter out = new ByteWriter(256);
+      DoubtCodec.writeAll(out, drops, DoubtCodec::writeNotice);
+      dropsByBinding.put(binding, out.toArray(), Timer.NEVER);
+    }
+  }
+
+  private static List<Stretch> decode(byte[] bytes) {
+    return DoubtCodec.readAll(new ByteReader(bytes, 0, bytes.length), DoubtCodec::readStretch);
   }
 
   void write(ByteWriter out, Predicate<Binding> isWanted) {
-    DoubtCodec.writeAll(
-        out,
-        dropsByBinding.keySet().stream().filter(isWanted).toList(),
-        (_, binding) -> {
-          DoubtCodec.writeBinding(out, binding);
-          DoubtCodec.writeAll(out, drops(binding), DoubtCodec::writeNotice);
-        });
+    DoubtCodec.writeEntries(
+        out, dropsByBinding, isWanted, (_, drops, _) -> out.writeRaw(drops, 0, drops.length));
   }
 
   void read(ByteReader in, Predicate<Binding> isWanted) {
@@ -66,7 +77,7 @@ final class Abandoned {
       Binding binding = DoubtCodec.readBinding(in);
       List<Stretch> drops = DoubtCodec.readAll(in, DoubtCodec::readStretch);
       if (isWanted.test(binding)) {
-        add(binding, drops);
+        put(binding, drops);
       }
     }
   }

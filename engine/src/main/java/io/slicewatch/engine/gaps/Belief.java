@@ -29,7 +29,7 @@ record Belief(List<World> worlds) {
     }
     int plainCount = joined.size();
     for (World world : worlds) {
-      if (!world.isPlain() && !isCovered(world, joined, plainCount)) {
+      if (!world.isPlain() && !(world.isExact() && isSameAsOne(world, joined, plainCount))) {
         add(joined, world);
       }
     }
@@ -46,9 +46,18 @@ record Belief(List<World> worlds) {
     joined.add(world);
   }
 
-  private static boolean isCovered(World world, List<World> by, int count) {
+  private static boolean isSameAsOne(World world, List<World> of, int count) {
     for (int i = 0; i < count; i++) {
-      if (by.get(i).covers(world)) {
+      if (of.get(i).isExact() && of.get(i).covers(world)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean covers(World world) {
+    for (World own : worlds) {
+      if (own.covers(world)) {
         return true;
       }
     }
@@ -67,7 +76,7 @@ record Belief(List<World> worlds) {
 
   boolean covers(Belief other) {
     for (World world : other.worlds) {
-      if (!isCovered(world, worlds, worlds.size())) {
+      if (!covers(world)) {
         return false;
       }
     }
@@ -102,10 +111,6 @@ record Belief(List<World> worlds) {
       }
     }
     return kept.size() == worlds.size() ? this : new Belief(kept);
-  }
-
-  Belief withoutAbsence() {
-    return new Belief(worlds.stream().filter(world -> world.state() != World.ABSENT).toList());
   }
 
   List<World> hidden() {

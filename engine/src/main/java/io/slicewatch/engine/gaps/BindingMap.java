@@ -1,100 +1,123 @@
 package io.slicewatch.engine.gaps;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A map from bindings that can also find those that an event matches. */
-final class BindingMap<V> {
-  private static final int ENTRY_BYTES = 80;
-  private static final int EXTENSION_BYTES = 160;
+/**
+ * A map from bindings to bytes, off the heap when it is large. It can also find the bindings that
+ * an event matches, and the one that is due first.
+ */
+final class BindingMap {
+  private static final int LEAST_CAPACITY = 4;
 
-  private final int[] eventMasks;
-  private final int widestMask;
-  private final int[] countByMask;
-  private final Map<Binding, V> values = new HashMap<>();
-  private final Map<Binding, Set<Binding>> extensions = new HashMap<>();
-
-  BindingMap(int[] eventMasks) {
-    this.eventMasks = eventMasks;
-    this.countByMask = new int[eventMasks.length];
-    this.widestMask = Arrays.stream(eventMasks).max().orElse(0);
+  /** Sees one entry. */
+  interface Visitor {
+    void visit(Binding binding, byte[] value, long dueNs);
   }
 
-  @Nullable V get(Binding binding) {
-    return values.get(binding);
+  private final Room room;
+  private final Hasher64 hasher;
+
+  /** Index 0 is by the whole binding, and index i + 1 by the part of it in the i-th of these. */
+  private final int[] partMasks;
+
+  private final int[] countByPartMask;
+  private @Nullable Slots slots;
+
+  /** Makes a map whose bindings may be looked for by their parts in these masks. */
+  BindingMap(Room room, long seed, int[] partMasks) {
+    this.room = room;
+    this.hasher = Hashing.komihash5_0(seed);
+    this.partMasks = partMasks;
+    this.countByPartMask = new int[partMasks.length];
   }
 
-  /** Returns the value that was there before. */
-  @Nullable V put(Binding binding, V value) {
-    V old = values.put(binding, value);
-    count(binding, old == null ? 1 : 0);
-    for (int mask : eventMasks) {
-      if (old == null && isPart(mask, binding)) {
-        extensions.computeIfAbsent(binding.project(mask), _ -> HashSet.newHashSet(1)).add(binding);
+  int size() {
+    return slots == null ? 0 : slots.size();
+  }
+
+  /** Whether any binding has none of the parts' masks. */
+  boolean hasWhole() {
+    int whole = size();
+    for (int count : countByPartMask) {
+      whole -= count;
+    }
+    return whole > 0;
+  }
+
+  boolean has(Binding binding) {
+    return slots != null && find(slots, binding) != Slots.NONE;
+  }
+
+  byte @Nullable [] get(Binding binding) {
+    int slot = slots == null ? Slots.NONE : find(slots, binding);
+    return slots == null || slot == Slots.NONE ? null : slots.value(slot);
+  }
+
+  void put(Binding binding, byte[] value, long dueNs) {
+    int slot = slots == null ? Slots.NONE : find(slots, binding);
+    if (slots == null || slot == Slots.NONE) {
+      count(binding, 1);
+    } else if (slots.overwrite(slot, value, dueNs)) {
+      return;
+    } else {
+      slots.remove(slot);
+    }
+    int[] hashes = new int[partMasks.length + 1];
+    hashes[0] = hash(binding);
+    for (int i = 0; i < partMasks.length; i++) {
+      hashes[i + 1] = isPart(partMasks[i], binding) ? hash(binding.project(partMasks[i])) : 0;
+    }
+    int bytes = binding.keys().length + value.length;
+    (slots != null && slots.hasRoomFor(bytes) ? slots : resize(bytes))
+        .add(binding, hashes, value, dueNs);
+  }
+
+  void remove(Binding binding) {
+    int slot = slots == null ? Slots.NONE : find(slots, binding);
+    if (slots != null && slot != Slots.NONE) {
+      slots.remove(slot);
+      count(binding, -1);
+      if (slots.size() == 0) {
+        clear();
+      } else if (slots.isSparse()) {
+        resize(0);
       }
     }
-    return old;
   }
 
-  @Nullable V remove(Binding binding) {
-    V old = values.remove(binding);
-    count(binding, old == null ? 0 : -1);
-    for (int mask : eventMasks) {
-      if (old != null && isPart(mask, binding)) {
-        extensions.computeIfPresent(
-            binding.project(mask), (_, all) -> all.remove(binding) && all.isEmpty() ? null : all);
-      }
-    }
-    return old;
-  }
-
-  private void count(Binding binding, int more) {
-    for (int i = 0; i < eventMasks.length; i++) {
-      countByMask[i] += eventMasks[i] == binding.mask() ? more : 0;
+  void clear() {
+    if (slots != null) {
+      slots.free();
+      slots = null;
+      Arrays.fill(countByPartMask, 0);
     }
   }
 
   /** Whether some part of a binding is here. Most masks have nothing, and then cost no look-up. */
   boolean hasPart(Binding binding, int mask) {
-    for (int i = 0; i < eventMasks.length; i++) {
-      if (eventMasks[i] == mask && countByMask[i] > 0) {
-        return isPart(mask, binding) && values.containsKey(binding.project(mask));
-      }
-    }
-    return false;
+    int part = indexOf(mask);
+    return part >= 0
+        && countByPartMask[part] > 0
+        && isPart(mask, binding)
+        && has(binding.project(mask));
   }
 
-  /** Returns about how much of the heap this takes for a binding, without the value. */
-  int overheadBytes(Binding binding) {
-    int bytes = ENTRY_BYTES + binding.keys().length;
-    for (int mask : eventMasks) {
-      bytes += isPart(mask, binding) ? EXTENSION_BYTES : 0;
-    }
-    return bytes;
-  }
-
-  private static boolean isPart(int mask, Binding binding) {
-    return mask != binding.mask() && RuleShape.inside(mask, binding.mask());
-  }
-
+  /** Whether any binding contains an event's. */
   boolean hasContaining(Binding event) {
-    return values.containsKey(event)
-        || (event.mask() != widestMask && extensions.containsKey(event));
+    return has(event) || !extending(event, 1).isEmpty();
   }
 
   /** Returns the bindings that contain an event's binding, each after those inside it. */
   List<Binding> containing(Binding event) {
-    List<Binding> found = new ArrayList<>(extensions.getOrDefault(event, Set.of()));
-    if (values.containsKey(event)) {
+    List<Binding> found = extending(event, Integer.MAX_VALUE);
+    if (has(event)) {
       found.add(event);
     }
     Collections.sort(found);
@@ -103,14 +126,93 @@ final class BindingMap<V> {
 
   /** Returns all bindings, each after those inside it. */
   List<Binding> bindings() {
-    return values.keySet().stream().sorted().toList();
+    List<Binding> all = new ArrayList<>(size());
+    forEach((binding, _, _) -> all.add(binding));
+    Collections.sort(all);
+    return all;
   }
 
-  Collection<V> values() {
-    return values.values();
+  /** Visits every entry, in no fixed order. The visitor must not change the map. */
+  void forEach(Visitor visitor) {
+    for (int place = 0; slots != null && place < slots.size(); place++) {
+      int slot = slots.at(place);
+      visitor.visit(slots.binding(slot), slots.value(slot), slots.dueNs(slot));
+    }
   }
 
-  int size() {
-    return values.size();
+  /**
+   * Returns the binding that is due first, if that is by this time. Among equals, it has none of
+   * the others inside it. It stays due until it is put back or removed.
+   */
+  @Nullable Binding firstDueBy(long timeNs) {
+    long dueNs = firstDueNs();
+    return slots == null || dueNs > timeNs || dueNs == Long.MAX_VALUE
+        ? null
+        : slots.binding(slots.at(0));
+  }
+
+  long firstDueNs() {
+    return slots == null ? Long.MAX_VALUE : slots.dueNs(slots.at(0));
+  }
+
+  private List<Binding> extending(Binding event, int limit) {
+    List<Binding> found = new ArrayList<>(0);
+    int index = indexOf(event.mask()) + 1;
+    if (slots != null && index > 0) {
+      int slot = slots.first(index, hash(event));
+      for (; slot != Slots.NONE && found.size() < limit; slot = slots.next(index, slot)) {
+        Binding binding = slots.binding(slot);
+        if (binding.contains(event)) {
+          found.add(binding);
+        }
+      }
+    }
+    return found;
+  }
+
+  private int find(Slots in, Binding binding) {
+    int slot = in.first(0, hash(binding));
+    while (slot != Slots.NONE && !in.binding(slot).equals(binding)) {
+      slot = in.next(0, slot);
+    }
+    return slot;
+  }
+
+  /** Moves to memory with half as much again as is needed. */
+  private Slots resize(int moreBytes) {
+    Slots old = slots;
+    long bytes = moreBytes + (old == null ? 0 : old.liveBytes());
+    int capacity = LEAST_CAPACITY + size() + size() / 2;
+    Slots resized = new Slots(room, partMasks.length + 1, capacity, bytes + bytes / 2 + 256);
+    if (old != null) {
+      resized.addAll(old);
+      old.free();
+    }
+    slots = resized;
+    return resized;
+  }
+
+  private void count(Binding binding, int more) {
+    int part = indexOf(binding.mask());
+    if (part >= 0) {
+      countByPartMask[part] += more;
+    }
+  }
+
+  private int indexOf(int mask) {
+    int part = partMasks.length - 1;
+    while (part >= 0 && partMasks[part] != mask) {
+      part--;
+    }
+    return part;
+  }
+
+  /** Is never 0. */
+  private int hash(Binding binding) {
+    return ((int) hasher.hashBytesToLong(binding.keys()) + binding.mask() * 0x9E37_79B9) | 1;
+  }
+
+  private static boolean isPart(int mask, Binding binding) {
+    return mask != binding.mask() && RuleShape.inside(mask, binding.mask());
   }
 }

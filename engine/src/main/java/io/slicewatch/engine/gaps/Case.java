@@ -22,6 +22,16 @@ final class Case {
   record Outcome(Move inRow, List<Move> moves) {
     static final Outcome NOTHING =
         new Outcome(Move.staying(World.NONE), List.of(Move.staying(World.NONE)));
+
+    /** Whether every move ends in one world, with every value known. */
+    boolean isCertain() {
+      for (Move move : moves) {
+        if (!move.to().isExact() || !move.to().covers(inRow.to())) {
+          return false;
+        }
+      }
+      return true;
+    }
   }
 
   /** Hears of each deadline that a case passes. */
@@ -85,16 +95,6 @@ final class Case {
     return level < 0 ? World.NONE : base[level].only();
   }
 
-  /** Whether the engine has a row for a binding strictly inside this one. */
-  boolean hasRowAbove() {
-    for (int level = 0; level < base.length && !isAbout(level); level++) {
-      if (base[level].only().state() != World.ABSENT) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Whether a level's belief is about this binding, or about those that extend it. */
   boolean isAbout(int level) {
     return RuleShape.inside(binding.mask(), shape.levels[level]);
@@ -109,6 +109,23 @@ final class Case {
     for (int level = 0; level < possible.length; level++) {
       if (isAbout(level) && !wider[level].covers(possible[level])) {
         return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether each level has one world, with every value known. */
+  boolean isCertain() {
+    return Arrays.stream(possible).allMatch(Belief::isExact);
+  }
+
+  /** Whether only a hidden event could have given the binding, or one under it, an instance. */
+  boolean hasNoPlainInstance() {
+    for (int level = 0; level < possible.length; level++) {
+      for (World world : isAbout(level) ? possible[level].worlds() : List.<World>of()) {
+        if (world.isPlain() && world.state() != World.ABSENT) {
+          return false;
+        }
       }
     }
     return true;
@@ -235,7 +252,7 @@ final class Case {
     return new Outcome(inRows.getFirst(), isSame ? inRows : moves(step, possible, level));
   }
 
-  private static List<Move> moves(Step step, Belief[] chain, int level) {
+  static List<Move> moves(Step step, Belief[] chain, int level) {
     List<Move> moves = new ArrayList<>(4);
     long timeNs = step.timeNs().low();
     for (World world : chain[level].worlds()) {

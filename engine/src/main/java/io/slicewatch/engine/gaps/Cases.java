@@ -4,43 +4,46 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.gaps.Case.TimerListener;
+import io.slicewatch.engine.gaps.Marks.Mark;
+import io.slicewatch.engine.gaps.Marks.PartMark;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the case of any binding of one rule, and stores only those that it could not work out
- * again.
+ * again: of drops that rows cannot take, and of parents that have had a step while in doubt.
  *
  * <p>A binding without a stored case takes after the longest stored one inside it, or failing that
- * follows the {@link Presumption}. For the first to be right, every row under a stored case has a
- * case of its own. A late stray event leaves a case at its own binding, a <em>pin</em>, that is
- * added to every binding that extends it.
+ * comes from a {@link Replay}. For the first to be right, every row and every earlier mark under a
+ * stored case has a case of its own. A late stray event leaves a case at its own binding, a
+ * <em>pin</em>, that is added to every binding that extends it.
  */
 final class Cases {
-  /** How long it is remembered that a binding without a row is better known than the rest. */
-  private static final long GRACE_NS = 60_000_000_000L;
-
   final Timeline timeline = new Timeline();
-  final Presumption presumption = new Presumption(timeline);
-  final CaseTable table;
+  final Presumption presumption;
+  final BindingMap table;
+  final Marks marks;
+  final Marker marker;
   final Abandoned abandoned;
 
   private final Instances rows;
-  private final Room.Account account;
   private RuleShape shape;
 
-  Cases(RuleShape shape, Instances rows, Room.Account account) {
+  Cases(RuleShape shape, Instances rows, Room room) {
     this.shape = shape;
     this.rows = rows;
-    this.account = account;
-    this.abandoned = new Abandoned(account);
-    this.table = new CaseTable(shape.masks, account);
+    this.presumption = new Presumption(shape, timeline);
+    this.table = new BindingMap(room, rows.program().seed(), shape.partMasks);
+    this.marks = new Marks(shape, timeline, rows, room);
+    this.marker = new Marker(this, rows);
+    this.abandoned = new Abandoned(new BindingMap(room, rows.program().seed(), new int[0]));
   }
 
   RuleShape shape() {
@@ -49,20 +52,40 @@ final class Cases {
 
   void setShape(RuleShape shape) {
     this.shape = shape;
+    presumption.setShape(shape);
   }
 
   /** Whether any stored case bears on a binding itself. */
   boolean concern(Binding binding) {
-    return table.has(binding) || isUnderCase(binding);
+    return table.size() > 0 && (table.has(binding) || isUnderCase(binding));
+  }
+
+  /** Whether an event matches any stored case, or may create a binding under one. */
+  boolean concernEvent(Binding event) {
+    return table.size() > 0 && (table.hasContaining(event) || isUnderCase(event));
   }
 
   boolean isUnderCase(Binding binding) {
-    for (int mask : shape.masks) {
+    for (int mask : shape.partMasks) {
       if (table.hasPart(binding, mask)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns a copy of a stored case. Changes to it count once it is put back. */
+  @Nullable Case find(Binding binding) {
+    byte[] bytes = table.get(binding);
+    return bytes == null ? null : DoubtCodec.decode(shape, binding, bytes);
+  }
+
+  Case get(Binding binding) {
+    return Objects.requireNonNull(find(binding));
+  }
+
+  void put(Case doubt, long dueNs) {
+    table.put(doubt.binding, DoubtCodec.encode(doubt), dueNs);
   }
 
   /**
@@ -72,26 +95,45 @@ final class Cases {
    */
   Collection<Case> matching(Binding event, long timeNs, boolean all, TimerListener listener) {
     Map<Binding, Case> found = new TreeMap<>();
-    for (Binding binding : table.containing(event)) {
-      Case stored = table.get(shape, binding);
-      stored.reach(timeline, timeNs, listener);
-      found.put(binding, stored);
+    boolean isWhole = event.mask() == shape.version.fullMask();
+    for (Binding binding : isWhole ? List.of(event) : table.containing(event)) {
+      Case stored = find(binding);
+      if (stored != null) {
+        stored.reach(timeline, timeNs, listener);
+        found.put(binding, stored);
+      }
     }
-    if (all && event.mask() != shape.version.fullMask()) {
-      rows.forEachContaining(
-          shape.version.index(),
-          event,
-          row -> found.computeIfAbsent(row.binding(), binding -> open(binding, row, timeNs)));
+    boolean opensOwn = shape.isScope(event.mask()) && (all || isUnderCase(event));
+    if (!isWhole && (all || opensOwn)) {
+      forEachUnder(event, timeNs, found::containsKey, doubt -> found.put(doubt.binding, doubt));
     }
-    if (shape.isScope(event.mask()) && !found.containsKey(event) && (all || isUnderCase(event))) {
+    if (opensOwn && !found.containsKey(event)) {
       found.put(event, open(event, rowOf(event), timeNs));
     }
     return found.values();
   }
 
+  /** Opens the cases of the rows and the marks that contain a partial binding, but for some. */
+  private void forEachUnder(
+      Binding part, long timeNs, Predicate<Binding> isSkipped, Consumer<Case> taker) {
+    rows.forEachContaining(
+        shape.version.index(),
+        part,
+        row -> {
+          if (!isSkipped.test(row.binding())) {
+            taker.accept(open(row.binding(), row, timeNs));
+          }
+        });
+    for (Binding marked : marks.containing(part, timeNs)) {
+      if (!isSkipped.test(marked) && rowOf(marked) == null) {
+        taker.accept(open(marked, null, timeNs));
+      }
+    }
+  }
+
   /** Returns one binding's case just before an event at this time, for reading. */
   Case peek(Binding binding, long timeNs) {
-    Case stored = table.find(shape, binding);
+    Case stored = find(binding);
     if (stored == null) {
       return open(binding, rowOf(binding), timeNs);
     }
@@ -103,7 +145,8 @@ final class Cases {
     return shape.levelOf(binding.mask()) < 0 ? null : rows.find(shape.version.index(), binding);
   }
 
-  private Case open(Binding binding, @Nullable Instance row, long timeNs) {
+  /** Returns a binding's case as it would be with no gap of any kind. */
+  Case fromRows(Binding binding, @Nullable Instance row, long timeNs) {
     Belief[] base = Case.nothing(shape);
     for (int level = 0; level < base.length; level++) {
       if (shape.levels[level] == binding.mask()) {
@@ -112,25 +155,19 @@ final class Cases {
         base[level] = Belief.of(World.of(rowOf(binding.project(shape.levels[level]))));
       }
     }
-    return infer(binding, base, row != null, timeNs);
+    return new Case(shape, binding, base, base.clone(), timeNs);
   }
 
   /** Works out a case without its own stored one. */
-  private Case infer(Binding binding, Belief[] base, boolean hasRow, long timeNs) {
-    Case inferred = null;
-    for (int scope : shape.scopes()) {
-      if (inferred == null && !hasRow && table.hasPart(binding, scope)) {
-        inferred = peek(binding.project(scope), timeNs).extendedTo(binding);
-      }
-    }
-    if (inferred == null) {
-      inferred = presumption.of(shape, binding, base, timeNs);
-    }
-    for (int mask : shape.masks) {
+  Case open(Binding binding, @Nullable Instance row, long timeNs) {
+    Binding above = row == null ? caseAbove(binding) : null;
+    Case inferred =
+        above == null ? presume(binding, row, timeNs) : peek(above, timeNs).extendedTo(binding);
+    for (int mask : shape.partMasks) {
       if (!shape.isScope(mask) && table.hasPart(binding, mask)) {
         Case pin = peek(binding.project(mask), timeNs);
         pin.drops.forEach(inferred::blame);
-        for (int level = 0; level < base.length; level++) {
+        for (int level = 0; level < shape.levels.length; level++) {
           if (pin.isAbout(level)) {
             inferred.possible[level] = inferred.possible[level].join(pin.possible[level].worlds());
           }
@@ -140,29 +177,63 @@ final class Cases {
     return inferred;
   }
 
-  /** Whether an event matches any stored case, or may create a binding under one. */
-  boolean concernEvent(Binding event) {
-    return table.size() > 0 && (table.hasContaining(event) || isUnderCase(event));
-  }
-
-  /** Whether a binding with no stored case about it is exact, and will stay so without one. */
-  boolean isClean(Binding binding, Supplier<@Nullable Instance> lookUp, long timeNs) {
-    long cleanFromNs = presumption.cleanFromNs(shape, timeNs);
-    if (cleanFromNs > timeNs || binding.mask() != shape.version.fullMask()) {
-      return false;
+  private @Nullable Binding caseAbove(Binding binding) {
+    for (int scope : shape.scopes()) {
+      if (table.hasPart(binding, scope)) {
+        return binding.project(scope);
+      }
     }
-    Instance row = lookUp.get();
-    return row == null
-        || (!row.overflowed()
-            && Presumption.enteredNs(shape, row.state(), row.deadlineNs()) >= cleanFromNs);
+    return null;
   }
 
-  /** Stores a case after an event at a time, unless it could be worked out again. */
+  private Case presume(Binding binding, @Nullable Instance given, long timeNs) {
+    Case presumed = fromRows(binding, given, timeNs);
+    Instance row = binding.mask() == shape.version.fullMask() ? given : null;
+    Standing standing = marker.isNeeded() ? standing(binding, row, timeNs) : null;
+    if (standing != null && standing.fromNs() <= timeNs) {
+      Replay replay = new Replay(presumption, timeline, standing, presumed);
+      for (int mask : shape.partMasks) {
+        PartMark part =
+            RuleShape.inside(mask, binding.mask()) ? marks.findPart(binding.project(mask)) : null;
+        if (part != null) {
+          replay.add(part, mask);
+        }
+      }
+      presumed.possible = replay.beliefsAt(timeNs, row);
+    }
+    return presumed;
+  }
+
+  Standing standing(Binding binding, @Nullable Instance row, long timeNs) {
+    Mark mark = marks.find(binding, Standing.openedNs(row, timeNs));
+    return Standing.of(shape, presumption, row, mark, timeNs);
+  }
+
+  /** Stores a case after an event at a time, until its next review. */
   void keep(Case doubt, long timeNs) {
     abandonIfHopeless(doubt);
+    if (presumption.isBlurredAtOrAfter(timeNs)) {
+      shape.anything.blur(doubt, presumption.causeAt(timeNs));
+    }
     doubt.touchedNs = timeNs;
-    doubt.reviewNs = Value.later(timeNs, GRACE_NS);
-    review(doubt, timeNs);
+    doubt.reviewNs = Value.later(timeNs, Marker.GRACE_NS);
+    if (isExactAndFinished(doubt)) {
+      table.remove(doubt.binding);
+    } else {
+      // Whether it could be worked out again can be asked only once the rows have caught up.
+      put(doubt, doubt.agreesWithRows() || doubt.hasNoPlainInstance() ? timeNs : dueNs(doubt));
+    }
+  }
+
+  private boolean isExactAndFinished(Case doubt) {
+    return presumption.isExact()
+        && doubt.agreesWithRows()
+        && marks.find(doubt.binding, Long.MIN_VALUE) == null
+        && !isUnderCase(doubt.binding);
+  }
+
+  private static long dueNs(Case doubt) {
+    return Math.min(doubt.reviewNs, doubt.nextStopNs());
   }
 
   /**
@@ -174,82 +245,87 @@ final class Cases {
     if (shape.masks.length == 1
         && !doubt.drops.isEmpty()
         && ((doubt.reported && doubt.mayBeFrozen()) || abandoned.has(doubt.binding))) {
-      abandoned.add(doubt.binding, doubt.drops);
+      doubt.drops.forEach(drop -> abandoned.add(doubt.binding, drop));
       doubt.giveWayToRows();
     }
   }
 
-  /** Stores or forgets a case that has been brought to this time. */
+  /** Stores or forgets a case that, like the rows, has been brought to this time. */
   void review(Case doubt, long timeNs) {
     if (isImplied(doubt, timeNs)) {
       table.remove(doubt.binding);
       return;
     }
     if (doubt.reviewNs <= timeNs) {
-      doubt.reviewNs = Value.later(timeNs, Math.max(GRACE_NS, timeNs - doubt.touchedNs));
+      doubt.reviewNs = Value.later(timeNs, Math.max(Marker.GRACE_NS, timeNs - doubt.touchedNs));
     }
-    table.put(doubt, Math.min(doubt.reviewNs, doubt.nextStopNs()));
+    put(doubt, dueNs(doubt));
   }
 
   private boolean isImplied(Case doubt, long timeNs) {
-    boolean isUnderCase = isUnderCase(doubt.binding);
-    if (!shape.isScope(doubt.binding.mask()) || (presumption.isExact() && !isUnderCase)) {
+    Binding binding = doubt.binding;
+    if (!shape.isScope(binding.mask())) {
       return doubt.agreesWithRows();
     }
-    boolean mayWiden = account.is(Room.Pressure.TIGHT) || presumption.hasGivenUp();
-    if (doubt.row().state() == World.ABSENT) {
-      if (mayWiden || timeNs - doubt.touchedNs >= GRACE_NS) {
-        return doubt.isWithin(inferred(doubt).possible);
+    if (doubt.row().state() != World.ABSENT) {
+      return doubt.agreesWithRows() && !isUnderCase(binding) && inferred(doubt).agreesWithRows();
+    }
+    boolean isWhole = binding.mask() == shape.version.fullMask();
+    if (doubt.hasNoPlainInstance() && !isUnderCase(binding) && (isWhole || shape.isFlat())) {
+      if (!doubt.agreesWithRows() || (isWhole && marker.isNeeded())) {
+        marker.replace(doubt);
       }
+      return true;
+    }
+    if (timeNs - doubt.touchedNs < Marker.GRACE_NS) {
       return doubt.agreesWithRows() && inferred(doubt).agreesWithRows();
     }
-    if (isUnderCase
-        || !(presumption.isBlurred() ? mayWiden : Presumption.enteredNs(doubt) == timeNs)) {
-      return false;
-    }
-    Case inferred = inferred(doubt);
-    return doubt.isWithin(inferred.possible)
-        && (presumption.isBlurred() || inferred.isWithin(doubt.possible));
+    boolean isInferredForGood = caseAbove(binding) != null || !(isWhole || shape.isFlat());
+    return isInferredForGood ? doubt.isWithin(inferred(doubt).possible) : doubt.agreesWithRows();
   }
 
   private Case inferred(Case doubt) {
-    return infer(doubt.binding, doubt.base, doubt.row().state() != World.ABSENT, doubt.nextNs);
+    return open(doubt.binding, rowOf(doubt.binding), doubt.nextNs);
   }
 
   /** Returns a pin for a stray event's binding: anything may be true of what extends it. */
   Case pin(Binding binding, long timeNs) {
-    Belief[] anything = presumption.allowedAt(shape, timeNs, timeNs);
-    return new Case(shape, binding, Case.nothing(shape), anything, timeNs);
+    return new Case(shape, binding, Case.nothing(shape), shape.anything.at(timeNs), timeNs);
   }
 
-  /** Stores the cases of a row whose timer is about to fire, and of the rows under it. */
-  void openUnder(Instance row, long deadlineNs) {
-    List<Case> opened = new ArrayList<>(List.of(open(row.binding(), row, deadlineNs)));
-    if (row.binding().mask() != shape.version.fullMask()) {
-      rows.forEachContaining(
-          shape.version.index(),
-          row.binding(),
-          under -> {
-            if (!under.binding().equals(row.binding()) && !table.has(under.binding())) {
-              opened.add(open(under.binding(), under, deadlineNs));
-            }
-          });
+  /**
+   * Stores the cases of a parent whose timer is about to fire, and of all under it. Timers of one
+   * instant fire in any order, so the first of them to do so may be a child's.
+   */
+  void openDueParents(Instance row) {
+    for (int level = 0; level < shape.levels.length - 1; level++) {
+      Binding part = row.binding().project(shape.levels[level]);
+      Instance parent = part.mask() == shape.levels[level] && !table.has(part) ? rowOf(part) : null;
+      if (parent != null && parent.deadlineNs() == row.deadlineNs()) {
+        openUnder(parent);
+      }
     }
+  }
+
+  private void openUnder(Instance parent) {
+    long deadlineNs = parent.deadlineNs();
+    List<Case> opened = new ArrayList<>();
+    forEachUnder(parent.binding(), deadlineNs, table::has, opened::add);
     for (Case doubt : opened) {
       doubt.touchedNs = deadlineNs;
-      doubt.reviewNs = Value.later(deadlineNs, GRACE_NS);
-      table.put(doubt, Math.min(doubt.reviewNs, doubt.nextStopNs()));
+      doubt.reviewNs = Value.later(deadlineNs, Marker.GRACE_NS);
+      put(doubt, dueNs(doubt));
     }
   }
 
-  /** Brings every stored case to just before an event at this time, changes it and reviews it. */
+  /** Brings every stored case to just before an event at this time, and changes it. */
   void sweep(long timeNs, Judge judge, Consumer<Case> change) {
     for (Binding binding : table.bindings()) {
-      Case doubt = table.get(shape, binding);
+      Case doubt = get(binding);
       doubt.reach(timeline, timeNs, judge);
       judge.drifted(doubt, timeNs);
       change.accept(doubt);
-      review(doubt, timeNs);
+      put(doubt, timeNs);
     }
   }
 }

@@ -15,6 +15,7 @@ import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
@@ -22,10 +23,8 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,66 +32,64 @@ import org.jspecify.annotations.Nullable;
 /**
  * One engine's reasoning about gaps.
  *
- * <p>The engine's rows follow accepted events only. Beside them, for each binding that a gap may
- * have touched, a {@link Case} holds the set of {@linkplain World worlds} that it could be in. A
- * violation is reported when every world fails at the same step, whether or not the row does. A
- * rule that no gap has touched has no {@link Tracker}, and costs the engine one array read.
+ * <p>A violation is reported when every {@linkplain World world} that its binding could be in fails
+ * at the same step. Failures are rare, so under a gap with unknown keys those worlds are worked out
+ * only when a row fails, by a {@link Replay} of what the row remembers. Events cost nothing, but
+ * for the few that a {@link Marker} must note. A dropped event with known keys goes to the rows if
+ * its effect is certain, and otherwise starts a {@link Case} that follows each step. A rule that no
+ * gap has touched has no {@link Tracker}, and costs the engine one array read.
  *
- * <p>Nothing here writes to a row, so when a gap proves empty the rows are already right, and all
- * that is left to do is to report what was held back.
+ * <p>There is no limit on work or memory here, so a verdict is a function of its binding's slice
+ * and the gaps. A gap with unknown keys never changes a row, so when it proves empty all that is
+ * left to do is to report what was held back.
  */
 public final class Doubts implements GapHooks {
-  private static final int FORMAT = 1;
-
-  /** The room for all positions together, until {@link #setMaxBytes} says otherwise. */
-  private static final long USUAL_BYTES = 1L << 30;
-
-  private static final long LEAST_BYTES = 16 << 20;
+  private static final int FORMAT = 2;
+  private static final int FORMAT_WITHOUT_MARKS = 1;
   private static final int REMEMBERED_REPORTS = 1 << 16;
+
+  /** A version that has yet to start must be told of its first event. */
+  private static final Interest UNSTARTED = everyEvent();
 
   /** A gap of dropped events that has been reported for a rule. */
   private record Told(int rule, long gapId) {}
 
   private final Engine engine;
   private final VerdictSink sink;
-  private final Room room;
+  private final Room room = new Room();
   private final Ledger ledger = new Ledger();
-  private final Map<Integer, Tracker> trackers = new TreeMap<>();
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
+  private @Nullable Tracker[] trackers = {};
 
   /** Reasons for an engine, which it does not call before the engine calls it. */
   public Doubts(Engine engine, PositionRange range, VerdictSink sink) {
-    double share = (((range.last() - range.first()) >>> Integer.SIZE) + 1) / 0x1p32;
     this.engine = engine;
     this.sink = sink;
-    this.room = new Room(Math.max(LEAST_BYTES, (long) (USUAL_BYTES * share)));
   }
 
   @Override
-  public void setMaxBytes(long bytes) {
-    room.setMaxBytes(bytes);
-  }
+  public void setMaxBytes(long bytes) {}
 
   @Override
   public Interest interest(int rule) {
-    Tracker tracker = trackers.get(rule);
-    if (hasStarted(rule) && (tracker == null || tracker.isIdle())) {
-      return Interest.IDLE;
+    if (hasStarted(rule)) {
+      Tracker tracker = find(rule);
+      return tracker == null ? Interest.IDLE : tracker.interest();
     }
-    RuleVersion version = engine.program().rule(rule);
-    boolean[] events = new boolean[version.rule().triggers().size()];
-    boolean[] timers = new boolean[version.stateCount()];
-    Arrays.fill(events, true);
-    Arrays.fill(timers, tracker != null);
-    return new Interest(events, new boolean[0][], timers);
+    return UNSTARTED;
   }
 
   @Override
-  public void untraced(Route route, EventBlock block, int event, int state, boolean ends) {}
+  public void untraced(Route route, EventBlock block, int event, int state, boolean ends) {
+    tracker(route.rule())
+        .untraced(new Occasion.Event(route, engine.sources(), block, event), state, ends);
+  }
 
   @Override
-  public void close() {}
+  public void close() {
+    trackers().forEach(Tracker::close);
+  }
 
   @Override
   public void foresee(GapNotice notice) {
@@ -116,10 +113,12 @@ public final class Doubts implements GapHooks {
       return null;
     }
     Tracker tracker = tracker(rule);
+    tracker.reach(dropped.timeNs());
+    boolean isForRows = false;
     if (drop.gap().reason() == Gap.Reason.LATE) {
-      tracker.late(dropped, drop);
+      tracker.losses.late(dropped, drop);
     } else {
-      tracker.lost(dropped, drop);
+      isForRows = tracker.losses.lost(dropped, drop);
     }
     if (told.size() == REMEMBERED_REPORTS) {
       told.clear();
@@ -128,7 +127,7 @@ public final class Doubts implements GapHooks {
       Stretch second = Drops.wholeSecond(drop, List.of());
       tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }
-    return null;
+    return isForRows ? dropped.standIn() : null;
   }
 
   @Override
@@ -217,7 +216,11 @@ public final class Doubts implements GapHooks {
       int event) {
     Tracker tracker = find(rule);
     if (tracker != null && verdict.isViolation()) {
-      tracker.raised(binding, verdict, owned);
+      tracker.raised(
+          binding,
+          verdict,
+          owned,
+          route == null ? null : new Occasion.Event(route, engine.sources(), block, event));
     } else if (owned) {
       sink.accept(verdict);
     }
@@ -232,7 +235,10 @@ public final class Doubts implements GapHooks {
       tracker.advanced(Math.min(timeNs, rule.untilNs() - 1));
     }
     if (timeNs >= rule.untilNs() && rule.untilNs() != Long.MAX_VALUE) {
-      Optional.ofNullable(trackers.remove(index)).ifPresent(Tracker::close);
+      if (tracker != null) {
+        tracker.close();
+        trackers[index] = null;
+      }
       started.set(index);
     }
   }
@@ -249,18 +255,29 @@ public final class Doubts implements GapHooks {
   }
 
   private @Nullable Tracker find(int rule) {
-    Tracker tracker = trackers.get(rule);
+    Tracker tracker = rule < trackers.length ? trackers[rule] : null;
     if (tracker != null) {
       tracker.follow(engine.program().rule(rule));
     }
     return tracker;
   }
 
+  private List<Tracker> trackers() {
+    return Arrays.stream(trackers).filter(Objects::nonNull).toList();
+  }
+
+  private static Interest everyEvent() {
+    boolean[] events = new boolean[Rule.MAX_TRIGGERS];
+    Arrays.fill(events, true);
+    return new Interest(events, new boolean[0][], new boolean[0]);
+  }
+
   private Tracker tracker(RuleVersion rule) {
     Tracker tracker = find(rule.index());
     if (tracker == null) {
       tracker = new Tracker(engine.program().rule(rule.index()), engine, sink, room);
-      trackers.put(rule.index(), tracker);
+      trackers = Arrays.copyOf(trackers, Math.max(trackers.length, rule.index() + 1));
+      trackers[rule.index()] = tracker;
     }
     return tracker;
   }
@@ -271,11 +288,12 @@ public final class Doubts implements GapHooks {
     out.writeByte(FORMAT);
     out.writeBytes(started.toByteArray());
     ledger.write(out);
-    out.writeVarint(trackers.size());
-    trackers.forEach((rule, tracker) -> {
+    out.writeVarint(trackers().size());
+    for (Tracker tracker : trackers()) {
+      int rule = tracker.cases.shape().version.index();
       out.writeVarint(rule);
       tracker.write(out, isIn(part, rule));
-    });
+    }
     return out.toArray();
   }
 
@@ -283,7 +301,7 @@ public final class Doubts implements GapHooks {
   public void restore(byte[] saved) {
     ByteReader in = new ByteReader(saved, 0, saved.length);
     int format = in.readByte();
-    if (format != FORMAT) {
+    if (format != FORMAT && format != FORMAT_WITHOUT_MARKS) {
       throw new IllegalArgumentException("gaps are saved in the unknown format " + format);
     }
     started.or(BitSet.valueOf(in.readBytes()));
@@ -294,7 +312,8 @@ public final class Doubts implements GapHooks {
         throw new IllegalArgumentException(
             "the snapshot has gaps of a rule that the program lacks");
       }
-      tracker(engine.program().rule(rule)).read(in, isIn(engine.range(), rule));
+      tracker(engine.program().rule(rule))
+          .read(in, isIn(engine.range(), rule), format == FORMAT, engine.cutNs(rule));
     }
   }
 
@@ -311,7 +330,7 @@ public final class Doubts implements GapHooks {
 
   @Override
   public long digest(int rule) {
-    Tracker tracker = trackers.get(rule);
+    Tracker tracker = find(rule);
     return tracker == null ? 0 : tracker.digest();
   }
 

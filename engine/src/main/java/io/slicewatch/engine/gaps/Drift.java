@@ -17,11 +17,16 @@ import org.jspecify.annotations.Nullable;
  * end is the new belief.
  */
 final class Drift {
+  private static final int MAX_GROWTHS = 16;
+
   /** A world that the instance may be in at some moment from {@code earliestNs} on. */
   private static final class Visit {
     World world;
     long earliestNs;
     boolean explored;
+
+    /** By variable, how often its range has grown. */
+    int @Nullable [] growths;
 
     Visit(World world, long earliestNs) {
       this.world = world;
@@ -202,11 +207,11 @@ final class Drift {
     }
   }
 
-  private static void include(World world, long earliestNs, List<Visit> visits) {
+  private void include(World world, long earliestNs, List<Visit> visits) {
     for (Visit visit : visits) {
       if (visit.world.isSameKind(world)) {
         if (earliestNs < visit.earliestNs || !visit.world.covers(world)) {
-          visit.world = visit.world.join(world);
+          visit.world = widened(visit, visit.world.join(world));
           visit.earliestNs = Math.min(visit.earliestNs, earliestNs);
           visit.explored = false;
         }
@@ -214,5 +219,18 @@ final class Drift {
       }
     }
     visits.add(new Visit(world, earliestNs));
+  }
+
+  /** Conditions can feed a value back too, as in {@code if n == last + 1 set last = n}. */
+  private World widened(Visit visit, World joined) {
+    Value[] variables = joined.variables();
+    int[] growths = visit.growths == null ? new int[variables.length] : visit.growths;
+    visit.growths = growths;
+    for (int i = 0; i < variables.length; i++) {
+      if (!variables[i].equals(visit.world.variables()[i]) && ++growths[i] > MAX_GROWTHS) {
+        variables[i] = Value.any(shape.version.variables().type(i));
+      }
+    }
+    return joined;
   }
 }

@@ -19,16 +19,36 @@ final class Drops {
 
   private Drops() {}
 
-  /** Adds a drop to those that a doubt rests on, of which the first few and the latest are kept. */
+  /**
+   * Adds a drop to those that a doubt rests on. The first few are kept, and the rest become one gap
+   * with an ID of its own, so that dismissing some of them never ends the doubt.
+   */
   static List<Stretch> with(List<Stretch> drops, Stretch drop) {
     for (Stretch known : drops) {
       if (known.gapId() == drop.gapId()) {
         return drops;
       }
     }
-    List<Stretch> more = new ArrayList<>(drops.subList(0, Math.min(drops.size(), MAX_BLAMED - 1)));
-    more.add(drop);
+    List<Stretch> more = new ArrayList<>(drops);
+    more.add(more.size() < MAX_BLAMED ? drop : merge(more.removeLast(), drop));
     return more;
+  }
+
+  private static Stretch merge(Stretch rest, Stretch drop) {
+    Gap first = rest.gap();
+    boolean isMerged = first.source().equals(Explanations.SEVERAL_SOURCES);
+    Gap both =
+        new Gap(
+            isMerged ? first.id() : (first.id() * 0x9E37_79B9_7F4A_7C15L) | 1,
+            Explanations.SEVERAL_SOURCES,
+            first.types(),
+            first.fromNs(),
+            first.reason());
+    return new Stretch(rest.atNs(), both, Math.max(rest.untilNs(), lastOfSecond(drop.untilNs())));
+  }
+
+  private static long lastOfSecond(long timeNs) {
+    return Value.later(timeNs - Math.floorMod(timeNs, SECOND_NS), SECOND_NS - 1);
   }
 
   /** Takes out the drops of one gap, or of {@link Gap#ALL}. */
@@ -70,6 +90,6 @@ final class Drops {
     Gap gap = drop.gap();
     long fromNs = gap.fromNs() - Math.floorMod(gap.fromNs(), SECOND_NS);
     Gap whole = new Gap(gap.id(), gap.source(), types, fromNs, gap.reason());
-    return new Stretch(drop.atNs(), whole, Value.later(fromNs, SECOND_NS - 1));
+    return new Stretch(drop.atNs(), whole, lastOfSecond(fromNs));
   }
 }

@@ -13,8 +13,6 @@ final class Explanations {
 
   static final String MAY_BE_FROZEN =
       " A missing value could have overflowed this rule's arithmetic, and that never times out.";
-  static final String NOT_HELD =
-      " Too many verdicts are waiting, so this one will not be looked at again.";
 
   private Explanations() {}
 

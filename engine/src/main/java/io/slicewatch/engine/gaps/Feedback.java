@@ -89,6 +89,10 @@ final class Feedback {
         && literal.value() <= limit;
   }
 
+  static boolean readsVariables(Expr expr) {
+    return !variablesIn(expr).isEmpty();
+  }
+
   private static BitSet variablesIn(Expr expr) {
     BitSet read = new BitSet();
     expr.forEach(part -> {

@@ -4,126 +4,144 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.wire.Keys;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
  * Violations that only a gap stands in the way of.
  *
  * <p>One that an open gap holds back waits as long as that takes. Behind a closed gap only a
- * dismissal can release it, so it waits for a day.
+ * dismissal can release it, so it waits for a day. Each is kept under its binding, with its ID as
+ * one more key.
  */
 final class HeldBack {
   private static final long WAIT_FOR_DISMISSAL_NS = 86_400_000_000_000L;
-  private static final int OVERHEAD_BYTES = 450;
+  private static final int ID_PARAMETER = 1 << Rule.MAX_PARAMETERS;
 
-  private record Held(Binding binding, VerdictId id, long timeNs, Cause cause, byte[] verdict) {}
+  private record Held(Binding key, long timeNs, Cause cause) {}
 
-  private final BindingMap<Map<VerdictId, Held>> byBinding;
-  private final Map<VerdictId, Held> oldestFirst = new LinkedHashMap<>();
+  private final BindingMap map;
   private final Timeline timeline;
-  private final Room.Account account;
 
-  HeldBack(int[] eventMasks, Timeline timeline, Room.Account account) {
-    this.byBinding = new BindingMap<>(eventMasks);
+  /** Makes an empty list, given a map that can look for the masks of all the rule's events. */
+  HeldBack(BindingMap map, Timeline timeline) {
+    this.map = map;
     this.timeline = timeline;
-    this.account = account;
   }
 
-  /** Returns false if there is no room. */
-  boolean hold(Binding binding, Verdict violation, Cause cause) {
-    while (!oldestFirst.isEmpty()) {
-      Held oldest = oldestFirst.values().iterator().next();
-      if (!hasExpired(oldest, violation.timeNs())) {
-        break;
-      }
-      remove(oldest);
-    }
-    if (account.is(Room.Pressure.FULL)) {
-      return false;
-    }
-    add(new Held(binding, violation.id(), violation.timeNs(), cause, violation.toBytes()));
-    return true;
+  void hold(Binding binding, Verdict violation, Cause cause) {
+    ByteWriter keys = new ByteWriter(64);
+    byte[] id = Keys.pack(violation.id().toString());
+    keys.writeRaw(binding.keys(), 0, binding.keys().length);
+    keys.writeRaw(id, 0, id.length);
+    Binding key = new Binding(binding.mask() | ID_PARAMETER, keys.toArray());
+    put(new Held(key, violation.timeNs(), cause), violation.toBytes(), violation.timeNs());
   }
 
   /** Drops the violations that a late event may have prevented. */
   void forget(Binding event, long eventNs) {
-    for (Binding binding : byBinding.containing(event)) {
-      Map<VerdictId, Held> all = byBinding.get(binding);
-      if (all != null) {
-        all.values().stream().filter(held -> held.timeNs >= eventNs).toList().forEach(this::remove);
+    for (Binding key : map.containing(event)) {
+      if (head(key, value(key)).timeNs >= eventNs) {
+        map.remove(key);
       }
     }
   }
 
   /** Lets a gap that was announced after its time hold back the violations from then on, too. */
   void alsoHoldFor(Cause lateNews) {
-    for (Held held : take(each -> each.timeNs >= lateNews.fromNs())) {
-      add(new Held(held.binding, held.id, held.timeNs, held.cause.join(lateNews), held.verdict));
+    for (Held held : select(each -> each.timeNs >= lateNews.fromNs())) {
+      Held wider = new Held(held.key, held.timeNs, held.cause.join(lateNews));
+      put(wider, verdictBytes(value(held.key)), held.timeNs);
     }
   }
 
   /** Call this before a dismissal, so that it releases only those that are still waiting. */
   void expire(long nowNs) {
-    take(held -> hasExpired(held, nowNs));
+    select(held -> hasExpired(held, nowNs)).forEach(held -> map.remove(held.key));
   }
 
-  /** Takes out the violations that no gap could have prevented after all. */
-  List<Verdict> release() {
-    return take(held -> !timeline.allows(held.cause)).stream()
-        .map(held -> Verdict.fromBytes(held.verdict))
-        .toList();
+  /** Frees some of those that have expired. */
+  void tidy(long nowNs) {
+    for (Binding key = map.firstDueBy(nowNs); key != null; key = map.firstDueBy(nowNs)) {
+      Held held = head(key, value(key));
+      if (hasExpired(held, nowNs)) {
+        map.remove(key);
+      } else {
+        put(held, verdictBytes(value(key)), nowNs);
+      }
+    }
+  }
+
+  /** Takes out the violations that no gap could have prevented after all, oldest first. */
+  void release(VerdictSink sink) {
+    for (Held held : select(each -> !timeline.allows(each.cause))) {
+      Verdict violation = Verdict.fromBytes(verdictBytes(value(held.key)));
+      map.remove(held.key);
+      sink.accept(violation);
+    }
   }
 
   boolean isEmpty() {
-    return oldestFirst.isEmpty();
+    return map.size() == 0;
+  }
+
+  void clear() {
+    map.clear();
   }
 
   private boolean hasExpired(Held held, long nowNs) {
     return nowNs - held.timeNs > WAIT_FOR_DISMISSAL_NS && timeline.closedAllows(held.cause);
   }
 
-  private List<Held> take(Predicate<Held> test) {
-    List<Held> taken = new ArrayList<>(oldestFirst.values());
-    taken.removeIf(test.negate());
-    taken.forEach(this::remove);
-    return taken;
+  private List<Held> select(Predicate<Held> test) {
+    List<Held> selected = new ArrayList<>();
+    map.forEach((key, value, _) -> {
+      Held held = head(key, value);
+      if (test.test(held)) {
+        selected.add(held);
+      }
+    });
+    selected.sort(Comparator.comparingLong(Held::timeNs).thenComparing(Held::key));
+    return selected;
   }
 
-  private void add(Held held) {
-    if (oldestFirst.putIfAbsent(held.id, held) != null) {
-      return;
-    }
-    Map<VerdictId, Held> all = byBinding.get(held.binding);
-    if (all == null) {
-      all = LinkedHashMap.newLinkedHashMap(1);
-      byBinding.put(held.binding, all);
-    }
-    all.put(held.id, held);
-    account.add(OVERHEAD_BYTES + held.verdict.length);
+  private void put(Held held, byte[] verdict, long waitFromNs) {
+    ByteWriter out = new ByteWriter(verdict.length + 48);
+    out.writeLong(held.timeNs);
+    DoubtCodec.writeCause(out, held.cause);
+    out.writeBytes(verdict);
+    map.put(held.key, out.toArray(), Value.later(waitFromNs, WAIT_FOR_DISMISSAL_NS + 1));
   }
 
-  private void remove(Held held) {
-    oldestFirst.remove(held.id);
-    Map<VerdictId, Held> all = byBinding.get(held.binding);
-    if (all != null && all.remove(held.id) != null && all.isEmpty()) {
-      byBinding.remove(held.binding);
-    }
-    account.add(-OVERHEAD_BYTES - held.verdict.length);
+  private byte[] value(Binding key) {
+    return Objects.requireNonNull(map.get(key));
+  }
+
+  private static Held head(Binding key, byte[] value) {
+    ByteReader in = new ByteReader(value, 0, value.length);
+    return new Held(key, in.readLong(), DoubtCodec.readCause(in));
+  }
+
+  private static byte[] verdictBytes(byte[] value) {
+    ByteReader in = new ByteReader(value, Long.BYTES, value.length - Long.BYTES);
+    DoubtCodec.readCause(in);
+    return in.readBytes();
   }
 
   void write(ByteWriter out, Predicate<Binding> isWanted) {
     DoubtCodec.writeAll(
         out,
-        oldestFirst.values().stream().filter(held -> isWanted.test(held.binding)).toList(),
+        select(held -> isWanted.test(held.key.project(~ID_PARAMETER))),
         (_, held) -> {
-          DoubtCodec.writeBinding(out, held.binding);
+          DoubtCodec.writeBinding(out, held.key.project(~ID_PARAMETER));
           DoubtCodec.writeCause(out, held.cause);
-          out.writeBytes(held.verdict);
+          out.writeBytes(verdictBytes(value(held.key)));
         });
   }
 
@@ -133,8 +151,7 @@ final class HeldBack {
       Cause cause = DoubtCodec.readCause(in);
       byte[] encoded = in.readBytes();
       if (isWanted.test(binding)) {
-        Verdict verdict = Verdict.fromBytes(encoded);
-        add(new Held(binding, verdict.id(), verdict.timeNs(), cause, encoded));
+        hold(binding, Verdict.fromBytes(encoded), cause);
       }
     }
   }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns what happens to one rule's cases into verdicts.
@@ -37,11 +38,13 @@ final class Judge implements Case.TimerListener {
   private final VerdictSink sink;
   private final Map<VerdictId, Decision> awaited = new HashMap<>();
 
-  Judge(Cases cases, Instances rows, VerdictSink sink, Room.Account account) {
+  Judge(Cases cases, Instances rows, VerdictSink sink, Room room) {
     this.cases = cases;
     this.rows = rows;
     this.sink = sink;
-    this.heldBack = new HeldBack(cases.shape().masks, cases.timeline, account);
+    this.heldBack =
+        new HeldBack(
+            new BindingMap(room, rows.program().seed(), cases.shape().masks), cases.timeline);
   }
 
   @Override
@@ -81,7 +84,8 @@ final class Judge implements Case.TimerListener {
   }
 
   /** Reports a binding if a dropped event was named by its state, or would have created it. */
-  void dropped(Case doubt, Outcome outcome, Occasion.Event event, Stretch drop) {
+  void dropped(
+      Case doubt, @Nullable Instance row, Outcome outcome, Occasion.Event event, Stretch drop) {
     List<Move> moves = new ArrayList<>(outcome.moves());
     moves.removeIf(move -> !move.to().isPlain());
     moves.add(outcome.inRow());
@@ -92,7 +96,6 @@ final class Judge implements Case.TimerListener {
     moves.add(Move.staying(cases.shape().fresh));
     doubt.reported = true;
     if (event.route().isReader() || owns(doubt.binding)) {
-      Instance row = cases.rowOf(doubt.binding);
       List<Evidence> evidence = new ArrayList<>(row == null ? List.of() : row.evidence());
       evidence.add(event.evidence(moves.getFirst()));
       VerdictId id = event.id(INCONCLUSIVE, doubt.binding);
@@ -122,23 +125,17 @@ final class Judge implements Case.TimerListener {
     return awaited.containsKey(id);
   }
 
-  /** Takes a violation from the engine. With no ruling, it is either exact or anyone's guess. */
-  void raised(Binding binding, Verdict violation, boolean owned, boolean isExact) {
+  /** Takes a violation from the engine. With no ruling, no case says otherwise. */
+  void raised(Binding binding, Verdict violation, boolean owned) {
     Decision decision = awaited.remove(violation.id());
-    if (!owned) {
-      return;
+    if (owned && decision == null && !cases.abandoned.has(binding)) {
+      sink.accept(violation);
+    } else if (owned) {
+      Ruling exact =
+          new Ruling(Ruling.Kind.VIOLATION, Move.staying(World.NONE), violation.message(), null);
+      carryOut(
+          decision == null ? new Decision(exact, List.of(), false) : decision, binding, violation);
     }
-    if (decision == null) {
-
-      Ruling ruling =
-          new Ruling(
-              isExact ? Ruling.Kind.VIOLATION : Ruling.Kind.HELD_BACK,
-              Move.staying(World.NONE),
-              violation.message(),
-              isExact ? null : cases.presumption.causeAt(violation.timeNs()));
-      decision = new Decision(ruling, List.of(), false);
-    }
-    carryOut(decision, binding, violation);
   }
 
   /** Whether the engine has yet to raise a violation that has been ruled on. */
@@ -148,7 +145,7 @@ final class Judge implements Case.TimerListener {
 
   /** Reports the violations that no gap holds back any longer. */
   void release(long nowNs) {
-    heldBack.release().forEach(violation -> sink.accept(decidedAt(violation, nowNs)));
+    heldBack.release(violation -> sink.accept(decidedAt(violation, nowNs)));
   }
 
   private void carryOut(Decision decided, Binding binding, Verdict draft) {
@@ -171,8 +168,8 @@ final class Judge implements Case.TimerListener {
         gaps.addAll(cases.timeline.blamedFor(cause, MAX_GAPS_NAMED));
         // Dismissing the past says that it is over, not that nothing happened in it.
         boolean isPast = gaps.stream().anyMatch(gap -> gap.gap().reason() == Gap.Reason.PAST);
-        if (isHeld && !isPast && !heldBack.hold(binding, violation, cause)) {
-          note += Explanations.NOT_HELD;
+        if (isHeld && !isPast) {
+          heldBack.hold(binding, violation, cause);
         }
       }
       VerdictId id = Verdicts.id(binding, rule(), draft.timeNs(), draft.id().low());

@@ -1,79 +1,72 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.gaps.Deviations.Presumed;
+import io.slicewatch.engine.gaps.Deviations.Start;
 import io.slicewatch.rules.program.Timer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What could be true of a binding that has no stored case. A gap with unknown keys touches every
- * binding, so this is what saves visiting them all. It is one of three things.
+ * How far gaps with unknown keys put all of a rule's bindings in doubt. Such a gap touches every
+ * binding, even those with no row, so none is visited: this is a function of the gaps and the
+ * rule's text, from which a {@link Replay} works out any one binding.
  *
- * <ul>
- *   <li><b>Exact:</b> what its row says.
- *   <li><b>Undisturbed:</b> its row was right when doubt began, and only hidden events have
- *       happened to it since. A row that entered a timed state later was then right, or else what
- *       hidden events alone would have made of the binding. Every other binding gets a case.
- *   <li><b>Blurred:</b> what its row says, or anything at all that the rule allowed at the last
- *       moment of any gap, carried forward from then. This needs no history, so it serves for news
- *       of a stretch that has been judged, and when there are too many cases to keep.
- * </ul>
+ * <p>It is <em>exact</em> when no such gap counts. It is <em>blurred</em> at a moment when nothing
+ * is known of any binding, as after news of a stretch that has already been judged.
  */
 final class Presumption {
   /** Where the past is taken to start. */
   static final long BEGINNING_NS = 0;
 
-  private static final long NOT_YET = Long.MAX_VALUE;
+  static final long NOT_YET = Long.MAX_VALUE;
+  private static final int MAX_REMEMBERED_SEARCHES = 1024;
 
-  /** Moments of blurring are rounded up to about 17 ms, so that nearby ones share the work. */
-  private static final long GRID_MASK = (1 << 24) - 1;
+  /** What follows from the windows, and must be worked out again when they change. */
+  private record Reach(
+      long hiddenTypes, long lastHiddenNs, long memoryNs, long quietAfterNs, boolean isEndless) {}
 
-  /** After giving up, following every step is worth its cost only if doubt ends within this. */
-  private static final long WORTH_FOLLOWING_NS = 3_600_000_000_000L;
-
-  private static final long SECOND_NS = 1_000_000_000;
+  private record Search(Start start, boolean isAnything, boolean isDraining) {}
 
   private final Timeline timeline;
+  private final Map<Search, Deviations> searches = new HashMap<>();
+  private RuleShape shape;
   private long sinceNs = NOT_YET;
   private long blurredNs = NOT_YET;
   private long endNs = Timer.NEVER;
-  private boolean lacksRoom;
-  private boolean blindForGood;
+  private @Nullable Reach reach;
 
-  /** From when hidden events alone leave no instance, and when to ask next if that is not known. */
-  private long cleanFromNs = NOT_YET;
+  /** The commonest searches, by whether the version drains and whether a gap is on. */
+  private final @Nullable Deviations[] unmarked = new Deviations[4];
 
-  private long askCleanNs = Long.MIN_VALUE;
-  private long anythingNs = NOT_YET;
-  private Belief[] anything = {};
-  private long carriedFromNs = NOT_YET;
-  private long carriedUntilNs = NOT_YET;
-  private Belief[] carried = {};
+  private final @Nullable Deviations[] widest = new Deviations[2];
 
-  Presumption(Timeline timeline) {
+  Presumption(RuleShape shape, Timeline timeline) {
+    this.shape = shape;
     this.timeline = timeline;
+  }
+
+  void setShape(RuleShape shape) {
+    this.shape = shape;
+    searches.clear();
+    Arrays.fill(widest, null);
+    forgetReach();
   }
 
   boolean isExact() {
     return sinceNs == NOT_YET;
   }
 
-  boolean isBlurred() {
-    return blurredNs != NOT_YET;
+  /** The last moment at which every binding may have been in any state, or {@link #NOT_YET}. */
+  long blurredNs() {
+    return blurredNs;
   }
 
-  /** Whether every binding is presumed to be in any state at all, so that steps teach nothing. */
-  boolean isBlindAt(long timeNs) {
-    return staysBlind() || (isBlurred() && timeNs <= lastBlurNs(timeNs));
-  }
-
-  /** Whether that lasts until a notice says otherwise. */
-  boolean staysBlind() {
-    return blindForGood || (isBlurred() && timeline.hasOpenGap());
+  boolean isBlurredAtOrAfter(long timeNs) {
+    return blurredNs != NOT_YET && blurredNs >= timeNs;
   }
 
   /** Whether hidden events like these have been allowed for all along. */
@@ -81,7 +74,7 @@ final class Presumption {
     return sinceNs <= events.fromNs() && timeline.covers(events);
   }
 
-  /** The cause of everything that is merely presumed. */
+  /** The cause of all that is presumed up to a time. */
   Cause causeAt(long timeNs) {
     return new Cause(Cause.ALL_TYPES, sinceNs, timeNs);
   }
@@ -92,228 +85,156 @@ final class Presumption {
   }
 
   void blurAt(long timeNs) {
-    blurredNs = isBlurred() ? Math.max(blurredNs, timeNs) : timeNs;
-  }
-
-  /** Blurs because there are too many cases, or too many steps. */
-  void giveUpAt(long timeNs) {
-    blurAt(timeNs);
-    lacksRoom = true;
-  }
-
-  boolean hasGivenUp() {
-    return lacksRoom;
+    blurredNs = blurredNs == NOT_YET ? timeNs : Math.max(blurredNs, timeNs);
   }
 
   void becomeExact() {
-    lacksRoom = false;
-    blindForGood = false;
     sinceNs = NOT_YET;
     blurredNs = NOT_YET;
     endNs = Timer.NEVER;
     timeline.forgetWindows();
+    forgetReach();
   }
 
-  /** The time after which every binding without a case is exact again. */
+  /** The time after which every binding without a mark or a case is exact again. */
   long endNs() {
     return endNs;
   }
 
-  /** Works out {@link #endNs} again, after any change to this or to the timeline. */
-  void reconsider(RuleShape shape, long nowNs) {
-    cleanFromNs = NOT_YET;
-    askCleanNs = Long.MIN_VALUE;
-    blindForGood |=
-        lacksRoom && (shape.lifetimeNs() > WORTH_FOLLOWING_NS / 2 || canFreeze(shape, nowNs));
-    if (isExact()) {
-      return;
-    }
-    Cause extent = timeline.extent();
-    long lastNs = extent == null ? Long.MIN_VALUE : extent.untilNs();
-    if (!timeline.allows(causeAt(Timer.NEVER))) {
-      endNs = nowNs;
-    } else if (blindForGood || lastNs == Timeline.OPEN || canFreeze(shape, nowNs)) {
-      endNs = Timer.NEVER;
-    } else if (isBlurred()) {
+  /** Call this after any change to this or to the timeline. */
+  void reconsider(long nowNs) {
+    forgetReach();
+    if (!isExact()) {
       // Unseen instances die within one lifetime, and the rows that met them within another.
       long lifetimeNs = shape.lifetimeNs();
-      endNs =
-          Value.later(Value.later(Math.max(lastNs, blurredNs) | GRID_MASK, lifetimeNs), lifetimeNs);
-    } else {
-      // What hidden events made is gone after the memory, and the rows that met it after a stay.
-      long memoryNs = extent == null ? 0 : shape.memoryNs(extent.types());
-      endNs = Value.later(Value.later(lastNs, memoryNs), shape.longestStayNs());
+      long lastNs = Value.later(Value.later(reach().lastHiddenNs, lifetimeNs), lifetimeNs);
+      endNs = timeline.allows(causeAt(Timer.NEVER)) ? Math.max(lastNs, nowNs) : nowNs;
     }
-    endNs = Math.max(endNs, nowNs);
   }
 
-  private boolean canFreeze(RuleShape shape, long nowNs) {
-    for (Belief belief : anything(shape, nowNs)) {
-      if (belief.worlds().stream().anyMatch(world -> world.state() == World.FROZEN)) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns from when a binding that has no row until a time may be in doubt, if it ever may. */
+  long doubtFromNs(long rowlessUntilNs) {
+    return isExact() ? NOT_YET : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
   }
 
-  /**
-   * Returns a time from which new instances are exact for their whole lives, and so need no case,
-   * or {@code Long.MAX_VALUE}. This is only a short cut, for flat rules whose instances all expire.
-   */
-  long cleanFromNs(RuleShape shape, long nowNs) {
-    if (cleanFromNs == NOT_YET && nowNs >= askCleanNs) {
-      askCleanNs = Value.later(nowNs, SECOND_NS);
+  /** Does the same as if events of more types could be hidden too. */
+  long doubtFromNs(long rowlessUntilNs, long moreTypes) {
+    return isExact()
+        ? NOT_YET
+        : timeline.firstHiddenNs(memoryNs(reach().hiddenTypes | moreTypes), rowlessUntilNs);
+  }
+
+  long lastHiddenNs() {
+    return reach().lastHiddenNs;
+  }
+
+  /** The last moment at which an instance that only gaps made may live. */
+  long unseenUntilNs() {
+    return Value.later(reach().lastHiddenNs, reach().memoryNs);
+  }
+
+  /** Whether no window reaches into the stay of a row whose fixed deadline is at this time. */
+  boolean isQuietBy(long timeNs) {
+    return timeNs > reach().quietAfterNs;
+  }
+
+  /** Returns when a binding is presumed to be in its {@link Deviations#lasting} states. */
+  long lastingAtNs(long rowlessUntilNs) {
+    return reach().isEndless ? rowlessUntilNs : Math.min(rowlessUntilNs, lastHiddenNs());
+  }
+
+  /** Returns the deviations, at a time, of a binding that has no mark. */
+  Deviations unmarked(long timeNs) {
+    boolean isInGap = timeNs <= lastHiddenNs();
+    int variant = (isDraining(timeNs) ? 1 : 0) + (isInGap ? 2 : 0);
+    Deviations found = unmarked[variant];
+    if (found == null) {
+      Presumed presumed = reach().isEndless ? Presumed.SURVIVORS : Presumed.UNSEEN;
+      boolean presumes = shape.mayCreate(reach().hiddenTypes) && (reach().isEndless || isInGap);
+      Start start =
+          new Start(reach().hiddenTypes, World.ABSENT, 0, presumes ? presumed : Presumed.NOTHING);
+      found = search(start, blurredNs != NOT_YET, timeNs);
+      unmarked[variant] = found;
+    }
+    return found;
+  }
+
+  /** Returns the deviations that cover every binding. */
+  Deviations widest(long timeNs) {
+    int variant = isDraining(timeNs) ? 1 : 0;
+    Deviations found = widest[variant];
+    if (found == null) {
+      found = search(new Start(0, World.ABSENT, 0, Presumed.NOTHING), true, timeNs);
+      widest[variant] = found;
+    }
+    return found;
+  }
+
+  /** Returns the deviations, at a time, of a binding whose states were known at an earlier one. */
+  Deviations since(long knownNs, int rowState, long states, long timeNs) {
+    return isBlurredAtOrAfter(knownNs)
+        ? widest(timeNs)
+        : under(timeline.hiddenBetween(knownNs, Timeline.OPEN), rowState, states, timeNs);
+  }
+
+  /** Does the same for some hidden types, whatever the gaps. */
+  Deviations under(long hiddenTypes, int rowState, long states, long timeNs) {
+    return shape.isFlat()
+        ? search(new Start(hiddenTypes, rowState, states, Presumed.NOTHING), false, timeNs)
+        : widest(timeNs);
+  }
+
+  private Deviations search(Start start, boolean isAnything, long timeNs) {
+    if (searches.size() == MAX_REMEMBERED_SEARCHES) {
+      searches.clear();
+    }
+    return searches.computeIfAbsent(
+        new Search(start, isAnything || !shape.isFlat(), isDraining(timeNs)),
+        search -> new Deviations(shape, shape.states(search.isDraining), start, search.isAnything));
+  }
+
+  private boolean isDraining(long timeNs) {
+    long drainFromNs = shape.version.drainFromNs();
+    return drainFromNs != Long.MAX_VALUE && timeNs >= drainFromNs;
+  }
+
+  private Reach reach() {
+    if (reach == null) {
       Cause extent = timeline.extent();
-      if (!isBlurred()
-          && shape.levels.length == 1
-          && extent != null
-          && extent.untilNs() < nowNs
-          && shape.lifetimeNs() != Timer.NEVER
-          && of(shape, Binding.EMPTY, Case.nothing(shape), nowNs).agreesWithRows()) {
-        cleanFromNs = nowNs;
-      }
+      long types = extent == null ? 0 : blurredNs == NOT_YET ? extent.types() : Cause.ALL_TYPES;
+      long lastNs = extent == null ? Long.MIN_VALUE : extent.untilNs();
+      long memoryNs = extent == null ? 0 : memoryNs(types);
+      long quietAfterNs = Value.later(lastNs, shape.longestStayNs());
+      reach = new Reach(types, lastNs, memoryNs, quietAfterNs, memoryNs == Timer.NEVER);
     }
-    return cleanFromNs;
+    return reach;
   }
 
-  /** Returns the presumed case of a binding with these rows, just before an event at this time. */
-  Case of(RuleShape shape, Binding binding, Belief[] rows, long timeNs) {
-    Case presumed = new Case(shape, binding, rows.clone(), rows.clone(), timeNs);
-    if (isBlurred()) {
-      blur(presumed, lastBlurNs(timeNs), causeAt(timeNs));
-      for (int level = 0; level < rows.length; level++) {
-        if (mayOutliveDoubt(shape, rows[level].only())) {
-          presumed.possible[level] = presumed.possible[level].withoutAbsence();
-        }
-      }
-    } else if (!isExact()) {
-      presumed = undisturbed(shape, binding, rows, timeNs).extendedTo(binding);
+  /** Returns how long after a window an instance that only hidden events made can live. */
+  private long memoryNs(long types) {
+    if (!shape.isFlat() || blurredNs != NOT_YET || shape.canFreeze(types)) {
+      return shape.quietLifetimeNs();
     }
-    return presumed;
+    long unseen = under(types, World.ABSENT, 0, Long.MIN_VALUE).at(World.ABSENT);
+    return shape.states(false).lifeNs(unseen & ~States.FROZEN, 0);
   }
 
-  /**
-   * Carries forward the case of the longest part of the binding that has a row. The whole binding
-   * will not do, as stray events that matched no row may have moved an instance that nobody saw.
-   */
-  private Case undisturbed(RuleShape shape, Binding binding, Belief[] rows, long timeNs) {
-    int seen = 0;
-    for (int level = 0; level < rows.length; level++) {
-      seen = rows[level].only().state() == World.ABSENT ? seen : shape.levels[level];
-    }
-    Case presumed = new Case(shape, binding.project(seen), rows.clone(), rows.clone(), sinceNs);
-    long enteredNs = enteredNs(presumed);
-    if (enteredNs >= sinceNs) {
-      int own = rows.length - 1;
-      presumed.nextNs = enteredNs;
-      presumed.possible = undisturbed(shape, binding, Case.nothing(shape), enteredNs).possible;
-      presumed.possible[own] = rows[own].join(presumed.possible[own].hidden());
-    }
-    presumed.reach(timeline, timeNs, Case.TimerListener.NOBODY);
-    return presumed;
-  }
-
-  /**
-   * Returns when a row entered its state, if its deadline tells and it is a full binding with
-   * nothing above it, and otherwise {@code Long.MIN_VALUE}.
-   */
-  static long enteredNs(Case doubt) {
-    World row = doubt.row();
-    if (!row.isLive()
-        || doubt.binding.mask() != doubt.shape.version.fullMask()
-        || doubt.hasRowAbove()) {
-      return Long.MIN_VALUE;
-    }
-    return enteredNs(doubt.shape, row.state(), row.deadlineNs().low());
-  }
-
-  static long enteredNs(RuleShape shape, int state, long deadlineNs) {
-    long durationNs = shape.version.timer(state).durationNs();
-    return durationNs == 0 || deadlineNs == Timer.NEVER ? Long.MIN_VALUE : deadlineNs - durationNs;
-  }
-
-  /**
-   * Such a row is not presumed to be missing in any world. If it may be, it must get a case, or
-   * that would be forgotten when the presumption ends.
-   */
-  private boolean mayOutliveDoubt(RuleShape shape, World row) {
-    return row.isLive()
-        && Value.later(row.deadlineNs().high(), shape.lifeAfterNs(row.state())) > endNs;
-  }
-
-  /** Adds to a case all that the rule allowed at some moment, at every level. */
-  void blur(Case doubt, long momentNs, Cause cause) {
-    Belief[] allowed = allowedAt(doubt.shape, momentNs, doubt.nextNs);
-    for (int level = 0; level < allowed.length; level++) {
-      doubt.possible[level] = doubt.possible[level].join(restingOn(allowed[level], cause));
-    }
-  }
-
-  /** Returns all that the rule allowed at a moment, as plain worlds, carried forward to a time. */
-  Belief[] allowedAt(RuleShape shape, long momentNs, long timeNs) {
-    Belief[] then = anything(shape, momentNs);
-    long untilNs = timeNs | GRID_MASK;
-    if (carriedFromNs != anythingNs || carriedUntilNs != untilNs) {
-      carried =
-          untilNs <= anythingNs
-              ? then
-              : new Drift(shape, 0, 0, anythingNs, untilNs, untilNs).visit(then);
-      carriedFromNs = anythingNs;
-      carriedUntilNs = untilNs;
-    }
-    Belief[] allowed = new Belief[carried.length];
-    Arrays.setAll(allowed, level -> carried[level].outlasting(timeNs - 1));
-    return allowed;
-  }
-
-  private long lastBlurNs(long timeNs) {
-    return blindForGood ? timeNs : Math.max(blurredNs, timeline.lastHiddenNs(timeNs));
-  }
-
-  /** Every world that any trace could lead to by about this time. */
-  private Belief[] anything(RuleShape shape, long timeNs) {
-    long roundedNs = timeNs | GRID_MASK;
-    if (anythingNs != roundedNs) {
-      long fromNs = Math.min(BEGINNING_NS, roundedNs);
-      anything =
-          new Drift(shape, 0, Cause.ALL_TYPES, fromNs, roundedNs, roundedNs)
-              .visit(Case.nothing(shape));
-      for (int level = 0; level < anything.length; level++) {
-        anything[level] = anything[level].pinned();
-      }
-      anythingNs = roundedNs;
-    }
-    return anything;
-  }
-
-  private static List<World> restingOn(Belief belief, @Nullable Cause cause) {
-    List<World> worlds = new ArrayList<>(belief.worlds().size());
-    belief.worlds().forEach(world -> worlds.add(world.restingOn(cause)));
-    return worlds;
+  private void forgetReach() {
+    reach = null;
+    Arrays.fill(unmarked, null);
   }
 
   void write(ByteWriter out) {
     out.writeLong(sinceNs);
     out.writeLong(blurredNs);
     out.writeLong(endNs);
-    out.writeByte(lacksRoom ? 1 : 0);
-    out.writeByte(blindForGood ? 1 : 0);
   }
 
-  /** Takes in what {@link #write} wrote. Where merged engines differ, the wider doubt wins. */
+  /** Takes in what {@link #write} wrote, which is the same in every engine with one cut. */
   void read(ByteReader in) {
-    boolean wasExact = isExact();
-    long otherSinceNs = in.readLong();
-    long otherBlurredNs = in.readLong();
-    long otherEndNs = in.readLong();
-    lacksRoom |= in.readByte() != 0;
-    blindForGood |= in.readByte() != 0;
-    if (otherSinceNs != NOT_YET) {
-      doubtFrom(otherSinceNs);
-      endNs = wasExact ? otherEndNs : Math.max(endNs, otherEndNs);
-    }
-    if (otherBlurredNs != NOT_YET) {
-      blurAt(otherBlurredNs);
-    }
+    sinceNs = in.readLong();
+    blurredNs = in.readLong();
+    endNs = in.readLong();
+    forgetReach();
   }
 }

@@ -8,20 +8,26 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Case.Outcome;
-import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plays one binding forward from its rule's cut, with overdue sources as gaps, and changes nothing.
- * The known events are played alone first, which is cheap and nearly always shows no failure.
+ * Plays one binding's known events forward from its rule's cut, and changes nothing. A failure is
+ * certain if no event that is overdue, or that a gap may hold, can have any effect on its instance.
  */
 public final class Rehearsal {
+  /** How far into a stall an instance that started in it can be certain. */
+  static final long MAX_STALL_NS = 300_000_000_000L;
+
   private static final int MAX_EARLIER_EVIDENCE = 3;
 
   private final Engine engine;
@@ -41,7 +47,7 @@ public final class Rehearsal {
   Rehearsal(Engine engine, RuleVersion rule, Supplier<@Nullable Cases> doubted) {
     this.engine = engine;
     this.shape = new RuleShape(rule);
-    this.rowsAlone = new Cases(shape, engine, new Room(0).new Account());
+    this.rowsAlone = new Cases(shape, engine, new Room());
     this.doubted = doubted;
   }
 
@@ -57,30 +63,20 @@ public final class Rehearsal {
    */
   public @Nullable Verdict certainViolation(Question question, Map<String, Long> overdue) {
     Binding binding = question.binding;
-    long fromNs = engine.cutNs(shape.version.index()) + 1;
-    Case known = rowsAlone.peek(binding, fromNs);
-    if (!play(known, rowsAlone.timeline, question, null).inRow().fails()) {
-      return null;
-    }
-    Cases cases = doubted.get();
-    cases = cases == null ? rowsAlone : cases;
-    if (cases.abandoned.has(binding)) {
-      return null;
-    }
+    long timeNs = question.timeNs;
     Instance row = rowsAlone.rowOf(binding);
-    List<Evidence> evidence = new ArrayList<>(row == null ? List.of() : row.evidence());
-    Timeline timeline = withGaps(cases.timeline, overdue);
-    Outcome outcome = play(cases.peek(binding, fromNs), timeline, question, evidence);
-    Ruling ruling = Ruling.on(outcome, true);
-    if (ruling.kind() != Ruling.Kind.VIOLATION || !ruling.isMessageExact(outcome)) {
+    Path path = new Path(row);
+    Case known = rowsAlone.fromRows(binding, row, engine.cutNs(shape.version.index()) + 1);
+    Outcome outcome = play(known, question, path);
+    if (!outcome.inRow().fails() || !isBeyondDoubt(binding, row, path, timeNs, overdue)) {
       return null;
     }
+    List<Evidence> evidence = path.evidence;
     while (evidence.size() > MAX_EARLIER_EVIDENCE) {
       evidence.remove(1);
     }
     Occasion occasion = occasion(question);
     evidence.add(occasion.evidence(outcome.inRow()));
-    long timeNs = question.timeNs;
     return new Verdict(
         occasion.id(Verdict.Kind.VIOLATION, binding),
         Verdict.Kind.VIOLATION,
@@ -88,19 +84,75 @@ public final class Rehearsal {
         binding.toMap(shape.version),
         timeNs,
         timeNs,
-        ruling.message(),
+        Ruling.on(outcome, true).message(),
         List.copyOf(evidence),
         "",
         List.of());
   }
 
-  private Timeline withGaps(Timeline real, Map<String, Long> overdue) {
-    Timeline timeline = real.windowsOnly();
-    Gap always = new Gap(1, "", List.of(), Long.MIN_VALUE, Gap.Reason.SILENT);
-    timeline.add(new Stretch(0, always, Timeline.OPEN), Cause.ALL_TYPES);
-    overdue.forEach((type, afterNs) ->
-        timeline.addWindow(new Cause(shape.writerBits(List.of(type)), afterNs + 1, Timeline.OPEN)));
-    return timeline;
+  /**
+   * Whether the engine will find the binding's {@link Standing} clean even if the overdue sources
+   * become gaps. It is not enough that every world fails, since the engine may then know less.
+   */
+  private boolean isBeyondDoubt(
+      Binding binding, @Nullable Instance row, Path path, long timeNs, Map<String, Long> overdue) {
+    long types = 0;
+    long fromNs = Long.MAX_VALUE;
+    for (Map.Entry<String, Long> late : overdue.entrySet()) {
+      long bits = late.getValue() < timeNs ? shape.writerBits(List.of(late.getKey())) : 0;
+      types |= bits;
+      fromNs = bits == 0 ? fromNs : Math.min(fromNs, late.getValue() + 1);
+    }
+    Cases cases = Objects.requireNonNullElse(doubted.get(), rowsAlone);
+    long earliestNs = Standing.openedNs(row, engine.cutNs(shape.version.index()) + 1);
+    if (cases.concern(binding)
+        || cases.abandoned.has(binding)
+        || cases.presumption.isBlurredAtOrAfter(earliestNs)
+        || cases.marks.find(binding, earliestNs) != null) {
+      return false;
+    }
+    fromNs = Math.min(fromNs, cases.presumption.doubtFromNs(earliestNs));
+    if (fromNs > timeNs) {
+      return true;
+    }
+    // One more window may link older ones to the binding, by keeping their instances alive.
+    fromNs = Math.min(fromNs, cases.presumption.doubtFromNs(earliestNs, types));
+    types |= cases.timeline.hiddenBetween(fromNs, Timeline.OPEN);
+    int state = path.enteredNs < fromNs ? path.state : path.openedState;
+    if (path.state == World.ABSENT) {
+      return false;
+    }
+    return path.openedNs < fromNs
+        ? cases.presumption.under(types, state, 0, timeNs).isNone()
+        : row == null
+            && cases.presumption.isExact()
+            && timeNs - fromNs <= MAX_STALL_NS
+            && couldOnlyHaveStartedEarlier(path, types, fromNs);
+  }
+
+  /**
+   * Whether all that hidden events could do is to start the same instance earlier, and an arrow has
+   * come before that one could time out.
+   */
+  private boolean couldOnlyHaveStartedEarlier(Path path, long types, long fromNs) {
+    int opened = path.openedState;
+    if (path.moves.size() != 2
+        || path.enteredNs - fromNs >= shape.version.timer(opened).durationNs()) {
+      return false;
+    }
+    for (int trigger : shape.writers) {
+      boolean creates = shape.states(false).changed(States.ABSENT, trigger) != 0;
+      if ((creates || (shape.typeBit(trigger) & types) != 0)
+          && shape.onlyStarts(trigger) != opened) {
+        return false;
+      }
+    }
+    Line arrow = path.moves.getLast().line();
+    return shape.lifeNs(opened) != Timer.NEVER
+        && path.moves.getFirst().to().isLive()
+        && arrow != null
+        && arrow.target() >= 0
+        && path.isUnconditional;
   }
 
   private Occasion occasion(Question question) {
@@ -110,11 +162,11 @@ public final class Rehearsal {
             question.route, engine.sources(), question.history, question.history.size() - 1);
   }
 
-  private Outcome play(
-      Case doubt, Timeline timeline, Question question, @Nullable List<Evidence> story) {
+  private Outcome play(Case doubt, Question question, Path path) {
+    Timeline timeline = rowsAlone.timeline;
     Case.TimerListener timers =
         (_, outcome, deadlineNs) ->
-            tell(story, new Occasion.Deadline(shape.version, deadlineNs), outcome);
+            path.add(new Occasion.Deadline(shape.version, deadlineNs), outcome.inRow());
     EventBlock history = question.history;
     for (int i = 0; i < history.size(); i++) {
       for (Route route : engine.program().type(history.type(i)).routes()) {
@@ -130,7 +182,7 @@ public final class Rehearsal {
         }
         if (shape.isWriter(route.trigger()) && doubt.binding.contains(event.binding())) {
           doubt.reach(timeline, event.timeNs(), timers);
-          tell(story, event, doubt.take(event.step(shape), true));
+          path.add(event, doubt.take(event.step(shape), true).inRow());
         }
       }
     }
@@ -138,12 +190,47 @@ public final class Rehearsal {
     return doubt.attempt(Step.deadline(shape, question.timeNs));
   }
 
-  private static void tell(@Nullable List<Evidence> story, Occasion occasion, Outcome outcome) {
-    Move move = outcome.inRow();
-    if (story != null && move.to().state() == World.ABSENT) {
-      story.clear();
-    } else if (story != null && move.line() != null && move.line().keepsCopy()) {
-      story.add(occasion.evidence(move));
+  /** What a binding's row will remember. */
+  private static final class Path {
+    final List<Evidence> evidence = new ArrayList<>();
+
+    /** Those of every event that can change an instance, and of every timer that has fired. */
+    final List<Move> moves = new ArrayList<>();
+
+    /** Whether the last of those was of an event that has no choice of lines. */
+    boolean isUnconditional;
+
+    int state = World.ABSENT;
+    int openedState = World.ABSENT;
+    long openedNs = Long.MAX_VALUE;
+    long enteredNs = Long.MAX_VALUE;
+
+    Path(@Nullable Instance row) {
+      if (row != null) {
+        evidence.addAll(row.evidence());
+        state = row.state();
+        openedState = row.story().openedState();
+        openedNs = row.story().openedNs();
+        enteredNs = row.story().enteredNs();
+      }
+    }
+
+    void add(Occasion occasion, Move move) {
+      moves.add(move);
+      isUnconditional =
+          move.from() >= 0
+              && occasion instanceof Occasion.Event event
+              && Arrays.stream(event.route().lines(move.from()))
+                  .allMatch(line -> line.source().guard() == null);
+      if (move.to().state() == World.ABSENT) {
+        evidence.clear();
+      } else if (move.line() != null && move.line().keepsCopy()) {
+        evidence.add(occasion.evidence(move));
+        enteredNs = occasion.timeNs();
+        openedNs = move.isCopy() ? enteredNs : openedNs;
+        openedState = move.isCopy() ? move.to().state() : openedState;
+      }
+      state = move.to().state();
     }
   }
 }

@@ -1,92 +1,90 @@
 package io.slicewatch.engine.gaps;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The heap and the work that one engine's doubt may take, which its rules share.
- *
- * <p>Running short costs exactness and never soundness. It is also the one thing that can make a
- * verdict depend on how positions are cut: one copy may say inconclusive where another, with more
- * room, says violation.
+ * Hands out and counts the memory of one engine's doubt. It has no limit of its own, since a
+ * verdict must not depend on one: the count goes into the budget that rows share.
  */
 final class Room {
-  /** How much of the room is taken before each saving starts. */
-  enum Pressure {
-    /** Cases that merely narrow what would be inferred are not stored. */
-    TIGHT(4),
-    /** Bindings are no longer followed one by one through gaps with unknown keys. */
-    CROWDED(2),
-    /** Not even a dropped event with known keys gets a case, and no violation is held back. */
-    FULL(1);
+  /** Freeing memory off the heap briefly stops every thread, so small areas are arrays. */
+  private static final long MAX_ARRAY_BYTES = 1 << 18;
 
-    private final int parts;
-
-    Pressure(int parts) {
-      this.parts = parts;
-    }
+  /** Starts its thread only once some area is large. */
+  private static final class Freer {
+    private static final Cleaner CLEANER = Cleaner.create();
   }
 
-  private static final int MAX_STEPS_PER_SECOND = 50_000;
-  private static final int HARMLESS_STEPS_PER_SECOND = 2_000;
-  private static final int SECOND_BITS = 30;
-
-  private final Rate allSteps = new Rate();
-  private long maxBytes;
   private long usedBytes;
-  private int accounts;
-
-  Room(long maxBytes) {
-    this.maxBytes = maxBytes;
-  }
-
-  void setMaxBytes(long maxBytes) {
-    this.maxBytes = maxBytes;
-  }
 
   long usedBytes() {
     return usedBytes;
   }
 
-  /** Counts within about one second of event time. Rules take turns, so time may step back. */
-  private static final class Rate {
-    private long second = Long.MIN_VALUE;
-    private int count;
+  /** A stretch of memory that starts as zeros. */
+  final class Area {
+    private final MemorySegment memory;
+    private final Cleaner.@Nullable Cleanable cleanable;
 
-    int add(long timeNs) {
-      if (timeNs >> SECOND_BITS > second) {
-        second = timeNs >> SECOND_BITS;
-        count = 0;
+    @SuppressWarnings("MustBeClosedChecker") // The cleanable closes the arena.
+    Area(long bytes) {
+      if (bytes <= MAX_ARRAY_BYTES) {
+        memory = MemorySegment.ofArray(new long[(int) Math.ceilDiv(bytes, Long.BYTES)]);
+        cleanable = null;
+      } else {
+        Arena arena = Arena.ofShared();
+        memory = arena.allocate(bytes, Long.BYTES);
+        cleanable = Freer.CLEANER.register(this, arena::close);
       }
-      return timeNs >> SECOND_BITS == second ? ++count : count;
-    }
-  }
-
-  /** What one table takes. */
-  final class Account {
-    private final Rate steps = new Rate();
-    private long bytes;
-
-    void add(long moreBytes) {
-      accounts += Long.signum(bytes + moreBytes) - Long.signum(bytes);
-      bytes += moreBytes;
-      usedBytes += moreBytes;
+      usedBytes += memory.byteSize();
     }
 
-    /** A table far under an equal share never suffers for the others. */
-    boolean is(Pressure pressure) {
-      return usedBytes >= maxBytes / pressure.parts && bytes * accounts >= maxBytes / 8;
+    long size() {
+      return memory.byteSize();
     }
 
-    /**
-     * Counts a step that is reasoned about because of a gap with unknown keys, and tells whether
-     * the engine's thread cannot afford them and this table is among the causes.
-     */
-    boolean isOverworked(long timeNs) {
-      int own = steps.add(timeNs);
-      return Math.max(own, allSteps.add(timeNs)) > MAX_STEPS_PER_SECOND
-          && own > HARMLESS_STEPS_PER_SECOND;
+    int getInt(long offset) {
+      return memory.get(JAVA_INT, offset);
     }
 
-    void close() {
-      add(-bytes);
+    void putInt(long offset, int value) {
+      memory.set(JAVA_INT, offset, value);
+    }
+
+    long getLong(long offset) {
+      return memory.get(JAVA_LONG, offset);
+    }
+
+    void putLong(long offset, long value) {
+      memory.set(JAVA_LONG, offset, value);
+    }
+
+    byte[] getBytes(long offset, int length) {
+      byte[] bytes = new byte[length];
+      MemorySegment.copy(memory, JAVA_BYTE, offset, bytes, 0, length);
+      return bytes;
+    }
+
+    void putBytes(long offset, byte[] bytes) {
+      MemorySegment.copy(bytes, 0, memory, JAVA_BYTE, offset, bytes.length);
+    }
+
+    void copy(Area from, long fromOffset, long offset, long length) {
+      MemorySegment.copy(from.memory, fromOffset, memory, offset, length);
+    }
+
+    void free() {
+      usedBytes -= memory.byteSize();
+      if (cleanable != null) {
+        cleanable.clean();
+      }
     }
   }
 }

@@ -10,19 +10,24 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What reasoning about gaps needs to know of a rule's text. */
 final class RuleShape {
+  /** A time by which everything that can happen to an instance may have. */
+  private static final long FAR_NS = Long.MAX_VALUE / 2;
+
   final RuleVersion version;
   final int[] levels;
   final World fresh;
   final Feedback feedback;
+  final Anything anything;
 
   /** The triggers that can change an instance. Missing any other event causes no doubt. */
   final int[] writers;
@@ -30,14 +35,28 @@ final class RuleShape {
   /** The masks of the triggers, once each. */
   final int[] masks;
 
+  /** Those that lack a parameter. */
+  final int[] partMasks;
+
+  /**
+   * Whether a binding with no instance can fail, so that it is worth noting when one has ended. Its
+   * mark, if it has one, is then always of its last step.
+   */
+  final boolean marksEveryEnd;
+
   private final int[] maskByTrigger;
   private final long[] bitByTrigger;
   private final BitSet fieldReaders = new BitSet();
   private final List<Integer> scopes = new ArrayList<>();
-  private final Graph allEdges;
-  private final Graph partialEdges;
-  private final Graph strayEdges;
-  private final Graph timerEdges;
+  private final long[] staysNs;
+  private final Arrows allArrows;
+  private final Arrows timerArrows;
+  private final long lifetimeNs;
+  private final long quietLifetimeNs;
+  private final Map<Long, Arrows> arrows = new HashMap<>();
+  private final Map<Long, Boolean> freezes = new HashMap<>();
+  private final Map<Boolean, States> states = new HashMap<>();
+  private final Map<Integer, Long> lifeAfterPartNs = new HashMap<>();
 
   RuleShape(RuleVersion version) {
     Rule rule = version.rule();
@@ -55,10 +74,17 @@ final class RuleShape {
     this.writers = triggersWith(RuleShape::writes).toArray();
     triggersWith(Line::readsFields).forEach(fieldReaders::set);
     chooseScopes();
-    this.allEdges = new Graph(_ -> true);
-    this.partialEdges = new Graph(trigger -> mask(trigger) != version.fullMask());
-    this.strayEdges = new Graph(trigger -> !isScope(mask(trigger)));
-    this.timerEdges = new Graph(_ -> false);
+    this.partMasks = Arrays.stream(masks).filter(mask -> mask != version.fullMask()).toArray();
+    this.staysNs = Stays.longestNs(rule);
+    this.allArrows = new Arrows(version, staysNs, _ -> true);
+    this.timerArrows = new Arrows(version, staysNs, _ -> false);
+    this.anything = new Anything(this);
+    this.marksEveryEnd =
+        isFlat()
+            && Arrays.stream(writers).allMatch(this::isFull)
+            && triggersWith(line -> line.state() == 0 && line.fails()).findAny().isPresent();
+    this.lifetimeNs = longestLifeNs(Cause.ALL_TYPES);
+    this.quietLifetimeNs = longestLifeNs(0);
   }
 
   /**
@@ -134,27 +160,101 @@ final class RuleShape {
   }
 
   Line[] lines(int trigger, int state) {
-    return version.route(trigger).lines(state);
+    return trigger == Step.TIMER
+        ? version.timer(state).lines()
+        : version.route(trigger).lines(state);
+  }
+
+  /** Returns the lines that a copy for a whole binding may take. */
+  Line[] copyLines(int trigger) {
+    return isFlat() ? lines(trigger, 0) : allLines(trigger);
+  }
+
+  /** Whether only whole bindings have instances. */
+  boolean isFlat() {
+    return levels.length == 1;
+  }
+
+  /** Whether a trigger binds every parameter. */
+  boolean isFull(int trigger) {
+    return mask(trigger) == version.fullMask();
+  }
+
+  /** Whether some scope of a flat rule lies strictly between a mask and the whole. */
+  boolean hasScopeBetween(int mask) {
+    return isFlat()
+        && scopes.stream()
+            .anyMatch(scope -> scope != mask && scope != levels[0] && inside(mask, scope));
+  }
+
+  /**
+   * Returns the state in which a trigger starts an instance, if the rule is flat and has no
+   * variables, and that is all the trigger ever does. Otherwise returns {@link World#ABSENT}.
+   */
+  int onlyStarts(int trigger) {
+    Line[] lines = allLines(trigger);
+    boolean isPlain = isFlat() && version.variables().count() == 0 && !allArrows.enters(0);
+    return isPlain
+            && lines.length == 1
+            && lines[0].state() == 0
+            && lines[0].source().guard() == null
+        ? Math.max(lines[0].target(), World.ABSENT)
+        : World.ABSENT;
+  }
+
+  boolean mayEnd(int trigger) {
+    return IntStream.range(0, version.stateCount()).anyMatch(state -> mayEnd(trigger, state));
+  }
+
+  boolean mayEnd(int trigger, int state) {
+    for (Line line : lines(trigger, state)) {
+      if (line.target() == Line.DONE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a state has a line that sets variables and has no arrow. */
+  boolean setsInPlace(int state) {
+    return Arrays.stream(writers)
+        .mapToObj(trigger -> lines(trigger, state))
+        .flatMap(Arrays::stream)
+        .anyMatch(line -> line.sets() && line.target() == Line.STAY);
   }
 
   /** Whether steps of any kind can lead from a state back to it. */
   boolean loops(int state) {
-    return allEdges.loops(state);
+    return allArrows.loops(state);
   }
 
   /** Whether timers and events that lack a parameter can. */
   boolean loopsByPartialEvents(int state) {
-    return partialEdges.loops(state);
+    return arrows(0).loops(state);
   }
 
   boolean loopsByTimers(int state) {
-    return timerEdges.loops(state);
+    return timerArrows.loops(state);
   }
 
-  /** Returns the longest that an instance lives after it leaves a state. */
-  long lifeAfterNs(int state) {
-    long lifeNs = allEdges.lifeNs(state);
-    return lifeNs == Timer.NEVER ? lifeNs : lifeNs - version.timer(state).durationNs();
+  /** Returns the longest that an instance lives after entering a state. */
+  long lifeNs(int state) {
+    return allArrows.lifeNs(state);
+  }
+
+  /** Does the same if its only events are of some types, or lack a parameter. */
+  long lifeNs(int state, long types) {
+    return arrows(types).lifeNs(state);
+  }
+
+  /** Returns the longest that any instance lives, or {@link Timer#NEVER}. */
+  long lifetimeNs() {
+    return lifetimeNs;
+  }
+
+  /** Does the same if it has no more events, but for those that lack a parameter. */
+  long quietLifetimeNs() {
+    return quietLifetimeNs;
   }
 
   /** Returns the longest fixed duration of any state. */
@@ -165,37 +265,63 @@ final class RuleShape {
         .orElse(0);
   }
 
-  /** Returns the longest that any instance lives, or {@link Timer#NEVER}. */
-  long lifetimeNs() {
-    return longestEffectNs(Cause.ALL_TYPES, allEdges);
+  /** Returns how long an instance can live after a writer with this mask. */
+  long lifeAfterPartNs(int mask) {
+    States states = states(true);
+    return lifeAfterPartNs.computeIfAbsent(
+        mask,
+        _ ->
+            Arrays.stream(writers)
+                .filter(trigger -> mask(trigger) == mask)
+                .mapToLong(
+                    trigger -> states.lifeNs(states.after(states.all, trigger), Cause.ALL_TYPES))
+                .max()
+                .orElse(0));
   }
 
-  /**
-   * Returns how long an event of one of these types can matter to a binding that has no event of
-   * its own afterwards, or {@link Timer#NEVER}.
-   */
-  long memoryNs(long types) {
-    return longestEffectNs(types, strayEdges);
+  /** Whether events of some types can give a whole binding an instance. */
+  boolean mayCreate(long types) {
+    return Arrays.stream(writers)
+        .filter(trigger -> isFull(trigger) && (typeBit(trigger) & types) != 0)
+        .anyMatch(trigger -> states(true).changed(States.ABSENT, trigger) != 0);
   }
 
-  private long longestEffectNs(long types, Graph graph) {
-    long longestNs = 0;
-    for (int trigger : writers) {
-      for (int state = 0;
-          state < version.stateCount() && (typeBit(trigger) & types) != 0;
-          state++) {
-        for (Line line : lines(trigger, state)) {
-          if (writes(line) && (state > 0 || allEdges.entersFirstState())) {
-            longestNs = Math.max(longestNs, graph.lifeNs(state));
-          }
-          if (line.keepsCopy()) {
-            longestNs =
-                Math.max(longestNs, graph.lifeNs(line.target() >= 0 ? line.target() : state));
-          }
-        }
-      }
+  /** Whether events of some types alone can make a step overflow. */
+  boolean canFreeze(long types) {
+    return freezes.computeIfAbsent(
+        types,
+        _ ->
+            Arrays.stream(Anything.reachable(this, types, FAR_NS))
+                .flatMap(belief -> belief.worlds().stream())
+                .anyMatch(world -> world.state() == World.FROZEN));
+  }
+
+  States states(boolean isDraining) {
+    return states.computeIfAbsent(isDraining, _ -> new States(this, isDraining));
+  }
+
+  private Arrows arrows(long types) {
+    return arrows.computeIfAbsent(
+        types,
+        _ ->
+            new Arrows(
+                version, staysNs, trigger -> !isFull(trigger) || (typeBit(trigger) & types) != 0));
+  }
+
+  private long longestLifeNs(long types) {
+    long longestNs = canFreeze(Cause.ALL_TYPES) ? Timer.NEVER : 0;
+    for (int state = 0; state < version.stateCount(); state++) {
+      boolean isKept = state > 0 || setsInPlace(0) || allArrows.enters(0);
+      longestNs = Math.max(longestNs, isKept ? lifeNs(state, types) : 0);
     }
     return longestNs;
+  }
+
+  private Line[] allLines(int trigger) {
+    return IntStream.range(0, version.stateCount())
+        .mapToObj(state -> lines(trigger, state))
+        .flatMap(Arrays::stream)
+        .toArray(Line[]::new);
   }
 
   private IntStream triggersWith(Predicate<Line> test) {
@@ -210,60 +336,5 @@ final class RuleShape {
     return line.target() != Line.STAY
         || line.sets()
         || (guard != null && Expr.hasArithmetic(guard));
-  }
-
-  /** The arrows between states, of timers and of some of the triggers. */
-  private final class Graph {
-    private final BitSet[] next = new BitSet[version.stateCount()];
-    private final BitSet[] reachable = new BitSet[next.length];
-    private final long[] lifeNs = new long[next.length];
-
-    Graph(IntPredicate hasTrigger) {
-      for (int state = 0; state < next.length; state++) {
-        List<Line> lines = new ArrayList<>(List.of(version.timer(state).lines()));
-        for (int trigger : writers) {
-          lines.addAll(hasTrigger.test(trigger) ? List.of(lines(trigger, state)) : List.of());
-        }
-        next[state] = new BitSet();
-        lines.stream()
-            .mapToInt(Line::target)
-            .filter(target -> target >= 0)
-            .forEach(next[state]::set);
-      }
-    }
-
-    boolean entersFirstState() {
-      return Arrays.stream(next).anyMatch(targets -> targets.get(0));
-    }
-
-    boolean loops(int state) {
-      if (reachable[state] == null) {
-        BitSet seen = new BitSet();
-        BitSet todo = (BitSet) next[state].clone();
-        for (int at = todo.nextSetBit(0); at >= 0; at = todo.nextSetBit(0)) {
-          seen.set(at);
-          todo.or(next[at]);
-          todo.andNot(seen);
-        }
-        reachable[state] = seen;
-      }
-      return reachable[state].get(state);
-    }
-
-    /** Returns the longest that an instance lives after entering a state. */
-    long lifeNs(int state) {
-      long stayNs = version.timer(state).durationNs();
-      if (stayNs == 0 || loops(state)) {
-        return Timer.NEVER;
-      }
-      if (lifeNs[state] == 0) {
-        long restNs = 0;
-        for (int at = next[state].nextSetBit(0); at >= 0; at = next[state].nextSetBit(at + 1)) {
-          restNs = Math.max(restNs, lifeNs(at));
-        }
-        lifeNs[state] = Value.later(stayNs, restNs);
-      }
-      return lifeNs[state];
-    }
   }
 }

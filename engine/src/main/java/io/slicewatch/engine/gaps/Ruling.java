@@ -3,7 +3,6 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -72,15 +71,6 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
   /** Whether some world has overflowed, which no timer undoes. */
   static boolean mayBeFrozen(Outcome outcome) {
     return outcome.moves().stream().anyMatch(move -> move.to().state() == World.FROZEN);
-  }
-
-  /** Whether the message is the very one that the engine's row gives. */
-  boolean isMessageExact(Outcome outcome) {
-    Move inRow = outcome.inRow();
-    return inRow.fails()
-        && outcome.moves().stream()
-            .allMatch(
-                other -> other.failsLike(inRow) && Arrays.equals(other.message(), inRow.message()));
   }
 
   /** Shows as {@code ?} each value on which the worlds differ. */

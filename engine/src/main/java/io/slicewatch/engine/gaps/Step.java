@@ -30,8 +30,13 @@ record Step(
     RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, boolean repeats) {
   static final int TIMER = -1;
 
+  /** An event of which only the time is known. */
+  Step(RuleShape shape, int trigger, long timeNs) {
+    this(shape, trigger, Map.of(), Value.of(timeNs), false);
+  }
+
   static Step deadline(RuleShape shape, long deadlineNs) {
-    return new Step(shape, TIMER, Map.of(), Value.of(deadlineNs), false);
+    return new Step(shape, TIMER, deadlineNs);
   }
 
   /** The step of an event, which has only its keys if it was dropped. */
@@ -107,8 +112,7 @@ record Step(
 
   private void moveLive(World world, List<Move> moves) {
     int state = world.state();
-    Line[] lines =
-        trigger == TIMER ? shape.version.timer(state).lines() : shape.lines(trigger, state);
+    Line[] lines = shape.lines(trigger, state);
     Reckoner reckoner = new Reckoner(timeNs);
     Facts untaken = new Facts(world.variables(), fields);
     for (int i = 0; i < lines.length && untaken != null; i++) {

@@ -48,20 +48,6 @@ final class Timeline {
     return open.containsKey(gapId) || closed.stream().anyMatch(entry -> entry.id() == gapId);
   }
 
-  /** Returns the reach of a gap that leaves the order of the events at a time unknown. */
-  @Nullable Cause delayAt(long timeNs) {
-    for (Entry entry : closed) {
-      if (entry.stretch.gap().reason() == Gap.Reason.DELAYED && timeNs <= entry.reach.untilNs()) {
-        return entry.reach;
-      }
-    }
-    return null;
-  }
-
-  boolean hasOpenGap() {
-    return !open.isEmpty();
-  }
-
   /** Adds a gap, which is open if it lasts until {@link #OPEN}, without a window. */
   void add(Stretch stretch, long types) {
     Entry entry = new Entry(stretch, new Cause(types, stretch.gap().fromNs(), stretch.untilNs()));
@@ -219,22 +205,30 @@ final class Timeline {
     return windows.stream().reduce(Cause::join).orElse(null);
   }
 
-  /** Returns the last moment, up to a time, that is in a window, or {@code Long.MIN_VALUE}. */
-  long lastHiddenNs(long timeNs) {
-    long lastNs = Long.MIN_VALUE;
-    for (Cause window : windows) {
-      if (window.fromNs() <= timeNs) {
-        lastNs = Math.max(lastNs, Math.min(timeNs, window.untilNs()));
+  /**
+   * Returns the start of the first window whose events can still matter at a time, or {@code
+   * Long.MAX_VALUE}. They matter for so long, and again if another window comes by then.
+   */
+  long firstHiddenNs(long memoryNs, long timeNs) {
+    long firstNs = Long.MAX_VALUE;
+    for (long before = 0; before != firstNs; ) {
+      before = firstNs;
+      for (Cause window : windows) {
+        if (Value.later(window.untilNs(), memoryNs) >= Math.min(timeNs, firstNs)) {
+          firstNs = Math.min(firstNs, window.fromNs());
+        }
       }
     }
-    return lastNs;
+    return firstNs;
   }
 
-  /** Returns a timeline with these windows and no gaps. */
-  Timeline windowsOnly() {
-    Timeline copy = new Timeline();
-    copy.windows.addAll(windows);
-    return copy;
+  /** Returns the types that may be hidden at any moment of a stretch. */
+  long hiddenBetween(long fromNs, long untilNs) {
+    long types = 0;
+    for (Cause window : windows) {
+      types |= window.fromNs() <= untilNs && fromNs <= window.untilNs() ? window.types() : 0;
+    }
+    return types;
   }
 
   void forgetWindows() {

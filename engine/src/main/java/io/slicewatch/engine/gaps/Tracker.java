@@ -5,13 +5,13 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
+import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,61 +19,95 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows one rule version while any of its bindings may be in doubt.
  *
- * <p>A stored case changes only at its own events and deadlines, and at notices. All of these reach
- * every engine that holds the case, so verdicts do not depend on how positions are cut. Readers go
- * to one engine only, and so look at a copy.
+ * <p>A binding's case and mark change only at its own events and deadlines, and at notices. All of
+ * these reach every engine that holds the binding, so verdicts do not depend on how positions are
+ * cut. Readers go to one engine only, and so look at a copy.
  */
 final class Tracker {
   final Judge judge;
   final Cases cases;
+  final Losses losses;
 
-  private final Room.Account forCases;
-  private final Room.Account forHeldBack;
   private final Timeline timeline;
   private final Presumption presumption;
+  private final Marker marker;
 
-  /** The reader that is being applied, if it has yet to be ruled on. */
-  private Occasion.@Nullable Event unjudged;
+  /** By whether there are cases, marks and quiet. Good until the gaps or the program change. */
+  private final @Nullable Interest[] interests = new Interest[8];
+
+  private boolean isQuiet;
 
   Tracker(RuleVersion rule, Instances rows, VerdictSink sink, Room room) {
-
-    this.forCases = room.new Account();
-    this.forHeldBack = room.new Account();
-    this.cases = new Cases(new RuleShape(rule), rows, forCases);
-    this.judge = new Judge(cases, rows, sink, forHeldBack);
+    this.cases = new Cases(new RuleShape(rule), rows, room);
+    this.judge = new Judge(cases, rows, sink, room);
+    this.losses = new Losses(cases, rows, judge);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
+    this.marker = cases.marker;
   }
 
   /** Moves to the same rule version in a newer program, which may have replaced it. */
   void follow(RuleVersion rule) {
     if (!rule.equals(cases.shape().version)) {
       cases.setShape(new RuleShape(rule));
+      Arrays.fill(interests, null);
     }
   }
 
-  boolean isIdle() {
-    return presumption.isExact()
-        && cases.table.size() == 0
-        && cases.abandoned.isEmpty()
-        && !judge.isWaiting();
+  Interest interest() {
+    boolean hasCases = cases.table.size() > 0;
+    if (!hasCases && presumption.isExact() && holdsNoBinding() && !marker.hasMarks()) {
+      return Interest.IDLE;
+    }
+    int index = (hasCases ? 1 : 0) + (marker.hasMarks() ? 2 : 0) + (isQuiet ? 4 : 0);
+    Interest interest = interests[index];
+    if (interest == null) {
+      interest = chooseSteps(hasCases);
+      interests[index] = interest;
+    }
+    return interest;
+  }
+
+  private Interest chooseSteps(boolean hasCases) {
+    RuleShape shape = cases.shape();
+    boolean isNeeded = marker.isNeeded();
+    boolean[] events = new boolean[shape.version.rule().triggers().size()];
+    boolean[][] untraced = new boolean[events.length][shape.version.stateCount() + 1];
+    boolean[] timers = new boolean[shape.version.stateCount()];
+    Arrays.fill(events, hasCases);
+    for (int trigger : isNeeded ? shape.writers : new int[0]) {
+      events[trigger] |=
+          !shape.isFull(trigger) && (!shape.isFlat() || marker.wantsPartial(trigger));
+      for (int state = World.ABSENT; state < timers.length && shape.isFull(trigger); state++) {
+        untraced[trigger][state + 1] = marker.wants(state, trigger, isQuiet);
+      }
+    }
+    // A case is compared with its row when it is due, so no timer may fire unseen before that.
+    for (int state = 0; state < timers.length && isNeeded; state++) {
+      timers[state] = hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet);
+    }
+    return new Interest(events, untraced, timers);
   }
 
   void advanced(long timeNs) {
-    unjudged = null;
-    pass(timeNs);
+    reach(timeNs + 1);
+    isQuiet = presumption.isQuietBy(timeNs);
+    cases.marks.tidy(timeNs);
+    judge.heldBack.tidy(timeNs);
   }
 
-  /** Deals with everything that is due up to and including a time, whose timers have fired. */
-  private void pass(long timeNs) {
+  /** Deals with everything that is due before a time, whose earlier timers have fired. */
+  void reach(long timeNs) {
+    marker.catchUp();
     long endNs = presumption.endNs();
-    if (endNs <= timeNs && endNs != Timer.NEVER) {
+    if (endNs < timeNs && endNs != Timer.NEVER) {
       passCases(endNs);
       cases.sweep(endNs + 1, judge, _ -> {});
+      cases.marks.tidy(endNs + 1);
       presumption.becomeExact();
-      cases.sweep(endNs + 1, judge, _ -> {});
+      Arrays.fill(interests, null);
     }
-    passCases(timeNs);
+    passCases(timeNs - 1);
   }
 
   private void passCases(long timeNs) {
@@ -81,7 +115,7 @@ final class Tracker {
         next != null;
         next = cases.table.firstDueBy(timeNs)) {
       long dueNs = cases.table.firstDueNs();
-      Case due = cases.table.get(cases.shape(), next);
+      Case due = cases.get(next);
       due.pass(timeline, dueNs, judge);
       cases.review(due, dueNs);
     }
@@ -89,182 +123,125 @@ final class Tracker {
 
   void beforeEvent(Occasion.Event event) {
     long timeNs = event.timeNs();
-    pass(timeNs - 1);
-    unjudged = null;
-    boolean followsAll = !presumption.isExact() && !presumption.isBlindAt(timeNs);
+    reach(timeNs);
+    RuleShape shape = cases.shape();
+    int trigger = event.route().trigger();
+    boolean isPartialWriter = !shape.isFull(trigger) && shape.isWriter(trigger);
+    if (isPartialWriter && shape.isFlat()) {
+      marker.partial(event, true);
+    }
+    boolean opensAll = isPartialWriter && !shape.isFlat() && marker.isNeeded();
+    if (!opensAll && cases.table.size() == 0) {
+      return;
+    }
+    Binding binding = event.binding();
     if (event.route().isReader()) {
-      if (cases.table.size() > 0 && cases.concern(event.binding())) {
-        read(event);
-      } else if (followsAll) {
-        unjudged = event;
+      if (cases.concern(binding)) {
+        read(cases.peek(binding, timeNs), event);
       }
-    } else if (followsAll || cases.table.size() > 0) {
-      write(event, followsAll);
+    } else if (opensAll || cases.concernEvent(binding)) {
+      Step step = event.step(shape);
+      for (Case doubt : cases.matching(binding, timeNs, opensAll, judge)) {
+        judge.stepped(doubt, doubt.take(step, true), event);
+        cases.keep(doubt, timeNs);
+      }
     }
   }
 
-  private void write(Occasion.Event event, boolean followsAll) {
+  private void read(Case copy, Occasion.Event event) {
+    judge.stepped(copy, copy.attempt(event.step(cases.shape())), event);
+  }
+
+  void untraced(Occasion.Event event, int state, boolean ends) {
+    if (event.route().mask() == cases.shape().version.fullMask()) {
+      reach(event.timeNs());
+      if (state != World.ABSENT && !ends) {
+        followIfStartedTwice(event, state);
+      }
+      marker.untraced(event, state, ends);
+    }
+  }
+
+  /** A mark would be vaguer than a {@link Rehearsal} counts on, for a key that starts twice. */
+  private void followIfStartedTwice(Occasion.Event event, int state) {
+    RuleShape shape = cases.shape();
     long timeNs = event.timeNs();
-    Binding binding = event.binding();
-    if (!cases.concernEvent(binding)
-        && (!followsAll || cases.isClean(binding, () -> cases.rowOf(binding), timeNs))) {
+    int trigger = event.route().trigger();
+    if (presumption.isExact()
+        || shape.onlyStarts(trigger) == World.ABSENT
+        || presumption.unmarked(timeNs).isHarmless(state, trigger, false)) {
       return;
     }
-    if (followsAll
-        && !presumption.hasGivenUp()
-        && (forCases.isOverworked(timeNs) || forCases.is(Room.Pressure.CROWDED))) {
-      giveUp(timeNs);
-    }
-    Step step = event.step(cases.shape());
-    Cause delay = timeline.delayAt(timeNs);
-    for (Case doubt : cases.matching(binding, timeNs, followsAll, judge)) {
-      judge.stepped(doubt, doubt.take(step, true), event);
-      if (delay != null) {
-        presumption.blur(doubt, timeNs, delay);
-      }
+    Binding binding = event.binding();
+    Instance row = cases.rowOf(binding);
+    long fromNs = cases.standing(binding, row, timeNs).fromNs();
+    if (fromNs <= timeNs && timeNs - fromNs <= Rehearsal.MAX_STALL_NS && !cases.concern(binding)) {
+      Case doubt = cases.open(binding, row, timeNs);
+      doubt.take(event.step(shape), true);
       cases.keep(doubt, timeNs);
     }
   }
 
-  private void read(Occasion.Event event) {
-    Case copy = cases.peek(event.binding(), event.timeNs());
-    judge.stepped(copy, copy.attempt(event.step(cases.shape())), event);
-  }
-
-  /** Opens the cases that would be lost with the row's present state. They fire later. */
   void beforeTimer(Instance row) {
-    long timeNs = row.deadlineNs();
-    pass(timeNs - 1);
-    if (presumption.isExact() || presumption.isBlindAt(timeNs) || cases.table.has(row.binding())) {
-      return;
+    reach(row.deadlineNs());
+    if (!presumption.isExact()) {
+      cases.openDueParents(row);
     }
-    if (cases.isUnderCase(row.binding()) || !cases.isClean(row.binding(), () -> row, timeNs)) {
-      cases.openUnder(row, timeNs);
+    if (row.binding().mask() == cases.shape().version.fullMask()) {
+      marker.beforeTimer(row);
     }
   }
 
-  void raised(Binding binding, Verdict violation, boolean owned) {
+  /** Takes a violation of an event, or with none of a deadline, and only now reasons about it. */
+  void raised(Binding binding, Verdict violation, boolean owned, Occasion.@Nullable Event event) {
     long timeNs = violation.timeNs();
-    Occasion deadline = new Occasion.Deadline(cases.shape().version, timeNs);
-    pass(timeNs - 1);
-    if (violation.id().equals(deadline.id(Verdict.Kind.VIOLATION, binding))) {
-      Case due = cases.table.find(cases.shape(), binding);
-      if (due != null && !judge.awaits(violation.id())) {
-        due.pass(timeline, timeNs, judge);
-        cases.table.put(due, timeNs);
-      }
-    } else if (unjudged != null) {
-      read(unjudged);
-      unjudged = null;
+    if (!marker.isUnderWay(event == null ? null : event.route(), timeNs)) {
+      reach(timeNs);
     }
-    judge.raised(binding, violation, owned, !presumption.isBlindAt(timeNs));
+    if (!judge.awaits(violation.id())) {
+      Case stored = event == null ? cases.find(binding) : null;
+      if (stored != null) {
+        stored.pass(timeline, timeNs, judge);
+        cases.put(stored, timeNs);
+      } else if (marker.isNeeded()) {
+        reckon(cases.open(binding, cases.rowOf(binding), timeNs), event);
+      }
+    }
+    judge.raised(binding, violation, owned);
   }
 
-  /** Takes an event that was dropped at its place in time, and whose keys are known. */
-  void lost(Occasion.Event event, Stretch drop) {
-    long timeNs = event.timeNs();
-    pass(timeNs - 1);
-    if (shed(event, drop)) {
+  private void reckon(Case presumed, Occasion.@Nullable Event event) {
+    if (presumed.isCertain()) {
       return;
     }
-    Step step = event.step(cases.shape());
-    for (Case doubt : touchedBy(event)) {
-      Belief[] before = doubt.possible;
-      judge.drifted(doubt, timeNs);
-      judge.dropped(doubt, doubt.take(step, false), event, drop);
-      if (!doubt.isWithin(before) || !doubt.agreesWithRows()) {
-        doubt.blame(drop);
+    if (event == null) {
+      presumed.pass(timeline, presumed.nextNs, judge);
+    } else if (isWorthFollowing(presumed, event)) {
+      judge.stepped(presumed, presumed.take(event.step(cases.shape()), true), event);
+      if (presumed.row().isLive() && !presumed.agreesWithRows()) {
+        cases.keep(presumed, event.timeNs());
       }
-      keepAfterDrop(doubt, event);
-    }
-  }
-
-  /** Takes an event with known keys whose time has already been judged. */
-  void late(Occasion.Event event, Stretch drop) {
-    long timeNs = event.timeNs();
-    pass(timeNs - 1);
-    RuleShape shape = cases.shape();
-    int trigger = event.route().trigger();
-    long eventNs = drop.gap().fromNs();
-    boolean wasAllowedFor =
-        presumption.allowsFor(new Cause(shape.typeBit(trigger), eventNs, eventNs));
-    if (shape.isWriter(trigger)) {
-      judge.heldBack.forget(event.binding(), eventNs);
-    }
-    if (shed(event, drop)) {
-      return;
-    }
-    List<Case> touched = new ArrayList<>(touchedBy(event));
-    if (shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger))) {
-      touched.removeIf(doubt -> doubt.binding.mask() == shape.mask(trigger));
-      touched.addFirst(cases.pin(event.binding(), timeNs));
-    }
-    for (Case doubt : touched) {
-      judge.drifted(doubt, timeNs);
-      if (shape.isWriter(trigger)) {
-        admit(doubt, shape.mask(trigger), wasAllowedFor);
-        doubt.blame(drop);
-      }
-      judge.dropped(doubt, doubt.attempt(event.step(shape)), event, drop);
-      keepAfterDrop(doubt, event);
+    } else {
+      read(presumed, event);
     }
   }
 
   /**
-   * Allows for an event in the past. If a gap already did, the worlds that it gave stay for good.
-   * Otherwise what the event led to is lost with the history, and could be anything.
+   * A busy row remembers too little for a replay ever to end its doubt. So once it has failed after
+   * the gaps, each of its steps is followed.
    */
-  private void admit(Case doubt, int eventMask, boolean wasAllowedFor) {
-    RuleShape shape = cases.shape();
-    Belief[] anything =
-        wasAllowedFor ? null : presumption.allowedAt(shape, doubt.nextNs, doubt.nextNs);
-    for (int level = 0; level < shape.levels.length; level++) {
-      if (RuleShape.inside(eventMask, shape.levels[level])) {
-        Belief belief = doubt.possible[level];
-        doubt.possible[level] =
-            anything == null ? belief.pinned() : belief.join(anything[level].worlds());
-      }
-    }
-  }
-
-  private Collection<Case> touchedBy(Occasion.Event event) {
-    return event.route().isReader()
-        ? List.of(cases.peek(event.binding(), event.timeNs()))
-        : cases.matching(event.binding(), event.timeNs(), true, judge);
-  }
-
-  private void keepAfterDrop(Case doubt, Occasion.Event event) {
-    if (!event.route().isReader()) {
-      cases.keep(doubt, event.timeNs());
-    }
-  }
-
-  /**
-   * With no room for a case, treats a dropped event as if its keys were not known, which costs no
-   * memory and no report of its own. Returns false if there is room.
-   */
-  private boolean shed(Occasion.Event event, Stretch drop) {
-    if (!forCases.is(Room.Pressure.FULL) || cases.concernEvent(event.binding())) {
-      return false;
-    }
-    if (cases.shape().isWriter(event.route().trigger())) {
-      Stretch second = Drops.wholeSecond(drop, cases.shape().version.eventNames());
-      timeline.addIfNew(second, cases.shape().writerBits(second.gap().types()));
-      presumption.doubtFrom(second.gap().fromNs());
-      giveUp(event.timeNs());
-    }
-    return true;
-  }
-
-  private void giveUp(long timeNs) {
-    presumption.giveUpAt(timeNs);
-    presumption.reconsider(cases.shape(), timeNs);
+  private boolean isWorthFollowing(Case presumed, Occasion.Event event) {
+    return cases.shape().isFull(event.route().trigger())
+        && !event.route().isReader()
+        && event.timeNs() > presumption.lastHiddenNs()
+        && presumed.possible[presumed.possible.length - 1].worlds().stream()
+            .noneMatch(world -> world.state() == World.FROZEN);
   }
 
   /** Takes a gap whose keys are not known. Returns false if it has been taken before. */
   boolean open(Stretch stretch, long historyFromNs) {
     long atNs = stretch.atNs();
-    pass(atNs - 1);
+    reachNotice(atNs);
     if (timeline.has(stretch.gapId())) {
       return false;
     }
@@ -276,25 +253,36 @@ final class Tracker {
     Cause judged =
         new Cause(types, Math.max(fromNs, historyFromNs), Math.min(stretch.untilNs(), atNs - 1));
     boolean isTooLate = judged.fromNs() <= judged.untilNs() && !presumption.allowsFor(judged);
+    boolean isDelay = stretch.gap().reason() == Gap.Reason.DELAYED;
     timeline.add(stretch, types);
     presumption.doubtFrom(Math.min(fromNs, atNs));
-    timeline.addWindow(
-        new Cause(
-            types, historyFromNs < atNs ? Math.max(fromNs, atNs) : fromNs, stretch.untilNs()));
     if (isTooLate) {
       judge.heldBack.alsoHoldFor(judged);
     }
-    if (isTooLate || stretch.gap().reason() == Gap.Reason.DELAYED) {
+    if (isTooLate || isDelay) {
       Cause cause = isTooLate ? judged : new Cause(types, fromNs, stretch.untilNs());
-      presumption.blurAt(atNs);
-      cases.sweep(atNs, judge, doubt -> presumption.blur(doubt, atNs, cause));
+      cases.sweep(atNs, judge, doubt -> cases.shape().anything.blur(doubt, cause));
+      blur(new Cause(types, fromNs, isDelay ? Math.max(atNs, stretch.untilNs()) : atNs));
     }
-    presumption.reconsider(cases.shape(), atNs);
+    timeline.addWindow(
+        new Cause(
+            types, historyFromNs < atNs ? Math.max(fromNs, atNs) : fromNs, stretch.untilNs()));
+    reconsider(atNs);
     return true;
   }
 
+  private void reachNotice(long atNs) {
+    reach(atNs);
+    cases.marks.tidy(atNs);
+  }
+
+  private void blur(Cause unknown) {
+    presumption.blurAt(unknown.untilNs());
+    timeline.addWindow(unknown);
+  }
+
   void end(GapNotice.Ended ended) {
-    pass(ended.atNs() - 1);
+    reachNotice(ended.atNs());
     List<Cause> before = timeline.coverage();
     if (ended.known()) {
       timeline.clear(ended.gapId(), ended.atNs());
@@ -305,7 +293,7 @@ final class Tracker {
   }
 
   void dismiss(long gapId, long atNs) {
-    pass(atNs - 1);
+    reachNotice(atNs);
     List<Cause> before = timeline.coverage();
     judge.heldBack.expire(atNs);
     timeline.dismiss(gapId, atNs);
@@ -317,41 +305,61 @@ final class Tracker {
   private void gapsShrank(List<Cause> before, long atNs) {
     if (!before.equals(timeline.coverage())) {
       judge.release(atNs);
-      presumption.reconsider(cases.shape(), atNs);
+      cases.marks.keepOnly(timeline::allows);
+      reconsider(atNs);
     }
   }
 
+  private void reconsider(long nowNs) {
+    presumption.reconsider(nowNs);
+    isQuiet = false;
+    Arrays.fill(interests, null);
+  }
+
   boolean holdsNothing() {
-    return presumption.isExact()
-        && digest() == 0
-        && cases.table.size() == 0
-        && !judge.isWaiting()
-        && judge.heldBack.isEmpty();
+    return interest().isIdle() && digest() == 0 && judge.heldBack.isEmpty();
+  }
+
+  private boolean holdsNoBinding() {
+    return cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting();
   }
 
   long digest() {
     return timeline.digest();
   }
 
-  /** Gives back the room of a rule that has been removed. */
+  /** Gives back the memory. */
   void close() {
-    forCases.close();
-    forHeldBack.close();
+    cases.table.clear();
+    cases.marks.clear();
+    cases.abandoned.clear();
+    judge.heldBack.clear();
   }
 
   void write(ByteWriter out, Predicate<Binding> isWanted) {
+    marker.catchUp();
     timeline.write(out);
     presumption.write(out);
-    cases.table.write(out, isWanted);
+    DoubtCodec.writeMap(out, cases.table, isWanted);
     cases.abandoned.write(out, isWanted);
     judge.heldBack.write(out, isWanted);
+    cases.marks.write(out, isWanted);
   }
 
-  void read(ByteReader in, Predicate<Binding> isWanted) {
+  /** Takes in what {@link #write} wrote at a cut. The first format had no marks. */
+  void read(ByteReader in, Predicate<Binding> isWanted, boolean hasMarks, long cutNs) {
     timeline.read(in, cases.shape());
     presumption.read(in);
-    cases.table.read(in, isWanted);
+    in.skip(hasMarks ? 0 : 2);
+    DoubtCodec.readMap(in, cases.table, isWanted);
     cases.abandoned.read(in, isWanted);
     judge.heldBack.read(in, isWanted);
+    if (hasMarks) {
+      cases.marks.read(in, isWanted);
+    } else if (!presumption.isExact()) {
+      blur(presumption.causeAt(cutNs));
+      presumption.reconsider(cutNs);
+    }
+    Arrays.fill(interests, null);
   }
 }

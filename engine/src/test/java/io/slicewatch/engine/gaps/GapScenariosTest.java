@@ -360,25 +360,53 @@ class GapScenariosTest {
   }
 
   @Test
-  void withNoRoomLeftMemoryLevelsOffAndDoubtStillEnds() {
-    long[] bytes = new long[2];
-    for (int round = 0; round < 2; round++) {
-      Tallyfin many = new Tallyfin(0).notice(new Stretch(at(0), silent(0, "capture"), at(10)));
-      for (int i = 0; i < 2_000 << (2 * round); i++) {
-        many.hold(1, "a", "h" + i).capture(2, "h" + i, 1).lost();
-      }
-      Fleet cramped = Fleet.plain(program).withDoubtRoom(200_000);
-      cramped.run(many.inputs(), at(3));
-      bytes[round] = cramped.doubtBytesAtEnd();
-
-      many.hold(700, "a", "afterwards");
-      assertThat(
-              Tallyfin.summaries(
-                  Fleet.plain(program).withDoubtRoom(200_000).run(many.inputs(), at(800))))
-          .filteredOn(summary -> !summary.endsWith("inconclusive"))
-          .containsExactly(SETTLED + " afterwards 730 neither captured nor released");
+  void massLossInAGapTakesNoMemoryAndEveryDropIsReported() {
+    int drops = 20_000;
+    trace.notice(new Stretch(at(0), silent(0, "capture"), at(10)));
+    for (int i = 0; i < drops; i++) {
+      trace.hold(1, "a", "h" + i).capture(2, "h" + i, 1).lost();
     }
-    assertThat(bytes[1]).isPositive().isLessThan(bytes[0] * 11 / 10);
+    Fleet fleet = Fleet.plain(program);
+    fleet.run(trace.inputs(), at(3));
+    trace.hold(11, "a", "afterwards");
+
+    assertThat(fleet.doubtBytesAtEnd()).isZero();
+    List<String> verdicts = Tallyfin.summaries(run());
+    assertThat(verdicts.stream().filter(summary -> summary.matches(".*h\\d+ 2 inconclusive")))
+        .hasSize(3 * drops);
+    assertThat(verdicts.stream().filter(summary -> !summary.endsWith("inconclusive")))
+        .containsExactly(SETTLED + " afterwards 41 neither captured nor released");
+  }
+
+  @Test
+  void aSequenceNumberThatConditionsAdvanceIsWidenedAtOnce() {
+    String rule =
+        """
+        event write(file: key, token: int)
+        rule counts per file {
+          var seen: int = 0
+          state start { on write if token == seen + 1 set seen = token  on write fail "skipped" }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    write(0, 1).write(1, 2).trace.arrivingAt(5);
+    write(6, 3);
+
+    assertThat(verdicts("counts")).contains("f 6 inconclusive").noneMatch(v -> v.contains("skip"));
+  }
+
+  @Test
+  void aKeyThatNeverPausesIsExactAgainOnceItsWindowHasFilled() {
+    String rule =
+        "event fail_(user: key) rule few per user { expect fail_ at most 2 times in any 10s }";
+    program = Program.of(RuleSet.compile(rule));
+    retire(5, 50, "fail_");
+    for (int second = 0; second <= 99; second += 3) {
+      trace.event(second, "fail_", Map.of("user", "u"));
+    }
+
+    assertThat(verdicts("few")).contains("u 60 fail_ more than 2 times in 10s");
+    assertThat(verdicts("few").getLast()).isEqualTo("u 99 fail_ more than 2 times in 10s");
   }
 
   @Test

@@ -33,8 +33,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class GapsPropertyTest {
   private static final int RULES = 3;
   private static final int EVENTS = 120;
-  private static final int IMAGINED_TRACES = 6;
-  private static final int[] ONCE_FAILED = {96, 374, 2366, 5343, 6373, 6838, 11118, 11167};
+  private static final int IMAGINED_TRACES = 12;
+  private static final int[] ONCE_FAILED = {
+    96, 374, 1077, 1247, 1372, 1568, 1688, 2157, 2366, 5343, 6373, 6838, 11118, 11167, 17251, 18983
+  };
 
   static IntStream seeds() {
     return IntStream.concat(RandomCase.seeds(100), IntStream.of(ONCE_FAILED));
@@ -157,15 +159,16 @@ class GapsPropertyTest {
     assertSound(given, gaps, runWithAnyCuts(given, given.program, gaps.inputs()));
   }
 
+  /** Keys come back often here, so that what a row has forgotten matters. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void andStillDoesWithNoRoomForCases(int seed) {
-    RandomCase given = new RandomCase(seed, RULES, EVENTS);
-    RandomGaps gaps = someGaps(given);
+  void andDoesWhenInstancesEndAndStartAgain(int seed) {
+    for (int variant = 0; variant < 4; variant++) {
+      RandomCase given = new RandomCase(4 * seed + variant, EVENTS / 3, BriefRules::write);
+      RandomGaps gaps = someGaps(given);
 
-    Fleet cramped = Fleet.restless(given.program, given.random).withDoubtRoom(500L << (seed % 4));
-
-    assertSound(given, gaps, cramped.run(gaps.inputs(), given.endNs));
+      assertSound(given, gaps, runWithAnyCuts(given, given.program, gaps.inputs()));
+    }
   }
 
   private static RandomGaps someGaps(RandomCase given) {

@@ -1,0 +1,144 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Instances;
+import io.slicewatch.engine.gaps.Case.Outcome;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Takes one rule's lost and late events, whose keys are known.
+ *
+ * <p>A lost event did happen. Most do the same whatever their other fields were, and the rows then
+ * take them like any event, so that all they cost is their reports. Only the rest need a case.
+ */
+final class Losses {
+  private final Cases cases;
+  private final Instances rows;
+  private final Judge judge;
+
+  Losses(Cases cases, Instances rows, Judge judge) {
+    this.cases = cases;
+    this.rows = rows;
+    this.judge = judge;
+  }
+
+  /** Takes an event that was dropped at its place in time. Tells whether rows are to take it. */
+  boolean lost(Occasion.Event event, Stretch drop) {
+    RuleShape shape = cases.shape();
+    int trigger = event.route().trigger();
+    Binding binding = event.binding();
+    Step step = event.step(shape);
+    if (shape.isFull(trigger) && !cases.concern(binding)) {
+      Instance row = cases.rowOf(binding);
+      Case plain = cases.fromRows(binding, row, event.timeNs());
+      Outcome outcome = plain.attempt(step);
+      judge.dropped(plain, row, outcome, event, drop);
+      if (!shape.isWriter(trigger)) {
+        return false;
+      } else if (cases.abandoned.has(binding)) {
+        cases.abandoned.add(binding, drop);
+        return false;
+      } else if (shape.isFlat() && outcome.isCertain()) {
+        return true;
+      }
+      Case opened = cases.open(binding, row, event.timeNs());
+      opened.reported = plain.reported;
+      follow(opened, step, false, event, drop);
+      return false;
+    }
+    boolean isForRows = shape.isFlat() && !shape.isFull(trigger) && !shape.readsFields(trigger);
+    if (shape.isFlat() && !shape.isFull(trigger)) {
+      cases.marker.partial(event, isForRows);
+    }
+    if (isForRows) {
+      reportRowsWithoutCases(event, step, drop);
+    }
+    for (Case doubt : touchedBy(event, !isForRows)) {
+      judge.drifted(doubt, event.timeNs());
+      judge.dropped(doubt, cases.rowOf(doubt.binding), doubt.attempt(step), event, drop);
+      follow(doubt, step, isForRows, event, drop);
+    }
+    return isForRows;
+  }
+
+  private void reportRowsWithoutCases(Occasion.Event event, Step step, Stretch drop) {
+    rows.forEachContaining(
+        cases.shape().version.index(),
+        event.binding(),
+        row -> {
+          if (!cases.concern(row.binding())) {
+            Case plain = cases.fromRows(row.binding(), row, event.timeNs());
+            judge.dropped(plain, row, plain.attempt(step), event, drop);
+          }
+        });
+  }
+
+  private void follow(Case doubt, Step step, boolean inRows, Occasion.Event event, Stretch drop) {
+    Belief[] before = doubt.possible;
+    doubt.take(step, inRows);
+    if (!doubt.isWithin(before) || !doubt.agreesWithRows()) {
+      doubt.blame(drop);
+    }
+    keep(doubt, event);
+  }
+
+  /** Takes an event with known keys whose time has already been judged. */
+  void late(Occasion.Event event, Stretch drop) {
+    long timeNs = event.timeNs();
+    RuleShape shape = cases.shape();
+    int trigger = event.route().trigger();
+    long eventNs = drop.gap().fromNs();
+    boolean wasAllowedFor =
+        cases.presumption.allowsFor(new Cause(shape.typeBit(trigger), eventNs, eventNs));
+    if (shape.isWriter(trigger)) {
+      judge.heldBack.forget(event.binding(), eventNs);
+    }
+    List<Case> touched = new ArrayList<>(touchedBy(event, true));
+    if (shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger))) {
+      touched.removeIf(doubt -> doubt.binding.mask() == shape.mask(trigger));
+      touched.addFirst(cases.pin(event.binding(), timeNs));
+    }
+    for (Case doubt : touched) {
+      judge.drifted(doubt, timeNs);
+      if (shape.isWriter(trigger)) {
+        admit(doubt, shape.mask(trigger), wasAllowedFor);
+        doubt.blame(drop);
+      }
+      Instance row = cases.rowOf(doubt.binding);
+      judge.dropped(doubt, row, doubt.attempt(event.step(shape)), event, drop);
+      keep(doubt, event);
+    }
+  }
+
+  /**
+   * Allows for an event in the past. If a gap already did, the worlds that it gave stay for good.
+   * Otherwise what the event led to is lost with the history, and could be anything.
+   */
+  private void admit(Case doubt, int eventMask, boolean wasAllowedFor) {
+    RuleShape shape = cases.shape();
+    Belief[] anything = wasAllowedFor ? null : shape.anything.at(doubt.nextNs);
+    for (int level = 0; level < shape.levels.length; level++) {
+      if (RuleShape.inside(eventMask, shape.levels[level])) {
+        Belief belief = doubt.possible[level];
+        doubt.possible[level] =
+            anything == null ? belief.pinned() : belief.join(anything[level].worlds());
+      }
+    }
+  }
+
+  private Collection<Case> touchedBy(Occasion.Event event, boolean all) {
+    return event.route().isReader()
+        ? List.of(cases.peek(event.binding(), event.timeNs()))
+        : cases.matching(event.binding(), event.timeNs(), all, judge);
+  }
+
+  private void keep(Case doubt, Occasion.Event event) {
+    if (!event.route().isReader()) {
+      cases.keep(doubt, event.timeNs());
+    }
+  }
+}

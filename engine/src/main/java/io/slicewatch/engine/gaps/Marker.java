@@ -1,0 +1,260 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Instances;
+import io.slicewatch.engine.gaps.Marks.Mark;
+import io.slicewatch.rules.program.Route;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notes the steps that a row will forget, where the true instance may not. This is all that an
+ * accepted event costs under a gap with unknown keys, and {@link Deviations} rules out most steps
+ * in advance: a hold that is captured and later forgotten is never shown here.
+ *
+ * <p>Some steps are shown only because another binding has a mark, so each method must do nothing
+ * where it might not have been called.
+ */
+final class Marker {
+  /** How long it is remembered that a binding without a row is better known than the rest. */
+  static final long GRACE_NS = 60_000_000_000L;
+
+  /** Stands for a deadline in the place of a trigger. */
+  private static final int TIMER = Step.TIMER;
+
+  private final Cases cases;
+  private final Marks marks;
+  private final Presumption presumption;
+  private final Instances rows;
+
+  /** What a deadline or a partial event leaves is noted later, as its failures must not see it. */
+  private final List<Runnable> deferred = new ArrayList<>();
+
+  private @Nullable Route deferredRoute;
+  private long deferredNs;
+
+  Marker(Cases cases, Instances rows) {
+    this.cases = cases;
+    this.marks = cases.marks;
+    this.presumption = cases.presumption;
+    this.rows = rows;
+  }
+
+  /** Whether any binding may be in doubt without a case. */
+  boolean isNeeded() {
+    return !presumption.isExact() || hasMarks();
+  }
+
+  boolean hasMarks() {
+    return marks.hasAny() || !deferred.isEmpty();
+  }
+
+  /** Whether events of a trigger, or deadlines, may need a mark if they leave no trace in a row. */
+  boolean wants(int state, int trigger, boolean isQuiet) {
+    RuleShape shape = cases.shape();
+    boolean mayEnd = state >= 0 && shape.mayEnd(trigger, state);
+    boolean mayStay = trigger != TIMER && shape.states(true).staying(state, trigger) != 0;
+    return (mayEnd && wants(state, trigger, true, isQuiet))
+        || (mayStay && wants(state, trigger, false, isQuiet));
+  }
+
+  private boolean wants(int state, int trigger, boolean ends, boolean isQuiet) {
+    long everNs = Long.MAX_VALUE;
+    return (hasMarks() && mattersIfMarked(state, trigger, ends, everNs))
+        || (!presumption.isExact()
+            && ((cases.shape().marksEveryEnd && (ends || state == World.ABSENT))
+                || !isHarmless(presumption.unmarked(everNs), state, trigger, ends, isQuiet)));
+  }
+
+  /** Whether a partial event can do more than end every instance that it meets. */
+  boolean wantsPartial(int trigger) {
+    return cases.shape().isWriter(trigger)
+        && !presumption.widest(Long.MIN_VALUE).isHarmless(World.ABSENT, trigger, true);
+  }
+
+  /** Whether a step that has failed is the one last shown here. A deadline has no route. */
+  boolean isUnderWay(@Nullable Route route, long timeNs) {
+    return !deferred.isEmpty() && deferredNs == timeNs && Objects.equals(deferredRoute, route);
+  }
+
+  /** Call this before anything else, but for the failures of a step that is under way. */
+  void catchUp() {
+    if (!deferred.isEmpty()) {
+      deferred.forEach(Runnable::run);
+      deferred.clear();
+    }
+  }
+
+  /** Takes an event of a whole binding that leaves no trace in its row. */
+  void untraced(Occasion.Event event, int state, boolean ends) {
+    int trigger = event.route().trigger();
+    if (marks.hasAny() || mattersUnmarked(state, trigger, ends, event.timeNs())) {
+      note(event.binding(), null, state, trigger, ends, event.timeNs(), false);
+    }
+  }
+
+  /** Takes a whole binding's deadline. */
+  void beforeTimer(Instance row) {
+    if (isNeeded() && ends(row, Step.deadline(cases.shape(), row.deadlineNs()))) {
+      deferredRoute = null;
+      deferredNs = row.deadlineNs();
+      note(row.binding(), row, row.state(), TIMER, true, deferredNs, true);
+    }
+  }
+
+  /** Takes an event of a flat rule that lacks a key, and that rows may be about to take. */
+  void partial(Occasion.Event event, boolean isForRows) {
+    RuleShape shape = cases.shape();
+    int trigger = event.route().trigger();
+    if (!isNeeded() || !wantsPartial(trigger)) {
+      return;
+    }
+    Binding part = event.binding();
+    long timeNs = event.timeNs();
+    deferredRoute = event.route();
+    deferredNs = timeNs;
+    deferred.add(() -> notePart(part, trigger, timeNs));
+    if (isForRows && shape.mayEnd(trigger)) {
+      Step step = event.step(shape);
+      rows.forEachContaining(
+          shape.version.index(),
+          part,
+          row -> {
+            if (ends(row, step)) {
+              note(row.binding(), row, row.state(), trigger, true, timeNs, true);
+            }
+          });
+    }
+  }
+
+  /** Takes over from a case with no row and no plain instance, which is being forgotten. */
+  void replace(Case doubt) {
+    RuleShape shape = cases.shape();
+    if (doubt.binding.mask() != shape.version.fullMask()) {
+      notePart(doubt.binding, TIMER, doubt.nextNs - 1);
+      return;
+    }
+    long states = 0;
+    long fromNs = doubt.nextNs;
+    for (World world : doubt.possible[shape.levels.length - 1].worlds()) {
+      Cause cause = world.cause();
+      states |= cause == null ? 0 : States.bit(world.state()) & ~States.ABSENT;
+      fromNs = cause == null ? fromNs : Math.min(fromNs, cause.fromNs());
+    }
+    put(doubt.binding, doubt.nextNs - 1, fromNs, World.ABSENT, states);
+  }
+
+  private void notePart(Binding part, int trigger, long timeNs) {
+    long expiryNs = Value.later(timeNs, cases.shape().lifeAfterPartNs(part.mask()));
+    marks.putPart(part, trigger, timeNs, expiryNs);
+  }
+
+  private void note(
+      Binding binding,
+      @Nullable Instance given,
+      int state,
+      int trigger,
+      boolean ends,
+      long timeNs,
+      boolean isDeferred) {
+    boolean mattersUnmarked = mattersUnmarked(state, trigger, ends, timeNs);
+    if (!mattersUnmarked
+        && !(mattersIfMarked(state, trigger, ends, timeNs)
+            && marks.find(binding, Long.MIN_VALUE) != null)) {
+      return;
+    }
+    Instance row = given != null || state == World.ABSENT ? given : cases.rowOf(binding);
+    Standing standing = cases.standing(binding, row, timeNs);
+    Deviations deviations = standing.deviations();
+    boolean isRowless = ends || state == World.ABSENT;
+    if (standing.fromNs() > timeNs
+        || (standing.mark() == null && !mattersUnmarked)
+        || (!isRowless && deviations.isHarmless(state, trigger, false))) {
+      return;
+    }
+    long states =
+        trigger == TIMER
+            ? deviations.afterTimer(state, presumption.isQuietBy(timeNs))
+                | unseenIfMarkIsWhole(timeNs)
+            : deviations.afterUntraced(state, trigger, ends);
+    Runnable write =
+        () -> put(binding, timeNs, standing.fromNs(), isRowless ? World.ABSENT : state, states);
+    if (isDeferred) {
+      deferred.add(write);
+    } else {
+      write.run();
+    }
+  }
+
+  private void put(Binding binding, long timeNs, long fromNs, int rowState, long states) {
+    RuleShape shape = cases.shape();
+    long presumed = rowState == World.ABSENT ? presumption.unmarked(timeNs).lasting() : 0;
+    long news = states & ~presumed;
+    long expiryNs = Value.later(timeNs, shape.states(true).lifeNs(news, 0));
+    long limitNs = Value.later(timeNs, shape.states(true).lifeNs(news, Cause.ALL_TYPES));
+    if (narrows(timeNs)) {
+      long graceNs = Math.min(presumption.unseenUntilNs(), Value.later(timeNs, GRACE_NS));
+      expiryNs = Math.max(expiryNs, graceNs);
+    } else if (news == 0 && rowState == World.ABSENT) {
+      marks.remove(binding);
+      return;
+    }
+    long noted = shape.marksEveryEnd ? states : news;
+    marks.put(
+        binding,
+        new Mark(
+            timeNs,
+            expiryNs,
+            Math.max(expiryNs, limitNs),
+            Math.min(fromNs, timeNs),
+            rowState,
+            noted));
+  }
+
+  private long unseenIfMarkIsWhole(long timeNs) {
+    return cases.shape().marksEveryEnd && timeNs <= presumption.unseenUntilNs()
+        ? presumption.unmarked(timeNs).at(World.ABSENT)
+        : 0;
+  }
+
+  private boolean mattersUnmarked(int state, int trigger, boolean ends, long timeNs) {
+    return !presumption.isExact()
+        && ((narrows(timeNs) && (ends || state == World.ABSENT))
+            || !isHarmless(
+                presumption.unmarked(timeNs), state, trigger, ends, presumption.isQuietBy(timeNs)));
+  }
+
+  /** A mark that is left as it is only adds doubt, until it expires if it ever does. */
+  private boolean mattersIfMarked(int state, int trigger, boolean ends, long timeNs) {
+    RuleShape shape = cases.shape();
+    return shape.marksEveryEnd
+        || shape.quietLifetimeNs() == Long.MAX_VALUE
+        || !isHarmless(presumption.widest(timeNs), state, trigger, ends, false);
+  }
+
+  /** Whether a mark can say that a binding has no instance, where it is presumed that it may. */
+  private boolean narrows(long timeNs) {
+    return cases.shape().marksEveryEnd
+        && timeNs > presumption.lastHiddenNs()
+        && timeNs <= presumption.unseenUntilNs();
+  }
+
+  private static boolean isHarmless(
+      Deviations deviations, int state, int trigger, boolean ends, boolean isQuiet) {
+    return trigger == TIMER
+        ? (deviations.afterTimer(state, isQuiet) & ~deviations.lasting()) == 0
+        : deviations.isHarmless(state, trigger, ends);
+  }
+
+  private boolean ends(Instance row, Step step) {
+    if (row.overflowed() || !cases.shape().mayEnd(step.trigger(), row.state())) {
+      return false;
+    }
+    List<Move> moves = new ArrayList<>(1);
+    step.move(World.of(row), 0, Case.nothing(cases.shape()), moves);
+    return moves.getFirst().to().state() == World.ABSENT;
+  }
+}

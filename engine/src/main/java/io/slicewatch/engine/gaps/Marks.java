@@ -1,0 +1,226 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Instances;
+import io.slicewatch.rules.program.Timer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The little that a {@link Replay} needs and that rows forget, for one rule. A {@link Marker}
+ * decides what to note here.
+ *
+ * <p>A mark counts for a binding until it expires, and after that for as long as a row that opened
+ * before then lives. Engines remove it at different times after that, which no verdict can tell.
+ */
+final class Marks {
+  static final long NO_TIME = Long.MIN_VALUE;
+  private static final long LEAST_RESPITE_NS = 60_000_000_000L;
+
+  /**
+   * The last step of a whole binding that its row does not remember.
+   *
+   * @param expiryNs by when the instance has timed out, unless a gap has come by then
+   * @param limitNs by when it has in any case
+   * @param fromNs when the binding's doubt began
+   * @param rowState the state that the step left the row in
+   * @param states what the true instance was in just after, unless it was just like the row
+   */
+  record Mark(long timeNs, long expiryNs, long limitNs, long fromNs, int rowState, long states) {}
+
+  /**
+   * The last event that had this partial binding. No row is visited for it.
+   *
+   * @param trigger {@link Step#TIMER} if all that is known is that something happened
+   * @param earlierNs the time of the one before, or {@link #NO_TIME}
+   */
+  record PartMark(long timeNs, int trigger, long earlierNs) {}
+
+  private final BindingMap map;
+  private final Timeline timeline;
+  private final Instances rows;
+  private final long extensionNs;
+  private final int rule;
+  private final int fullMask;
+
+  Marks(RuleShape shape, Timeline timeline, Instances rows, Room room) {
+    this.map = new BindingMap(room, rows.program().seed(), shape.partMasks);
+    this.timeline = timeline;
+    this.rows = rows;
+    this.extensionNs = Math.max(LEAST_RESPITE_NS, shape.quietLifetimeNs());
+    this.rule = shape.version.index();
+    this.fullMask = shape.version.fullMask();
+  }
+
+  boolean isEmpty() {
+    return map.size() == 0;
+  }
+
+  /** Whether any whole binding has a mark, expired or not. */
+  boolean hasAny() {
+    return map.hasWhole();
+  }
+
+  /** Returns a binding's mark, if it is whole and that had not expired at a time. */
+  @Nullable Mark find(Binding binding, long timeNs) {
+    byte[] bytes = binding.mask() == fullMask ? map.get(binding) : null;
+    Mark mark = bytes == null ? null : extended(decode(bytes), timeNs);
+    return mark != null && mark.expiryNs >= timeNs ? mark : null;
+  }
+
+  /** Puts off a mark's expiry, up to a time, while hidden events may keep its instance alive. */
+  private Mark extended(Mark mark, long timeNs) {
+    long expiryNs = mark.expiryNs;
+    while (expiryNs < Math.min(timeNs, mark.limitNs) && isInGap(mark.timeNs, expiryNs)) {
+      expiryNs = Math.min(mark.limitNs, Value.later(expiryNs, extensionNs));
+    }
+    // Once it has lapsed, no window that is widened later may bring it back.
+    long limitNs = expiryNs < timeNs ? expiryNs : mark.limitNs;
+    return new Mark(mark.timeNs, expiryNs, limitNs, mark.fromNs, mark.rowState, mark.states);
+  }
+
+  private boolean isInGap(long markedNs, long expiryNs) {
+    long fromNs = expiryNs - markedNs > extensionNs ? expiryNs - extensionNs : markedNs;
+    return timeline.hiddenBetween(fromNs, expiryNs) != 0;
+  }
+
+  /** Returns the whole bindings that contain an event's, and whose marks count at a time. */
+  List<Binding> containing(Binding event, long timeNs) {
+    List<Binding> found = map.containing(event);
+    found.removeIf(binding -> find(binding, timeNs) == null);
+    return found;
+  }
+
+  void put(Binding binding, Mark mark) {
+    map.put(binding, encode(mark), mark.expiryNs);
+  }
+
+  private static byte[] encode(Mark mark) {
+    ByteWriter out = start(mark.timeNs, mark.expiryNs);
+    writeLater(out, mark.expiryNs, mark.limitNs);
+    out.writeVarint(mark.timeNs - mark.fromNs);
+    out.writeSigned(mark.rowState);
+    out.writeVarint(mark.states);
+    return out.toArray();
+  }
+
+  void remove(Binding binding) {
+    map.remove(binding);
+  }
+
+  @Nullable PartMark findPart(Binding part) {
+    byte[] bytes = map.get(part);
+    if (bytes == null) {
+      return null;
+    }
+    ByteReader in = new ByteReader(bytes, 0, bytes.length);
+    long timeNs = in.readLong();
+    in.readVarint();
+    return new PartMark(timeNs, (int) in.readSigned(), in.readLong());
+  }
+
+  void putPart(Binding part, int trigger, long timeNs, long expiryNs) {
+    PartMark before = findPart(part);
+    ByteWriter out = start(timeNs, expiryNs);
+    out.writeSigned(trigger);
+    out.writeLong(before == null ? NO_TIME : before.timeNs);
+    map.put(part, out.toArray(), expiryNs);
+  }
+
+  /**
+   * Removes marks that can count no more, as no event is still to come before this time. Call it
+   * before the windows change, since it settles which marks have expired.
+   */
+  void tidy(long nowNs) {
+    for (Binding due = map.firstDueBy(nowNs - 1); due != null; due = map.firstDueBy(nowNs - 1)) {
+      byte[] bytes = Objects.requireNonNull(map.get(due));
+      bytes = due.mask() == fullMask ? encode(extended(decode(bytes), nowNs)) : bytes;
+      long expiryNs = expiryNs(bytes);
+      if (expiryNs >= nowNs) {
+        map.put(due, bytes, expiryNs);
+      } else if (hasRowOpenedBy(due, expiryNs)) {
+        map.put(due, bytes, Value.later(nowNs, Math.max(LEAST_RESPITE_NS, nowNs - expiryNs)));
+      } else {
+        map.remove(due);
+      }
+    }
+  }
+
+  /** Removes the marks of whole bindings whose doubt no gap accounts for any longer. */
+  void keepOnly(Predicate<Cause> isPossible) {
+    List<Binding> idle = new ArrayList<>();
+    map.forEach((binding, bytes, _) -> {
+      Mark mark = binding.mask() == fullMask ? decode(bytes) : null;
+      if (mark != null && !isPossible.test(new Cause(Cause.ALL_TYPES, mark.fromNs, mark.timeNs))) {
+        idle.add(binding);
+      }
+    });
+    idle.forEach(map::remove);
+  }
+
+  void clear() {
+    map.clear();
+  }
+
+  private boolean hasRowOpenedBy(Binding binding, long timeNs) {
+    List<Instance> old = new ArrayList<>(1);
+    rows.forEachContaining(
+        rule,
+        binding,
+        row -> {
+          if (old.isEmpty() && row.story().openedNs() <= timeNs) {
+            old.add(row);
+          }
+        });
+    return !old.isEmpty();
+  }
+
+  private static ByteWriter start(long timeNs, long expiryNs) {
+    ByteWriter out = new ByteWriter(48);
+    out.writeLong(timeNs);
+    writeLater(out, timeNs, expiryNs);
+    return out;
+  }
+
+  private static void writeLater(ByteWriter out, long timeNs, long laterNs) {
+    out.writeVarint(laterNs == Timer.NEVER ? 0 : laterNs - timeNs + 1);
+  }
+
+  private static long expiryNs(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes, 0, bytes.length);
+    return readLater(in.readLong(), in);
+  }
+
+  private static long readLater(long timeNs, ByteReader in) {
+    long lifeNs = in.readVarint();
+    return lifeNs == 0 ? Timer.NEVER : timeNs + lifeNs - 1;
+  }
+
+  private static Mark decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes, 0, bytes.length);
+    long timeNs = in.readLong();
+    long expiryNs = readLater(timeNs, in);
+    long limitNs = readLater(expiryNs, in);
+    return new Mark(
+        timeNs,
+        expiryNs,
+        limitNs,
+        timeNs - in.readVarint(),
+        (int) in.readSigned(),
+        in.readVarint());
+  }
+
+  void write(ByteWriter out, Predicate<Binding> isWanted) {
+    DoubtCodec.writeMap(out, map, isWanted);
+  }
+
+  void read(ByteReader in, Predicate<Binding> isWanted) {
+    DoubtCodec.readMap(in, map, isWanted);
+  }
+}

@@ -1,0 +1,228 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.gaps.Marks.Mark;
+import io.slicewatch.engine.gaps.Marks.PartMark;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out one binding's case when it is needed, from what its row and its marks remember.
+ *
+ * <p>It plays those few steps, and lets gaps act between them. Where steps may have been forgotten
+ * it starts again from {@link Anything}, narrowed by the {@link Deviations}. There is one plain
+ * world throughout, which is the row as it then was.
+ */
+final class Replay {
+  /**
+   * Something that happened to the binding.
+   *
+   * @param beat the step, if the row remembers it
+   * @param mark the binding's own mark, if this is that
+   * @param trigger that of a partial event, or {@link Step#TIMER} if it is not known what happened
+   */
+  private record Item(long timeNs, @Nullable Beat beat, @Nullable Mark mark, int trigger) {}
+
+  private final RuleShape shape;
+  private final Timeline timeline;
+  private final Presumption presumption;
+  private final Standing standing;
+  private final Binding binding;
+  private final int own;
+  private final List<Item> items = new ArrayList<>();
+  private Case walk;
+  private boolean hasPresumed;
+
+  /**
+   * Starts on a binding that is in doubt.
+   *
+   * @param rows what the engine holds for the binding and those inside it
+   */
+  Replay(Presumption presumption, Timeline timeline, Standing standing, Case rows) {
+    this.shape = rows.shape;
+    this.timeline = timeline;
+    this.presumption = presumption;
+    this.standing = standing;
+    this.binding = rows.binding;
+    this.own = shape.levels.length - 1;
+    Belief[] above = rows.base.clone();
+    above[own] = Belief.NONE;
+    int seen = 0;
+    for (int level = 0; level < own; level++) {
+      seen = above[level].only().state() == World.ABSENT ? seen : shape.levels[level];
+    }
+    // Without marks of partial events, strays may have moved an instance that nobody saw.
+    Binding followed = shape.isFlat() ? binding : binding.project(seen);
+    this.walk = new Case(shape, followed, above, above.clone(), standing.fromNs());
+  }
+
+  /** Adds the last events that had a part of a flat rule's binding. */
+  void add(PartMark part, int mask) {
+    long lifeNs = shape.lifeAfterPartNs(mask);
+    if (Value.later(part.timeNs(), lifeNs) >= standing.openedNs()) {
+      items.add(new Item(part.timeNs(), null, null, part.trigger()));
+    }
+    if (Value.later(part.earlierNs(), lifeNs) >= standing.openedNs()) {
+      items.add(new Item(part.earlierNs(), null, null, Step.TIMER));
+    }
+  }
+
+  /**
+   * Returns the beliefs, by level, just before an event at a time.
+   *
+   * @param row the binding's, if it is a whole binding and has one
+   */
+  Belief[] beliefsAt(long timeNs, @Nullable Instance row) {
+    Mark mark = standing.mark();
+    if ((row != null && row.overflowed())
+        || (!shape.isFlat() && (mark != null || presumption.blurredNs() != Presumption.NOT_YET))) {
+      return withNoHistory(timeNs, row);
+    }
+    (row == null ? List.<Beat>of() : Beat.of(shape, row)).forEach(this::add);
+    if (mark != null) {
+      items.add(new Item(mark.timeNs(), null, mark, Step.TIMER));
+    }
+    if (presumption.blurredNs() != Presumption.NOT_YET) {
+      items.add(new Item(Math.min(presumption.blurredNs(), timeNs), null, null, Step.TIMER));
+    }
+    items.sort(Comparator.comparingLong(Item::timeNs));
+    for (int first = 0, end; first < items.size(); first = end) {
+      end = first;
+      while (end < items.size() && items.get(end).timeNs == items.get(first).timeNs) {
+        end++;
+      }
+      play(items.subList(first, end));
+    }
+    reach(timeNs);
+    if (shape.hasScopeBetween(binding.mask())) {
+      add(anything(standing.deviations().at(World.ABSENT), timeNs));
+    }
+    return allowed(walk.possible);
+  }
+
+  /** Adds a step, in place of the mark that the same event left. */
+  private void add(Beat beat) {
+    for (int i = 0; i < items.size() && beat.trigger() != Step.TIMER; i++) {
+      Item item = items.get(i);
+      if (item.beat == null && item.timeNs == beat.timeNs() && item.trigger == beat.trigger()) {
+        items.remove(i);
+        break;
+      }
+    }
+    items.add(new Item(beat.timeNs(), beat, null, beat.trigger()));
+  }
+
+  private Belief[] withNoHistory(long timeNs, @Nullable Instance row) {
+    Case blurred = new Case(shape, binding, walk.base.clone(), walk.base.clone(), timeNs);
+    blurred.possible[own] = Belief.of(World.of(row));
+    shape.anything.blur(blurred, causeAt(timeNs));
+    return allowed(blurred.possible);
+  }
+
+  /** Plays all that happened in one instant. Only a row's own steps are in a known order. */
+  private void play(List<Item> instant) {
+    long timeNs = instant.getFirst().timeNs;
+    boolean isInOrder = instant.size() == 1 || instant.stream().allMatch(item -> item.beat != null);
+    for (Item item : instant) {
+      if (timeNs >= standing.fromNs()) {
+        reach(timeNs);
+      }
+      if (item.beat != null) {
+        take(item.beat, isInOrder && timeNs >= standing.fromNs());
+      }
+    }
+    Item first = instant.getFirst();
+    if (timeNs < standing.fromNs() || (isInOrder && first.beat != null)) {
+      return;
+    }
+    if (isInOrder && first.mark != null) {
+      List<World> marked = anything(first.mark.states(), timeNs);
+      set(plain(), standing.mayBeUnseen() ? hidden() : List.of());
+      add(marked);
+    } else if (isInOrder && first.trigger != Step.TIMER) {
+      set(plain(), stepped(new Step(shape, first.trigger, timeNs)));
+    } else {
+      set(plain(), anything(standing.deviations().at(plain().state()), timeNs));
+    }
+  }
+
+  private void take(Beat beat, boolean stepsHidden) {
+    long timeNs = beat.timeNs();
+    Deviations deviations = standing.deviations();
+    List<World> hidden = List.of();
+    if (stepsHidden && beat.followsUnknown()) {
+      long opening = timeNs == standing.openedNs() ? deviations.at(World.ABSENT) : 0;
+      // No plain world, which may be the wrong one, can stand in for these.
+      List<World> before = anything(deviations.at(beat.from()) | opening, timeNs);
+      walk.possible[own] = new Belief(before);
+    }
+    if (stepsHidden && beat.trigger() == Step.TIMER) {
+      hidden = hidden();
+    } else if (stepsHidden) {
+      hidden = stepped(new Step(shape, beat.trigger(), beat.fields(), Value.of(timeNs), false));
+    }
+    List<World> possible = new ArrayList<>(hidden);
+    long states = deviations.at(beat.after().state());
+    possible.removeIf(world -> (States.bit(world.state()) & states) == 0);
+    walk = walk.extendedTo(binding);
+    set(beat.after(), possible);
+  }
+
+  /** Goes on until just before an event at a time. */
+  private void reach(long timeNs) {
+    long lastingNs = presumption.lastingAtNs(standing.openedNs());
+    if (!hasPresumed && timeNs >= lastingNs) {
+      hasPresumed = true;
+      long lasting = presumption.unmarked(lastingNs).lasting();
+      if (lasting != 0 && standing.mayBeUnseen() && lastingNs >= standing.fromNs()) {
+        walk.reach(timeline, lastingNs, Case.TimerListener.NOBODY);
+        add(shape.anything.in(lasting, lastingNs, presumption.causeAt(lastingNs)));
+      }
+    }
+    walk.reach(timeline, timeNs, Case.TimerListener.NOBODY);
+  }
+
+  private List<World> stepped(Step step) {
+    List<World> hidden = new ArrayList<>();
+    for (Move move : Case.moves(step, walk.possible, own)) {
+      if (!move.to().isPlain()) {
+        hidden.add(move.to());
+      }
+    }
+    return hidden;
+  }
+
+  private World plain() {
+    return walk.possible[own].worlds().stream().filter(World::isPlain).findFirst().orElseThrow();
+  }
+
+  private List<World> hidden() {
+    return walk.possible[own].hidden();
+  }
+
+  private void set(World plain, List<World> hidden) {
+    walk.possible[own] = Belief.of(plain).join(hidden);
+  }
+
+  private void add(List<World> hidden) {
+    walk.possible[own] = walk.possible[own].join(hidden);
+  }
+
+  private List<World> anything(long states, long timeNs) {
+    return shape.anything.in(states, timeNs, causeAt(timeNs));
+  }
+
+  private Cause causeAt(long timeNs) {
+    return new Cause(Cause.ALL_TYPES, standing.fromNs(), timeNs);
+  }
+
+  private Belief[] allowed(Belief[] beliefs) {
+    for (int level = 0; level < beliefs.length; level++) {
+      beliefs[level] = beliefs[level].keeping(timeline::allows);
+    }
+    return beliefs;
+  }
+}

@@ -1,0 +1,250 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+
+/**
+ * The memory of a {@link BindingMap}, with a fixed capacity.
+ *
+ * <p>An entry has a numbered slot, and its keys and value in an area that only grows. Each slot is
+ * on one doubly linked hash chain for each index, and in a binary heap by due time. No slot has the
+ * number 0.
+ */
+final class Slots {
+  static final int NONE = 0;
+
+  private static final int DUE = 0;
+  private static final int DATA = 8;
+  private static final int MASK = 16;
+  private static final int KEY_LENGTH = 20;
+  private static final int VALUE_LENGTH = 24;
+  private static final int PLACE = 28;
+  private static final int LINKS = 32;
+  private static final int HASH = 0;
+  private static final int PREVIOUS = 4;
+  private static final int NEXT = 8;
+  private static final int LINK_BYTES = 12;
+
+  private final int indexes;
+  private final int capacity;
+  private final int slotBytes;
+  private final Room.Area slots;
+  private final Room.Area chains;
+  private final Room.Area data;
+
+  /** Slot numbers: first the heap, and then those that are free. */
+  private final Room.Area order;
+
+  private int size;
+  private int everUsed;
+  private long dataEnd;
+  private long liveBytes;
+
+  Slots(Room room, int indexes, int capacity, long dataBytes) {
+    this.indexes = indexes;
+    this.capacity = capacity;
+    this.slotBytes = (LINKS + indexes * LINK_BYTES + 7) & -8;
+    this.slots = room.new Area((capacity + 1L) * slotBytes);
+    this.chains = room.new Area((long) indexes * capacity * Integer.BYTES);
+    this.order = room.new Area((long) capacity * Integer.BYTES);
+    this.data = room.new Area(dataBytes);
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** The size of all keys and values. */
+  long liveBytes() {
+    return liveBytes;
+  }
+
+  boolean hasRoomFor(int bytes) {
+    return size < capacity && dataEnd + bytes <= data.size();
+  }
+
+  boolean isSparse() {
+    return size < capacity / 8;
+  }
+
+  /** Returns the slot at a place from 0 to the size. The first is due first. */
+  int at(int place) {
+    return order.getInt((long) place * Integer.BYTES);
+  }
+
+  /** Returns the first slot with a hash in an index. */
+  int first(int index, int hash) {
+    return withHash(chains.getInt(chain(index, hash)), index, hash);
+  }
+
+  /** Returns the next slot with the same hash. */
+  int next(int index, int slot) {
+    return withHash(get(slot, link(index) + NEXT), index, get(slot, link(index) + HASH));
+  }
+
+  long dueNs(int slot) {
+    return slots.getLong(offset(slot) + DUE);
+  }
+
+  Binding binding(int slot) {
+    return new Binding(get(slot, MASK), data.getBytes(dataOf(slot), get(slot, KEY_LENGTH)));
+  }
+
+  byte[] value(int slot) {
+    return data.getBytes(dataOf(slot) + get(slot, KEY_LENGTH), get(slot, VALUE_LENGTH));
+  }
+
+  /** Adds an entry, which is in each index for which its hash is not 0. */
+  void add(Binding binding, int[] hashes, byte[] value, long dueNs) {
+    int slot = take(binding.mask(), binding.keys().length, value.length, dueNs);
+    data.putBytes(dataOf(slot), binding.keys());
+    data.putBytes(dataOf(slot) + binding.keys().length, value);
+    for (int index = 0; index < indexes; index++) {
+      link(slot, index, hashes[index]);
+    }
+  }
+
+  void addAll(Slots from) {
+    for (int place = 0; place < from.size; place++) {
+      int old = from.at(place);
+      int keyLength = from.get(old, KEY_LENGTH);
+      int valueLength = from.get(old, VALUE_LENGTH);
+      int slot = take(from.get(old, MASK), keyLength, valueLength, from.dueNs(old));
+      data.copy(from.data, from.dataOf(old), dataOf(slot), (long) keyLength + valueLength);
+      for (int index = 0; index < indexes; index++) {
+        link(slot, index, from.get(old, link(index) + HASH));
+      }
+    }
+  }
+
+  /** Changes an entry where it is, or returns false if the value does not fit there. */
+  boolean overwrite(int slot, byte[] value, long dueNs) {
+    int spare = get(slot, VALUE_LENGTH) - value.length;
+    if (spare >= 0) {
+      liveBytes -= spare;
+      put(slot, VALUE_LENGTH, value.length);
+      data.putBytes(dataOf(slot) + get(slot, KEY_LENGTH), value);
+      slots.putLong(offset(slot) + DUE, dueNs);
+      settle(slot, get(slot, PLACE));
+    }
+    return spare >= 0;
+  }
+
+  void remove(int slot) {
+    for (int index = 0; index < indexes; index++) {
+      unlink(slot, index);
+    }
+    liveBytes -= get(slot, KEY_LENGTH) + get(slot, VALUE_LENGTH);
+    int last = at(--size);
+    if (last != slot) {
+      settle(last, get(slot, PLACE));
+      place(slot, size);
+    }
+  }
+
+  void free() {
+    slots.free();
+    chains.free();
+    order.free();
+    data.free();
+  }
+
+  private int take(int mask, int keyLength, int valueLength, long dueNs) {
+    int slot = size < everUsed ? at(size) : ++everUsed;
+    slots.putLong(offset(slot) + DUE, dueNs);
+    slots.putLong(offset(slot) + DATA, dataEnd);
+    put(slot, MASK, mask);
+    put(slot, KEY_LENGTH, keyLength);
+    put(slot, VALUE_LENGTH, valueLength);
+    dataEnd += keyLength + valueLength;
+    liveBytes += keyLength + valueLength;
+    settle(slot, size++);
+    return slot;
+  }
+
+  /** Puts a slot in the heap, starting from a place that is free for it. */
+  private void settle(int slot, int from) {
+    int place = from;
+    while (place > 0 && isBefore(slot, at((place - 1) / 2))) {
+      place(at((place - 1) / 2), place);
+      place = (place - 1) / 2;
+    }
+    for (int child = 2 * place + 1; child < size; child = 2 * place + 1) {
+      child += child + 1 < size && isBefore(at(child + 1), at(child)) ? 1 : 0;
+      if (!isBefore(at(child), slot)) {
+        break;
+      }
+      place(at(child), place);
+      place = child;
+    }
+    place(slot, place);
+  }
+
+  private boolean isBefore(int slot, int other) {
+    long dueNs = dueNs(slot);
+    long otherNs = dueNs(other);
+    return dueNs != otherNs ? dueNs < otherNs : get(slot, MASK) < get(other, MASK);
+  }
+
+  private void place(int slot, int place) {
+    order.putInt((long) place * Integer.BYTES, slot);
+    put(slot, PLACE, place);
+  }
+
+  private void link(int slot, int index, int hash) {
+    put(slot, link(index) + HASH, hash);
+    if (hash != 0) {
+      int head = chains.getInt(chain(index, hash));
+      put(slot, link(index) + PREVIOUS, NONE);
+      put(slot, link(index) + NEXT, head);
+      put(head, link(index) + PREVIOUS, slot);
+      chains.putInt(chain(index, hash), slot);
+    }
+  }
+
+  private void unlink(int slot, int index) {
+    int hash = get(slot, link(index) + HASH);
+    if (hash != 0) {
+      int previous = get(slot, link(index) + PREVIOUS);
+      int next = get(slot, link(index) + NEXT);
+      put(next, link(index) + PREVIOUS, previous);
+      if (previous == NONE) {
+        chains.putInt(chain(index, hash), next);
+      } else {
+        put(previous, link(index) + NEXT, next);
+      }
+    }
+  }
+
+  private int withHash(int from, int index, int hash) {
+    int slot = from;
+    while (slot != NONE && get(slot, link(index) + HASH) != hash) {
+      slot = get(slot, link(index) + NEXT);
+    }
+    return slot;
+  }
+
+  private static int link(int index) {
+    return LINKS + index * LINK_BYTES;
+  }
+
+  private long chain(int index, int hash) {
+    long bucket = (Integer.toUnsignedLong(hash) * capacity) >>> Integer.SIZE;
+    return ((long) index * capacity + bucket) * Integer.BYTES;
+  }
+
+  private long dataOf(int slot) {
+    return slots.getLong(offset(slot) + DATA);
+  }
+
+  private long offset(int slot) {
+    return (long) slot * slotBytes;
+  }
+
+  private int get(int slot, int field) {
+    return slots.getInt(offset(slot) + field);
+  }
+
+  private void put(int slot, int field, int value) {
+    slots.putInt(offset(slot) + field, value);
+  }
+}

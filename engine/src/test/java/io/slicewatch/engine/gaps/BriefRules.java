@@ -1,0 +1,82 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.RandomCase;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Writes small random rules whose instances soon end, and whose states ignore many events. */
+final class BriefRules {
+  private static final List<String> GUARDS = List.of(" if n > v", " if n == v", " if n > 0");
+  private static final List<String> SETS = List.of(" set v = n", " set v = 1", " set v = v + 1");
+
+  private final SplittableRandom random;
+  private final long tickMs;
+  private final int states;
+  private final boolean hasVariable;
+  private final boolean goesForward;
+  private final StringBuilder text = new StringBuilder();
+
+  private BriefRules(RandomCase given) {
+    this.random = given.random;
+    this.tickMs = given.tickNs / 1_000_000;
+    this.states = random.nextInt(2, 5);
+    this.hasVariable = random.nextInt(3) == 0;
+    this.goesForward = random.nextBoolean();
+  }
+
+  static String write(RandomCase given) {
+    return new BriefRules(given).file();
+  }
+
+  private String file() {
+    boolean hasParent = random.nextInt(3) == 0;
+    boolean parentHasInstance = hasParent && random.nextInt(3) == 0;
+    String whole = hasParent ? "a: key, b: key" : "a: key";
+    text.append("event e0(%s, n: int) event e1(%s, n: int)".formatted(whole, whole));
+    text.append(" event e2(%s, n: int) event e3(a: key, n: int)\n".formatted(whole));
+    text.append("rule brief per ").append(hasParent ? "a, b" : "a").append(" {\n");
+    text.append(hasVariable ? "var v: int = 0\n" : "");
+    text.append("state s0 { on e0").append(effects(0, "e0", false)).append(" -> s1");
+    for (int event = 1; event < (hasParent && !parentHasInstance ? 3 : 4); event++) {
+      if (random.nextInt(4) == 0 || (event == 3 && parentHasInstance)) {
+        line(0, "e" + event);
+      }
+    }
+    for (int state = 1; state < states; state++) {
+      text.append(" }\nstate s").append(state).append(" {");
+      for (int event = 0; event < 4; event++) {
+        if (random.nextBoolean() || (state == 1 && event == 3)) {
+          line(state, "e" + event);
+        }
+      }
+      if (state + 1 < states) {
+        text.append(" on e1 -> s").append(state + 1);
+      }
+      if (random.nextInt(6) > 0) {
+        text.append(" after ").append(tickMs * random.nextInt(1, 12)).append("ms");
+        text.append(effects(state, "timer", false)).append(arrow(state));
+      }
+    }
+    return text.append(" }\n}").toString();
+  }
+
+  private void line(int state, String event) {
+    boolean isGuarded = event.equals("e1") || random.nextInt(4) == 0;
+    String guard = !isGuarded ? "" : GUARDS.get(hasVariable ? random.nextInt(3) : 2);
+    boolean stays = random.nextInt(4) == 0;
+    text.append(" on ").append(event).append(guard).append(effects(state, event, stays));
+    text.append(stays ? "" : arrow(state));
+  }
+
+  private String effects(int state, String step, boolean isNeeded) {
+    boolean sets = hasVariable && !step.equals("timer") && random.nextBoolean();
+    boolean fails = random.nextInt(state == 0 ? 8 : 2) == 0 || (isNeeded && !sets);
+    return (sets ? SETS.get(random.nextInt(3)) : "")
+        + (fails ? " fail \"" + step + " in s" + state + '"' : "");
+  }
+
+  private String arrow(int state) {
+    int target = random.nextInt(goesForward ? state + 1 : 1, states + 1);
+    return target == states ? " -> done" : " -> s" + target;
+  }
+}
