@@ -11,18 +11,24 @@ import io.slicewatch.cluster.map.PackedMap;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gets committed maps to the nodes. Each difference is pushed at once, in a large cluster through
- * about the square root of its nodes, and whoever misses one catches up with its next heartbeat.
+ * relays, and whoever misses one catches up with its next heartbeat.
+ *
+ * <p>A group of nodes always has the same two relays. So a push needs no new connection, which
+ * would cost a TLS handshake, and a dead relay delays nobody.
  */
 final class MapFeed {
   private static final int DELTAS_KEPT = 64;
-  private static final int PUSHED_DIRECTLY = 32;
+  private static final int PUSHED_DIRECTLY = 64;
+  private static final int GROUP = 32;
+  private static final int RELAYS = 2;
 
   private final Context context;
   private final ArrayDeque<MapDelta> recent = new ArrayDeque<>();
@@ -50,15 +56,17 @@ final class MapFeed {
 
   /** With no delta, this only tells every node who leads. */
   void push(Leadership leadership, @Nullable MapDelta delta) {
-    List<Integer> nodes =
-        new ArrayList<>(map.members().stream().filter(Member::up).map(Member::id).toList());
-    int group = nodes.size() <= PUSHED_DIRECTLY ? 1 : (int) Math.ceil(Math.sqrt(nodes.size()));
-    // The relays change with each version, so that a dead one costs no node two in a row.
-    Collections.rotate(nodes, (int) (map.version() % Math.max(1, nodes.size())));
-    for (int first = 0; first < nodes.size(); first += group) {
-      List<Integer> rest = nodes.subList(first + 1, Math.min(nodes.size(), first + group));
-      Push push = new Push(leadership, map.version(), delta, List.copyOf(rest));
-      context.send(Address.agent(nodes.get(first)), push);
+    int size = map.members().size() <= PUSHED_DIRECTLY ? 1 : GROUP;
+    Map<Integer, List<Integer>> groups =
+        map.members().stream()
+            .filter(Member::up)
+            .map(Member::id)
+            .collect(Collectors.groupingBy(node -> node / size, TreeMap::new, Collectors.toList()));
+    for (List<Integer> group : groups.values()) {
+      int relays = Math.min(RELAYS, group.size());
+      List<Integer> rest = List.copyOf(group.subList(relays, group.size()));
+      Push push = new Push(leadership, map.version(), delta, rest);
+      group.subList(0, relays).forEach(relay -> context.send(Address.agent(relay), push));
     }
   }
 

@@ -66,6 +66,11 @@ final class Pressure {
     connectionScale = Math.max(PLENTIFUL_CONNECTIONS, total.connections() / count);
   }
 
+  /** Whether each lane can have a node to itself. */
+  boolean isRoomy() {
+    return roomy;
+  }
+
   Weight ofPrimary(int log) {
     return Weight.ofPrimary(loads.ofLog(log)).plus(roomy ? ELBOW_ROOM : Weight.NOTHING);
   }

@@ -79,12 +79,17 @@ class BalancerTest {
   @Test
   void shardsThatGrowFastAreSplitAFewAtATimeBeforeTheyAreHalfFull() {
     Model model = new Model(1, 4, 4, 4);
-    for (int second = 0; second < 20; second++) {
+    for (int second = 0; second < 32; second++) {
       model.spread(ALL, 0, 2e6);
       model.run(1);
       assertThat(Range.of(model.map))
           .filteredOn(range -> !range.leaving().isEmpty())
           .hasSizeLessThan(5);
+      assertThat(Range.of(model.map))
+          .allMatch(r -> model.rows(r.positions()) < Balancer.mostRows(model.map.members()) / 2);
+      if (second == 19) {
+        assertThat(Range.of(model.map)).hasSize(16);
+      }
     }
     assertThat(Range.of(model.map)).hasSize(16);
   }
