@@ -50,12 +50,17 @@ public final class MemoryBudget {
   }
 
   /**
-   * Records a change in what is held for a while beside the rows, and tells whether all of that
-   * fits: in an eighth of the budget more, and half of what the rows leave free.
+   * Records a change in what is held for a while beside the rows, and returns how much more would
+   * fit: in what the rows leave free, and an eighth of the budget more. If that is negative, the
+   * borrower should give some back.
    */
-  public boolean lend(long change) {
+  public long lend(long change) {
     long freeBytes = Math.max(0, bytes - stateBytes.get());
-    return lentBytes.addAndGet(change) <= (bytes + TOLERATED_BYTES) / 8 + freeBytes / 2;
+    return (bytes + TOLERATED_BYTES) / 8 + freeBytes - lentBytes.addAndGet(change);
+  }
+
+  public long lentBytes() {
+    return lentBytes.get();
   }
 
   /** Returns the size of the rows that are in cold stores. */

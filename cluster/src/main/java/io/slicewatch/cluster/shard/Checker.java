@@ -67,11 +67,14 @@ final class Checker {
     turnAfter(0);
   }
 
+  void twinProgressed(ShardMessage.Progress progress) {
+    scouting.twinProgressed(progress, leastCutNs(), intake.frontiers().commonNs());
+  }
+
   void mapChanged() {
     parts.setProgram(home.program());
     intake.mapChanged();
     scouting.mapChanged();
-    parts.engines().forEach(engine -> engine.gaps().setMaxBytes(home.doubtBytes()));
   }
 
   private void turnAfter(long delayNs) {
@@ -104,12 +107,13 @@ final class Checker {
     for (int rule = 0; rule < beforeNs.length; rule++) {
       long cutNs = Math.max(0, parts.cutNs(rule));
       lagNs = Math.max(lagNs, frontiers.ofRule(rule) - cutNs);
-      if (merging || cutNs < Math.min(frontiers.ofRule(rule), parts.limitNs(rule))) {
+      if (merging || cutNs < limitNs(rule, frontiers)) {
         progressNs = Math.min(progressNs, cutNs - Math.max(0, beforeNs[rule]));
         // A rule that did not move waits for the disk, whose reply brings another turn.
         more |= parts.cutNs(rule) > beforeNs[rule];
       }
     }
+    scouting.turned(leastCutNs(), frontiers.commonNs(), lagNs > STEP_NS && !full);
     intake.worked(parts::cutNs, frontiers.commonNs(), isOutOfMemory() ? 0 : progressNs);
     if (more) {
       turnAfter(0);
@@ -122,9 +126,24 @@ final class Checker {
     }
   }
 
+  /** How far a rule may go for now. */
+  private long limitNs(int rule, Frontiers frontiers) {
+    return scouting.defers(rule)
+        ? parts.cutNs(rule)
+        : Math.min(frontiers.ofRule(rule), parts.limitNs(rule));
+  }
+
+  private long leastCutNs() {
+    long leastNs = Long.MAX_VALUE;
+    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+      leastNs = Math.min(leastNs, parts.cutNs(rule));
+    }
+    return leastNs;
+  }
+
   /** How far a rule goes in this turn. */
   private long stopNs(Engine engine, int rule, Frontiers frontiers, boolean fewRows) {
-    long limitNs = Math.min(frontiers.ofRule(rule), parts.limitNs(rule));
+    long limitNs = limitNs(rule, frontiers);
     long cutNs = Math.max(0, engine.cutNs(rule));
     if (limitNs <= cutNs) {
       return limitNs;
@@ -175,10 +194,7 @@ final class Checker {
    * Starts to save part of the copy's state as it is now, with every verdict not yet in the log.
    */
   StateWriter save(PositionRange range) {
-    long leastCutNs = intake.frontiers().commonNs();
-    for (int rule = 0; rule < home.program().rules().size(); rule++) {
-      leastCutNs = Math.min(leastCutNs, parts.cutNs(rule));
-    }
+    long leastCutNs = Math.min(intake.frontiers().commonNs(), leastCutNs());
     List<byte[]> verdicts = home.publisher.unpublished();
     StateHeader header =
         new StateHeader(

@@ -16,11 +16,6 @@ import java.util.Map;
 
 /** What all the parts of one copy share: who it is, where it runs, and the newest map. */
 final class Home {
-  /** A heap with more small objects than this takes too long to collect. */
-  private static final long MAX_DOUBT_BYTES = 512 << 20;
-
-  private static final long LEAST_DOUBT_BYTES = 2 << 20;
-
   final Context context;
   final NodeServices services;
   final ShardCopy copy;
@@ -96,16 +91,8 @@ final class Home {
   /** Makes an empty engine whose verdicts are published. */
   Engine newEngine(PositionRange part) {
     Engine engine = Engine.create(program(), part, sources, this::publish);
-    engine.gaps().setMaxBytes(doubtBytes());
     engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
     return engine;
-  }
-
-  /** This copy's share of the heap that the node has for reasoning about gaps. */
-  long doubtBytes() {
-    long copies = map.shards().stream().filter(each -> each.node() == copy.node()).count();
-    long nodeBytes = Math.min(services.memoryBytes() / 16, MAX_DOUBT_BYTES);
-    return Math.max(LEAST_DOUBT_BYTES, nodeBytes / Math.max(1, copies));
   }
 
   void publish(Verdict verdict) {

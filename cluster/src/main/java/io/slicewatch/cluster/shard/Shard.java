@@ -99,6 +99,7 @@ public final class Shard implements Actor {
         now.checker.mapChanged();
         recoverIfTrimmed(now);
       }
+      case ShardMessage.Progress progress -> now.checker.twinProgressed(progress);
       case FetchState request -> home.context.send(from, now.donations.answer(request));
       case ShardStatus.Query _ ->
           home.context.send(from, now.reports.status(now.checkpoints, digests));

@@ -36,6 +36,14 @@ public interface ShardMessage extends Message {
   /** The copy has no state to give now, or has forgotten this transfer. */
   record StateRefused(long transfer) implements ShardMessage {}
 
+  /**
+   * How a copy that does not scout is getting on with a stall, for its twin that does.
+   *
+   * @param cutNs the least cut of its rules
+   * @param isCatchingUp whether it has a backlog that it can work on
+   */
+  record Progress(long cutNs, boolean isCatchingUp) implements ShardMessage {}
+
   /** The digest of a range's state with every rule's cut at one time. */
   record Digest(long cutNs, long digest) implements ShardMessage {}
 }

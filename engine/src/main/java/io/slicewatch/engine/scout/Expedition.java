@@ -6,10 +6,8 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.TraceSink;
-import io.slicewatch.engine.scout.Threads.Strand;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Values;
 import java.util.ArrayList;
@@ -24,24 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads ahead for the rules that stalled together, which share one trail of events. */
 final class Expedition implements TraceSink, AutoCloseable {
   /** How many events are threaded and fetched together, before any of them is looked at. */
-  private static final int EVENTS = 128;
-
-  /** What becomes of the events of one route. */
-  private static final class Tap {
-    final Route route;
-    final Lookout lookout;
-    final Strand[] strands;
-    final boolean looks;
-    final long openBits;
-
-    Tap(Route route, Lookout lookout) {
-      this.route = route;
-      this.lookout = lookout;
-      this.strands = lookout.strands(route);
-      this.looks = lookout.prospects.mayFailOn(route.trigger());
-      this.openBits = route.rule().layout().openBits(route.mask());
-    }
-  }
+  private static final int EVENTS = 384;
 
   private final Engine engine;
   private final Program program;
@@ -50,8 +31,7 @@ final class Expedition implements TraceSink, AutoCloseable {
   private final BitSet rules;
   private final Tap[] @Nullable [] tapsByType;
   private final EventBlock lookedAt = new EventBlock(EVENTS);
-  private final List<Tap> looks = new ArrayList<>();
-  private int[] eventByLook = new int[EVENTS];
+  private final List<Tap> looking = new ArrayList<>();
   private int[] lengthByEvent = {};
   private long[] hashByField = {};
   private long cutNs;
@@ -114,12 +94,10 @@ final class Expedition implements TraceSink, AutoCloseable {
         }
       }
       threads.addQueued(block, lengthByEvent);
-      engine.warm(lookedAt, rules);
-      for (int i = 0; i < looks.size(); i++) {
-        looks.get(i).lookout.look(looks.get(i).route, block, eventByLook[i]);
+      for (Tap tap : looking) {
+        tap.look(block, threads, engine, lookedAt);
       }
-      looks.clear();
-      lookedAt.clear();
+      looking.clear();
     }
   }
 
@@ -128,7 +106,6 @@ final class Expedition implements TraceSink, AutoCloseable {
     long timeNs = block.timeNs(event);
     boolean isLost = block.flags(event) != 0;
     lengthByEvent[event] = hashKeys(type, block.bytes(event), block.offset(event), isLost);
-    int looksBefore = looks.size();
     for (Tap tap : taps(type)) {
       // The event may be here for another rule, and this one's rows for it elsewhere.
       long first = tap.route.firstPosition(hashByField, 0);
@@ -139,19 +116,9 @@ final class Expedition implements TraceSink, AutoCloseable {
         tap.lookout.blockUntil(tap.lookout.isWriter(tap.route) ? timeNs : Long.MIN_VALUE);
         continue;
       }
-      for (Strand strand : tap.strands) {
-        threads.queue(strand, event, hashByField);
+      if (tap.queue(event, hashByField, threads)) {
+        looking.add(tap);
       }
-      if (tap.looks) {
-        if (looks.size() == eventByLook.length) {
-          eventByLook = Arrays.copyOf(eventByLook, 2 * looks.size());
-        }
-        eventByLook[looks.size()] = event;
-        looks.add(tap);
-      }
-    }
-    if (looks.size() > looksBefore) {
-      History.show(block, event, block.bytes(event), 0, lookedAt);
     }
   }
 

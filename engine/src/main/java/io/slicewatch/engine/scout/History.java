@@ -25,6 +25,10 @@ final class History {
     this.sources = sources;
   }
 
+  int size() {
+    return count;
+  }
+
   void clear() {
     count = 0;
   }

@@ -24,10 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The scout's work for one rule: it finds the steps that fail so far, and has each rehearsed. */
 final class Lookout {
-  /** A binding with more events than this since the rule's cut is left to the engine. */
-  private static final int MAX_HISTORY = 64;
-
-  /** So is an event that matches more instances than this. */
+  /** An event that matches more instances than this is left to the engine. */
   private static final int MAX_MATCHES = 4096;
 
   /** Looking at this many matches is part of an event's usual cost. */
@@ -108,7 +105,7 @@ final class Lookout {
     return lists;
   }
 
-  /** The lists that a route's events must be put on. */
+  /** The lists that a route's events must be put on, that of their own binding first. */
   Strand[] strands(Route route) {
     return strandsByRoute.getOrDefault(route, List.of()).toArray(Strand[]::new);
   }
@@ -274,10 +271,11 @@ final class Lookout {
     camp.history.clear();
     for (Lists lists : writers) {
       if ((lists.mask() & ~binding.mask()) == 0
-          && !camp.history.gather(lists, binding, cutNs(), MAX_HISTORY)) {
+          && !camp.history.gather(lists, binding, cutNs(), allowance.longestList())) {
         return false;
       }
     }
+    allowance.read(camp.history.size());
     return true;
   }
 

@@ -38,8 +38,8 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
   private final LongPredicate room;
   private final List<Expedition> expeditions = new ArrayList<>();
 
-  /** The rules that have had an expedition since the engine was last caught up with them. */
-  private final BitSet stalled = new BitSet();
+  /** A stall that began before this time gets no new expedition. */
+  private long gaveUpNs = Long.MIN_VALUE;
 
   private long bytes;
 
@@ -47,7 +47,7 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
    * Makes a scout for an engine's present program. It is of no use after that changes.
    *
    * @param room hears of each change in the memory that the scout holds, and tells whether that
-   *     fits. If not, the scout gives up until the engine has caught up
+   *     fits. If not, the scout gives up until the next stall
    */
   public Scout(Engine engine, VerdictSink sink, long patienceNs, LongPredicate room) {
     this.engine = engine;
@@ -69,11 +69,8 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
    * @param overdue the event types with an earlier frontier than that
    */
   public boolean advance(Inbox inbox, long commonNs, Map<String, Long> overdue) {
-    for (int rule = stalled.nextSetBit(0); rule >= 0; rule = stalled.nextSetBit(rule + 1)) {
-      stalled.set(rule, engine.cutNs(rule) < commonNs - patienceNs / 2);
-    }
     for (Expedition expedition : List.copyOf(expeditions)) {
-      if (expedition.leave(rule -> !stalled.get(rule))) {
+      if (expedition.leave(rule -> engine.cutNs(rule) >= commonNs - patienceNs / 2)) {
         end(expedition);
       } else if (expedition.isWornOut()) {
         end(expedition);
@@ -82,6 +79,7 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
     }
     setOut(commonNs, overdue);
     while (!fits() && !expeditions.isEmpty()) {
+      gaveUpNs = commonNs;
       end(expeditions.getFirst());
     }
     boolean more = false;
@@ -98,15 +96,16 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
           commonNs - frontierNs > patienceNs ? program.typesNamed(name) : List.<EventType>of()) {
         for (Route route : type.routes()) {
           int rule = route.rule().index();
-          if (frontierNs < route.untilNs() && engine.cutNs(rule) == frontierNs) {
+          if (frontierNs >= gaveUpNs
+              && frontierNs < route.untilNs()
+              && engine.cutNs(rule) == frontierNs) {
             rules.set(rule);
           }
         }
       }
     });
-    rules.andNot(stalled);
+    expeditions.forEach(expedition -> rules.andNot(expedition.rules()));
     if (!rules.isEmpty()) {
-      stalled.or(rules);
       expeditions.add(new Expedition(engine, rules, sink));
     }
   }
@@ -127,6 +126,17 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
     return !expeditions.isEmpty();
   }
 
+  /** Whether this rule is being scouted for. */
+  public boolean isOutFor(int rule) {
+    return expeditions.stream().anyMatch(expedition -> expedition.rules().get(rule));
+  }
+
+  /** Stops until a stall that begins after a time, up to which another engine has reported all. */
+  public void standDown(long timeNs) {
+    gaveUpNs = Math.max(gaveUpNs, timeNs);
+    close();
+  }
+
   @Override
   public long passedNs() {
     long passedNs = Long.MIN_VALUE;
@@ -143,7 +153,7 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
 
   @Override
   public void take(GapNotice notice) {
-    expeditions.forEach(expedition -> expedition.apply(notice, stalled));
+    expeditions.forEach(expedition -> expedition.apply(notice, expedition.rules()));
   }
 
   /** Returns about how much memory is held. */

@@ -35,6 +35,8 @@ final class Threads implements AutoCloseable {
     /** The last event that was queued here, since several rules may ask for the same. */
     private long lastQueued = -1;
 
+    private int lastLink;
+
     private Strand(List<Integer> typeAndFields, Heads heads) {
       this.type = typeAndFields.getFirst();
       this.fields = typeAndFields.stream().skip(1).mapToInt(Integer::intValue).toArray();
@@ -87,11 +89,11 @@ final class Threads implements AutoCloseable {
     return IntStream.concat(IntStream.of(route.type().index()), fields).boxed().toList();
   }
 
-  /** Asks for an event of the next {@link #addQueued} to be put on a list. */
-  void queue(Strand strand, int event, long[] hashByField) {
+  /** Asks for an event of the next {@link #addQueued} to be put on a list, and numbers the link. */
+  int queue(Strand strand, int event, long[] hashByField) {
     long name = blocks << 32 | event;
     if (strand.lastQueued == name) {
-      return;
+      return strand.lastLink;
     }
     strand.lastQueued = name;
     if (queued == queuedHashes.length) {
@@ -106,7 +108,14 @@ final class Threads implements AutoCloseable {
     }
     queuedHeads[queued] = strand.heads;
     queuedHashes[queued] = (int) hash;
-    queuedEvents[queued++] = event;
+    queuedEvents[queued] = event;
+    strand.lastLink = queued;
+    return queued++;
+  }
+
+  /** Whether the list of a link of the last {@link #addQueued} had been abandoned. */
+  boolean wasAbandoned(int link) {
+    return earlierCells[link] == Heads.ABANDONED;
   }
 
   private static long combine(long hash, long keyHash) {
