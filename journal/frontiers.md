@@ -29,6 +29,11 @@ refused, which counts as a promise. So held-back sources move the frontier to th
 Admission by bytes for each source was rejected on paper, since it refuses the source that everyone waits for as readily
 as any other.
 
+`BackpressureTest` holds a busy source and eleven quiet ones at the same 100 ms of event time, and moves them while they
+are held. With 6,000 sources at twice 750,000 events a second for 50 s on 8 shared cores, no acknowledgement waited over
+4.9 s, nothing was dropped, and p99 was back under 1 s within 10 s. Events posted without times are the exception to this
+fairness: their time is always now, so they wait until the pressure ends.
+
 **A change of rules takes two rounds.** One round of markers fixes the time. But "has the cluster accepted this type
 before?" cannot be answered at the marker: an event stamped just before it may arrive just after, the new rule would
 miss it, and "a capture needs an earlier hold" would raise a false alert. So lanes answer in a second round, once their
@@ -49,5 +54,5 @@ frontiers have passed the change. It adds about 300 ms to `rules apply`.
 
 ## Left as it is
 
-A lane with no source writes a frontier every 250 ms, to keep an idle cluster cheap. One such lane beside busy ones, as
-after lanes are added, raised the median alert from 460 ms to 600 ms.
+A lane with no source writes a frontier every 400 ms, to keep an idle cluster cheap. At 250 ms, one such lane beside busy
+ones raised the median alert from 460 ms to 600 ms. A new lane now gets [sources that move](moving-sources.md).

@@ -172,7 +172,7 @@ final class Primary implements ClientListener {
   }
 
   long periodNs() {
-    return watch.periodNs();
+    return watch.periodNs(map.sourceWaitNs());
   }
 
   long floorNs(Source source) {

@@ -105,8 +105,9 @@ final class Watch {
   }
 
   /** How often sources should send. One is overdue when it is this much behind the slack. */
-  long periodNs() {
-    return state.openSources() < CROWD ? Protocol.PERIOD_NS : CROWDED_PERIOD_NS;
+  long periodNs(long sourceWaitNs) {
+    boolean patient = sourceWaitNs >= 10 * CROWDED_PERIOD_NS;
+    return patient && state.openSources() >= CROWD ? CROWDED_PERIOD_NS : Protocol.PERIOD_NS;
   }
 
   long silentForNs(Source source) {
@@ -133,7 +134,7 @@ final class Watch {
       return before;
     }
     long commonNs = clock.nowNs() - NEWCOMER_SLACK_NS;
-    long overdueNs = Math.min(commonNs, horizonNs) - periodNs();
+    long overdueNs = Math.min(commonNs, horizonNs) - periodNs(sourceWaitNs);
     Map<Declarations, Long> overdue = new HashMap<>();
     for (Source source : state.sources()) {
       if (!source.holdsFrontier || !isStillAwaited(source, sourceWaitNs)) {

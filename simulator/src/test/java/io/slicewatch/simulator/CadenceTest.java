@@ -1,0 +1,56 @@
+package io.slicewatch.simulator;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.emitter.EventType;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.world.EmitterHost;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How often a lane has its sources send. */
+class CadenceTest {
+  private static final String RULES =
+      """
+      event tick(counter: key)
+      rule seen per counter { state start { on tick fail "seen" } }
+      """;
+
+  @ParameterizedTest
+  @CsvSource({"150, 30, 250", "250, 30, 500", "250, 1, 250"})
+  void aCrowdSendsLessOftenAndIsNeverOverdue(int sources, int waitSeconds, long periodMs) {
+    World world = new World(1);
+    Shape shape = new Shape(3, 3, 1, 1, 1L << 30, Duration.ofSeconds(waitSeconds));
+    SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
+    EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());
+    EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
+    for (int i = 0; i < sources; i++) {
+      var _ = host.start(EmitterHost.small("s" + i).declare(tick));
+    }
+    world.runFor(Duration.ofSeconds(6));
+
+    LaneStatus lane =
+        (LaneStatus)
+            new Operator(cluster)
+                .await(
+                    cluster.map().log(0).primary(),
+                    new LaneMessage.Query(true),
+                    Duration.ofSeconds(1))
+                .orElseThrow();
+    long oldestMs = NANOSECONDS.toMillis(lane.nowNs() - lane.sources().getFirst().promiseNs());
+    assertThat(oldestMs).isBetween(periodMs - 30, periodMs + 10);
+    assertThat(lane.sources())
+        .hasSize(sources)
+        .allMatch(source -> source.state() == LaneStatus.State.ON_TIME);
+    world.shutDown();
+  }
+}
