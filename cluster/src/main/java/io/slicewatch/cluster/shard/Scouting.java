@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a copy's {@link Scout}, and starts it afresh when what it has read is no longer good.
  *
- * <p>Only one copy of a range scouts. While that one is failing, alerts wait for overdue sources as
- * they would with no scout.
+ * <p>Only one copy of a range scouts. Until a fault of that one is noticed, alerts wait for overdue
+ * sources as they would with no scout.
  *
  * <p>When the source is back, both twins have the same backlog, and only one need finish it for the
  * scout to be done. So the scouting copy leaves the cores to its twin for as long as that is
@@ -47,7 +47,7 @@ final class Scouting {
     Stream<ShardCopy> me = home.map().shards().stream().filter(c -> c.id() == home.copy.id());
     isChosen =
         Stream.concat(me, home.twins().stream())
-            .filter(ShardCopy::live)
+            .filter(copy -> copy.live() && home.map().isUp(copy.node()))
             .min(Comparator.comparingLong(copy -> copy.id() * 0x9E37_79B9_7F4A_7C15L))
             .filter(copy -> copy.id() == home.copy.id())
             .isPresent();
