@@ -79,12 +79,9 @@ public interface GapHooks {
   /** Whether nothing about a rule is in doubt or held back. */
   boolean holdsNothing(int rule);
 
-  /** Returns about how much of the heap is held. */
+  /** Returns about how much memory is held. */
   long bytes();
 
   /** Frees what is held. */
   void close();
-
-  /** Sets how much of the heap may be held. With less, more verdicts are inconclusive. */
-  void setMaxBytes(long bytes);
 }

@@ -8,6 +8,7 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.faults.Dismissals;
 import io.slicewatch.simulator.faults.Nemesis;
 import io.slicewatch.simulator.invariants.DecisionsStand;
 import io.slicewatch.simulator.invariants.Invariant;
@@ -60,7 +61,8 @@ public final class Simulation {
   private final Subscriber subscriber;
   private final Nemesis nemesis;
   private final Recovery recovery;
-  private final SameVerdictEverywhere sameVerdicts = new SameVerdictEverywhere();
+  private final Dismissals dismissals;
+  private final SameVerdictEverywhere sameVerdicts;
   private long fingerprint;
   private int exactVerdicts;
 
@@ -81,7 +83,10 @@ public final class Simulation {
             world, Shape.random(random, recipe.nodes()), Nemesis.ruleFiles(tenants));
     this.subscriber = new Subscriber(cluster);
     Operator operator = new Operator(cluster);
-    this.nemesis = new Nemesis(cluster, operator, tenants, recipe.faults(), this.history);
+    this.dismissals = new Dismissals(cluster, operator, subscriber);
+    this.sameVerdicts = new SameVerdictEverywhere(cluster);
+    this.nemesis =
+        new Nemesis(cluster, operator, dismissals, tenants, recipe.faults(), this.history);
     this.recovery = new Recovery(cluster, operator);
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
@@ -144,6 +149,7 @@ public final class Simulation {
     tenants.forEach(Tenant::stop);
     applications.forEach(Application::close);
     history.accept("the sources close");
+    long closedNs = world.elapsedNs();
     await(
         Invariant.PROGRESS,
         () -> lacking(applications, Application::isFinished, " has events unaccepted"));
@@ -157,6 +163,7 @@ public final class Simulation {
     long untilNs = lastNs + AFTERMATH.toNanos();
     await(Invariant.PROGRESS, () -> recovery.shortfalls(untilNs + 1));
     world.runFor(DELIVERY_WITHIN);
+    awaitDismissals(untilNs - closedNs);
     history.accept("all is judged up to " + untilNs);
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
@@ -171,6 +178,22 @@ public final class Simulation {
       cluster.map().lanes().forEach(lane -> trimTo.put(lane.id(), lane.open().firstOffset() + 1));
     }
     await(Invariant.BOUNDED, () -> recovery.leftovers(trimTo));
+  }
+
+  /**
+   * Waits until every empty gap is dismissed, and what it held back has been delivered.
+   *
+   * @param aheadNs more than the cluster's time is ahead of the time elapsed
+   */
+  private void awaitDismissals(long aheadNs) {
+    if (tenants.stream().anyMatch(Tenant::mayHaveEmptyGaps)) {
+      do {
+        await(Invariant.PROGRESS, dismissals::waiting);
+        long dismissedNs = world.elapsedNs() + aheadNs;
+        await(Invariant.PROGRESS, () -> recovery.shortfalls(dismissedNs));
+        world.runFor(DELIVERY_WITHIN);
+      } while (!dismissals.waiting().isEmpty());
+    }
   }
 
   private List<String> lacking(

@@ -69,9 +69,6 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void setMaxBytes(long bytes) {}
-
-  @Override
   public Interest interest(int rule) {
     if (hasStarted(rule)) {
       Tracker tracker = find(rule);

@@ -51,5 +51,9 @@ public enum Fault {
   SOURCE_CUT_OFF,
   /** A host dies with its spool, and an operator retires its source. */
   SOURCE_HOST_LOSS,
-  SOURCE_OVERFLOW
+  SOURCE_OVERFLOW,
+  /** A host dies with nothing unsent, so that its gap is empty. */
+  SOURCE_VANISHES,
+  /** An operator dismisses such gaps. */
+  DISMISSAL
 }

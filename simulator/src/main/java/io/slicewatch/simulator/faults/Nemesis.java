@@ -33,6 +33,7 @@ public final class Nemesis {
 
   private final SimulatedCluster cluster;
   private final Operator operator;
+  private final Dismissals dismissals;
   private final List<Tenant> tenants;
   private final Schedule schedule;
   private final RandomGenerator random;
@@ -52,11 +53,13 @@ public final class Nemesis {
   public Nemesis(
       SimulatedCluster cluster,
       Operator operator,
+      Dismissals dismissals,
       List<Tenant> tenants,
       Set<Fault> allowed,
       Consumer<String> history) {
     this.cluster = cluster;
     this.operator = operator;
+    this.dismissals = dismissals;
     this.tenants = tenants;
     this.schedule = new Schedule(cluster.world(), history);
     this.random = schedule.random();
@@ -99,9 +102,10 @@ public final class Nemesis {
     return nodes.hasBadDisk(node);
   }
 
-  /** Does what only an operator can: retires dead sources, and gives up on a node that is lost. */
+  /** Does what only an operator can: retires, dismisses, and gives up on a node that is lost. */
   public void actAsOperator() {
     sources.retireDead();
+    dismissals.dismissWaiting();
     int lost = nodes.fragile().id();
     if (lostNode && cluster.map().member(lost) != null) {
       operator.request(new Request.Drain(lost, false), _ -> {});
@@ -155,6 +159,8 @@ public final class Nemesis {
           SOURCE_HOST_LOSS,
           SOURCE_OVERFLOW ->
           sources.strike(fault);
+      case SOURCE_VANISHES -> sources.vanish();
+      case DISMISSAL -> dismissals.dismissWaiting();
       default -> strikeNode(fault);
     }
   }

@@ -14,13 +14,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Faults of applications. Those that may make a gap fall only on the lossy tenant. */
+/** Faults of applications. Those that may lose an event fall only on the lossy tenant. */
 final class SourceFaults {
   /** Well inside the shortest wait for a silent source, even twice in a row. */
   private static final Duration BRIEF = Duration.ofMillis(1_500);
 
   private static final Duration LONG = Duration.ofSeconds(12);
   private static final int BURST_EVENTS = 1_500;
+
+  /** More gaps than this might be merged, and then dismissing each would not dismiss them all. */
+  private static final int MOST_VANISHED = 8;
 
   private final SimulatedCluster cluster;
   private final Operator operator;
@@ -29,6 +32,7 @@ final class SourceFaults {
   private final Tenant lossy;
   private final Set<String> dead = new TreeSet<>();
   private boolean overflowed;
+  private int vanished;
 
   SourceFaults(
       SimulatedCluster cluster, Operator operator, Schedule schedule, List<Tenant> tenants) {
@@ -36,11 +40,7 @@ final class SourceFaults {
     this.operator = operator;
     this.schedule = schedule;
     this.tenants = tenants;
-    this.lossy =
-        tenants.stream()
-            .filter(tenant -> tenant.fate() == Tenant.Fate.LOSSY)
-            .findAny()
-            .orElseThrow();
+    this.lossy = tenant(Tenant.Fate.LOSSY);
   }
 
   void strike(Fault fault) {
@@ -79,6 +79,33 @@ final class SourceFaults {
       }
       default -> throw new IllegalArgumentException(fault + " is not a fault of sources");
     }
+  }
+
+  /** Lets an application fall idle, and takes its host away once all its events are accepted. */
+  void vanish() {
+    Tenant vouched = tenant(Tenant.Fate.VOUCHED);
+    Application application = schedule.pick(vouched.applications());
+    if (!application.isWatched() || vanished++ >= MOST_VANISHED) {
+      return;
+    }
+    vouched.allowEmptyGaps();
+    application.whenIdle(() ->
+        cluster
+            .world()
+            .schedule(
+                0,
+                () -> {
+                  application.losePower(schedule.random().nextBoolean());
+                  dead.add(application.name());
+                  schedule.note("SOURCE_VANISHES of " + application.name());
+                  cluster
+                      .world()
+                      .schedule(schedule.random().nextLong(LONG.toNanos()), application::boot);
+                }));
+  }
+
+  private Tenant tenant(Tenant.Fate fate) {
+    return tenants.stream().filter(tenant -> tenant.fate() == fate).findAny().orElseThrow();
   }
 
   /** Retires the sources whose hosts have died. A lane leaves alone those that it still hears. */

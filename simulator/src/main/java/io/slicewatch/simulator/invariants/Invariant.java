@@ -8,7 +8,7 @@ public enum Invariant {
   SYNCED_ON_TWO_DISKS,
   /** Each rule sees its events once and in the trace's order: verdicts equal the reference's. */
   TRACE_ORDER,
-  /** An ID means one verdict, whichever copy or replay reaches it, and is stored once. */
+  /** Every copy and replay gives a step one verdict and one ID, which is stored once. */
   SAME_VERDICT_EVERYWHERE,
   /** A lane is trimmed only below what every live copy of a shard has checkpointed. */
   TRIMMED_BELOW_CHECKPOINTS,
@@ -22,6 +22,8 @@ public enum Invariant {
   NO_FALSE_VIOLATION,
   /** A rule that misses a violation says that it is in doubt. */
   NO_SILENT_MISS,
+  /** Once gaps that held nothing are dismissed, the violations are exactly the reference's. */
+  HELD_BACK_IS_RELEASED,
   /** Only a fault of a source makes a gap. */
   NO_NEEDLESS_DOUBT,
   /** Once the faults are over, every event is accepted and all has two copies again. */

@@ -1,13 +1,19 @@
 package io.slicewatch.simulator.invariants;
 
+import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.reference.Finding;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.world.Network;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +23,13 @@ import java.util.Set;
 /** Compares what every copy publishes under an ID with what the first did. */
 public final class SameVerdictEverywhere implements Network.Observer {
   private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
+  private final Set<VerdictId> contradictions = new HashSet<>();
+  private final Programs programs = new Programs();
+  private final SimulatedCluster cluster;
+
+  public SameVerdictEverywhere(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
 
   @Override
   public void sent(Address from, Address to, Message message) {
@@ -24,9 +37,29 @@ public final class SameVerdictEverywhere implements Network.Observer {
       for (Verdict verdict : Subscriber.decode(publish.batch())) {
         Verdict first = published.computeIfAbsent(verdict.id(), _ -> verdict);
         Invariant.SAME_VERDICT_EVERYWHERE.require(
-            findingOf(first).equals(findingOf(verdict)),
+            findingOf(first).equals(findingOf(verdict)) && first.gaps().equals(verdict.gaps()),
             () -> "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson());
+        requireNoContradiction(verdict);
       }
+    }
+  }
+
+  /** A step that one copy calls a violation at once, no other may call inconclusive. */
+  private void requireNoContradiction(Verdict verdict) {
+    List<VerdictId> doubts = new ArrayList<>(List.of(verdict.id()));
+    if (verdict.isViolation() && verdict.decidedNs() == verdict.timeNs()) {
+      for (RuleVersion rule : programs.latest(cluster.map()).rulesNamed(verdict.rule().name())) {
+        if (rule.key() == verdict.rule().version()) {
+          Binding binding = Binding.of(rule, verdict.binding());
+          doubts.add(Verdicts.id(binding, rule, verdict.timeNs(), verdict.id().low()));
+          contradictions.add(doubts.getLast());
+        }
+      }
+    }
+    for (VerdictId doubt : doubts) {
+      Invariant.SAME_VERDICT_EVERYWHERE.require(
+          !contradictions.contains(doubt) || !published.containsKey(doubt),
+          () -> "a step is both a violation and inconclusive: " + verdict.toJson());
     }
   }
 

@@ -10,6 +10,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Tenant;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
 /** Compares one tenant's verdicts with what the reference interpreter makes of its whole trace. */
 public final class VerdictsMatchReference {
   private static final int SHOWN = 4;
+
+  /** A violation waits a day for a dismissal, and the cluster's time can jump that far. */
+  private static final long STILL_HELD_NS = Duration.ofHours(23).toNanos();
 
   /** One text of a rule, for as long as it was in force. */
   private static final class Version {
@@ -68,7 +72,8 @@ public final class VerdictsMatchReference {
               .toList();
       if (!tenant.mayHaveGaps()
           && rule.getValue().stream().allMatch(version -> version.knowsItsPast)) {
-        exact += checkExact(expected, own);
+        exact +=
+            tenant.mayHaveEmptyGaps() ? checkReleased(expected, own) : checkExact(expected, own);
       } else {
         checkSound(expected, own);
       }
@@ -85,6 +90,25 @@ public final class VerdictsMatchReference {
         actual.equals(expected),
         () -> "missing " + firstOf(expected, actual) + "\nunexpected " + firstOf(actual, expected));
     return expected.size();
+  }
+
+  /** Once gaps that held nothing are dismissed, the violations are the exact ones. */
+  private int checkReleased(List<Finding> expected, List<Verdict> verdicts) {
+    List<Finding> wanted = steps(expected.stream());
+    List<Finding> actual = steps(judged(verdicts));
+    Invariant.HELD_BACK_IS_RELEASED.require(
+        actual.equals(wanted),
+        () -> "missing " + firstOf(wanted, actual) + "\nunexpected " + firstOf(actual, wanted));
+    return wanted.size();
+  }
+
+  /** Leaves out messages, which show {@code ?} for a value that a gap could have changed. */
+  private List<Finding> steps(Stream<Finding> findings) {
+    return findings
+        .filter(found -> found.isViolation() && found.timeNs() > untilNs - STILL_HELD_NS)
+        .map(found -> new Finding(true, found.rule(), found.binding(), found.timeNs(), ""))
+        .sorted()
+        .toList();
   }
 
   private void checkSound(List<Finding> expected, List<Verdict> verdicts) {

@@ -2,18 +2,22 @@ package io.slicewatch.simulator.load;
 
 import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EmitterBuilder;
+import io.slicewatch.emitter.Event;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.wire.EventSchema;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A process on a host of its own that emits through the real emitter. */
 public final class Application {
@@ -25,6 +29,7 @@ public final class Application {
   private final Map<String, EventType> types = new LinkedHashMap<>();
   private final int bufferBytes;
   private final int knownDrops;
+  private final @Nullable Duration lag;
   private final List<TraceEvent> emitted = new ArrayList<>();
   private EmitterHost process;
   private Emitter emitter;
@@ -32,6 +37,8 @@ public final class Application {
   /** The name and then the incarnation, in a form that sorts as ties in time are broken. */
   private String incarnation = "";
 
+  private long promisedNs;
+  private boolean idle;
   private boolean closing;
   private int dropped;
 
@@ -41,6 +48,18 @@ public final class Application {
       List<EventSchema> schemas,
       int bufferBytes,
       int knownDrops) {
+    this(cluster, name, schemas, bufferBytes, knownDrops, null);
+  }
+
+  /** With a lag, it gives its events their own times, that far behind the cluster's. */
+  public Application(
+      SimulatedCluster cluster,
+      String name,
+      List<EventSchema> schemas,
+      int bufferBytes,
+      int knownDrops,
+      @Nullable Duration lag) {
+    this.lag = lag;
     this.cluster = cluster;
     this.name = name;
     this.host = cluster.world().addHost(FIRST_HOST + cluster.world().hosts().size());
@@ -75,7 +94,7 @@ public final class Application {
 
   /** Whether it can emit now, and the cluster has made first contact with its source. */
   public boolean isWatched() {
-    return host.running() && !host.paused() && !closing && emitter.connected().isDone();
+    return host.running() && !host.paused() && !closing && !idle && emitter.connected().isDone();
   }
 
   /** Whether the cluster has closed every source that this host has had. */
@@ -95,12 +114,45 @@ public final class Application {
   public void emit(String type, Map<String, Object> fields, long tag) {
     EventType declared = Objects.requireNonNull(types.get(type), type);
     byte[] values = TraceEvent.of(type, name, 0, fields).encode(declared.schema(), false);
-    if (emitter.event(declared).values(values, 0, values.length).after(tag).emit()
-        != EmitStatus.BUFFERED) {
+    Event event = emitter.event(declared).values(values, 0, values.length).after(tag);
+    if ((lag == null ? event : event.at(ownTimeNs(lag))).emit() != EmitStatus.BUFFERED) {
       dropped++;
     }
     // No time passes within a turn, so the tag is that event's effective time.
     emitted.add(TraceEvent.of(type, incarnation, emitter.tag(), fields));
+  }
+
+  /** Promises what it can, if it brings its own times. */
+  public void promise() {
+    if (lag != null
+        && host.running()
+        && !host.paused()
+        && !closing
+        && emitter.connected().isDone()) {
+      promisedNs = ownTimeNs(lag) - 1;
+      emitter.promise(promisedNs);
+    }
+  }
+
+  private long ownTimeNs(Duration behind) {
+    long leastNs = Math.max(promisedNs, emitter.connected().join()) + 1;
+    return Math.max(leastNs, emitter.clusterTimeNs() - behind.toNanos());
+  }
+
+  /**
+   * Emits nothing until it boots again. Calls back once every event is accepted, unless the process
+   * has been killed by then, or has more than one source.
+   */
+  public void whenIdle(Runnable listener) {
+    Emitter idler = emitter;
+    idle = process.openSpools() == 1;
+    if (idle) {
+      whenAccepted(() -> {
+        if (idle && emitter.equals(idler)) {
+          listener.run();
+        }
+      });
+    }
   }
 
   /** Calls back once the cluster has answered for everything emitted so far. */
@@ -139,6 +191,7 @@ public final class Application {
   /** Starts a new process, which adopts the spools that it finds. */
   public void boot() {
     if (!host.running()) {
+      idle = false;
       host.boot();
       var _ = process.adoptSpools();
       if (!closing) {
@@ -148,13 +201,13 @@ public final class Application {
   }
 
   private Emitter open() {
-    Emitter opened =
-        process.start(
-            EmitterHost.small(name)
-                .declare(types.values())
-                .bufferBytes(bufferBytes)
-                .knownDrops(knownDrops)
-                .maxEventBytes(1_000));
+    EmitterBuilder builder =
+        EmitterHost.small(name)
+            .declare(types.values())
+            .bufferBytes(bufferBytes)
+            .knownDrops(knownDrops)
+            .maxEventBytes(1_000);
+    Emitter opened = process.start(lag == null ? builder : builder.ownTimes());
     incarnation =
         name + "#" + HexFormat.of().toHexDigits(process.newestIncarnation() ^ Long.MIN_VALUE);
     return opened;

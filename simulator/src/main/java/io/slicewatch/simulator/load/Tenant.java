@@ -9,6 +9,7 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -34,7 +35,9 @@ public final class Tenant {
     /** Its rules are changed as well. */
     EDITED,
     /** Its buffers overflow, and its hosts are cut off or die. */
-    LOSSY
+    LOSSY,
+    /** Its hosts die with nothing unsent, and an operator dismisses their gaps. */
+    VOUCHED
   }
 
   private final Fate fate;
@@ -44,6 +47,7 @@ public final class Tenant {
   private final List<Application> applications = new ArrayList<>();
   private boolean stopped;
   private boolean mayHaveGaps;
+  private boolean mayHaveEmptyGaps;
 
   public Tenant(Fate fate, RandomGenerator random) {
     this.fate = fate;
@@ -53,6 +57,10 @@ public final class Tenant {
   }
 
   public String name() {
+    return nameOf(fate);
+  }
+
+  public static String nameOf(Fate fate) {
     return fate.name().toLowerCase(Locale.ROOT);
   }
 
@@ -68,7 +76,7 @@ public final class Tenant {
     return applications;
   }
 
-  /** Starts the applications. The first declares every type, and the others some. */
+  /** Starts the applications. The first declares every type. Some bring their own times. */
   public void start(SimulatedCluster cluster) {
     List<EventSchema> all = List.copyOf(RuleSet.compile(rules.text()).events().values());
     boolean tight = fate == Fate.LOSSY && random.nextBoolean();
@@ -80,7 +88,8 @@ public final class Tenant {
               name() + "-" + i,
               applications.isEmpty() || some.isEmpty() ? all : some,
               tight ? 1 : ROOMY_BUFFER_BYTES,
-              tight && random.nextBoolean() ? 0 : 100);
+              tight && random.nextBoolean() ? 0 : 100,
+              random.nextInt(4) == 0 ? Duration.ofMillis(random.nextInt(400)) : null);
       applications.add(application);
       keepEmitting(cluster.world(), application);
     }
@@ -117,6 +126,15 @@ public final class Tenant {
     mayHaveGaps = true;
   }
 
+  /** Notes a fault that may make a gap with nothing in it. */
+  public void allowEmptyGaps() {
+    mayHaveEmptyGaps = true;
+  }
+
+  public boolean mayHaveEmptyGaps() {
+    return mayHaveEmptyGaps;
+  }
+
   public boolean mayHaveGaps() {
     return mayHaveGaps || applications.stream().anyMatch(application -> application.dropped() > 0);
   }
@@ -129,6 +147,7 @@ public final class Tenant {
   private void keepEmitting(World world, Application application) {
     if (!stopped) {
       emit(application, random.nextInt(1, 4));
+      application.promise();
       world.schedule(random.nextLong(2 * MEAN_PAUSE_NS), () -> keepEmitting(world, application));
     }
   }
