@@ -20,13 +20,13 @@ final class BenchTarget implements Target {
   private final List<String> endpoints;
   private final @Nullable Path credentials;
   private final ClusterClient control;
-  private final ClusterClient following;
+  private final VerdictPages following;
 
   BenchTarget(List<String> endpoints, @Nullable Path credentials) {
     this.endpoints = endpoints;
     this.credentials = credentials;
     this.control = new ClusterClient(endpoints, credentials);
-    this.following = new ClusterClient(endpoints, credentials);
+    this.following = new VerdictPages(new ClusterClient(endpoints, credentials), null);
   }
 
   @Override
@@ -52,12 +52,12 @@ final class BenchTarget implements Target {
 
   @Override
   public long verdictsEnd() {
-    return following.verdicts(ClusterClient.END, 0).next();
+    return following.at(ClusterClient.END, 0).next();
   }
 
   @Override
   public Page verdicts(long from) {
-    ClusterClient.VerdictPage page = following.verdicts(from, WAIT_MS);
+    ClusterClient.VerdictPage page = following.at(from, WAIT_MS);
     return new Page(page.lines(), page.next());
   }
 }

@@ -7,15 +7,13 @@ import org.jspecify.annotations.Nullable;
 final class VerdictFeed {
   private static final int WAIT_MS = 500;
 
-  private final ClusterClient client;
-  private final @Nullable String rule;
+  private final VerdictPages pages;
   private long cursor;
   private @Nullable String clusterId;
 
   VerdictFeed(ClusterClient client, long cursor, @Nullable String rule) {
-    this.client = client;
+    this.pages = new VerdictPages(client, rule);
     this.cursor = cursor;
-    this.rule = rule;
   }
 
   /** Reads all that was stored before the call, or throws {@link CommandFailure}. */
@@ -50,11 +48,11 @@ final class VerdictFeed {
   }
 
   private ClusterClient.VerdictPage next(int waitMs) {
-    ClusterClient.VerdictPage page = client.verdicts(cursor, waitMs, rule);
+    ClusterClient.VerdictPage page = pages.at(cursor, waitMs);
     if (clusterId != null && !clusterId.equals(page.cluster())) {
       System.err.println(
           "slicewatch: another cluster now answers at this address. Reading it from its start.");
-      page = client.verdicts(0, 0, rule);
+      page = pages.at(0, 0);
     }
     clusterId = page.cluster();
     cursor = page.next();

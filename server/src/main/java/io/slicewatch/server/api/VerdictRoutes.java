@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 /** Reads stored verdicts a page at a time, and waits at the end for new ones. */
 final class VerdictRoutes {
   /** Each page is a round trip through several threads, so a storm needs large ones. */
-  private static final int PAGE_BYTES = 2 << 20;
+  private static final int PAGE_BYTES = 4 << 20;
 
   /** A storm's verdicts are eight times as large in JSON. */
   private static final int JSON_PAGE_BYTES = 600 << 10;
