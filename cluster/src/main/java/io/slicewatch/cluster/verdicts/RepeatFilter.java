@@ -28,7 +28,7 @@ final class RepeatFilter {
 
     Sieve(byte[] batch) {
       this.batch = batch;
-      this.span = Run.startingAt(0).plus(batch, 0);
+      this.span = Run.of(batch);
     }
 
     int sizeBytes() {

@@ -12,6 +12,11 @@ public record Run(long firstOffset, int verdicts, long minTimeNs, long maxTimeNs
     return new Run(offset, 0, Long.MAX_VALUE, Long.MIN_VALUE, 0);
   }
 
+  /** The number and the times of one batch's verdicts. */
+  static Run of(byte[] batch) {
+    return startingAt(0).plus(batch, 0);
+  }
+
   /** This run with a batch added. */
   Run plus(byte[] batch, long nowNs) {
     int count = verdicts;

@@ -27,11 +27,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VerdictRelay implements Actor {
   private static final long SERVICE_ID = 60;
-  private static final int WINDOW_BYTES = 2 << 20;
+  private static final int WINDOW_BYTES = 6 << 20;
+  private static final int WINDOW_VERDICTS = 1 << 16;
   private static final int WINDOW_BATCHES = 256;
   private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private record Errand(Address shard, Relay request) {}
+  /** The network may be only slow, so not all of a storm's window is sent again at once. */
+  private static final int RETRY_BYTES = 2 << 20;
+
+  private record Errand(Address shard, Relay request, int verdicts) {}
 
   private final Context context;
   private final LinkedHashMap<String, ArrayDeque<Errand>> queues = new LinkedHashMap<>();
@@ -39,6 +43,7 @@ public final class VerdictRelay implements Actor {
   private ClusterMap map;
   private long nextNumber;
   private long sentBytes;
+  private int sentVerdicts;
   private Context.@Nullable Timer retry;
 
   public VerdictRelay(Context context, ClusterMap map) {
@@ -61,7 +66,7 @@ public final class VerdictRelay implements Actor {
       case Relay request ->
           queues
               .computeIfAbsent(request.rule(), _ -> new ArrayDeque<>())
-              .add(new Errand(from, request));
+              .add(new Errand(from, request, Run.of(request.batch()).verdicts()));
       case Published published -> confirm(published.number());
       case MapUpdate update -> follow(update.map());
       default -> {}
@@ -72,6 +77,7 @@ public final class VerdictRelay implements Actor {
   private void confirm(long number) {
     Errand errand = sent.remove(number);
     if (errand != null) {
+      sentVerdicts -= errand.verdicts;
       sentBytes -= errand.request.batch().length;
       context.send(errand.shard, new Published(errand.request.number()));
     }
@@ -93,12 +99,16 @@ public final class VerdictRelay implements Actor {
   }
 
   private void fillWindow() {
-    while (!queues.isEmpty() && sentBytes < WINDOW_BYTES && sent.size() < WINDOW_BATCHES) {
+    while (!queues.isEmpty()
+        && sentBytes < WINDOW_BYTES
+        && sentVerdicts < WINDOW_VERDICTS
+        && sent.size() < WINDOW_BATCHES) {
       Map.Entry<String, ArrayDeque<Errand>> turn = queues.pollFirstEntry();
       Errand errand = turn.getValue().remove();
       if (!turn.getValue().isEmpty()) {
         queues.put(turn.getKey(), turn.getValue());
       }
+      sentVerdicts += errand.verdicts;
       sentBytes += errand.request.batch().length;
       sent.put(nextNumber, errand);
       send(nextNumber++, errand);
@@ -112,7 +122,14 @@ public final class VerdictRelay implements Actor {
   private void retryIfStuck(long oldest) {
     retry = null;
     if (sent.containsKey(oldest)) {
-      sent.forEach(this::send);
+      long bytes = 0;
+      for (Map.Entry<Long, Errand> each : sent.entrySet()) {
+        int length = each.getValue().request.batch().length;
+        if (bytes < RETRY_BYTES || length <= VerdictStore.SMALL_BATCH_BYTES) {
+          send(each.getKey(), each.getValue());
+          bytes += length;
+        }
+      }
     }
     fillWindow();
   }

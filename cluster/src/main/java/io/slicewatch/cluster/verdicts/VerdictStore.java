@@ -53,7 +53,7 @@ public final class VerdictStore implements LogOwner {
   private static final int MAX_REPLIES = 20_000;
 
   /** A batch this small is no part of a storm. It passes those that wait, and has room apart. */
-  private static final int SMALL_BATCH_BYTES = 4 << 10;
+  static final int SMALL_BATCH_BYTES = 4 << 10;
 
   /** The head of the verdict log. */
   public record State(int format, long end, List<Run> runs, Map<String, byte[]> values) {}
