@@ -1,8 +1,6 @@
 package io.slicewatch.faultcheck;
 
 import io.slicewatch.faultcheck.check.Checker;
-import io.slicewatch.faultcheck.check.Findings;
-import io.slicewatch.faultcheck.check.Timings;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
 import io.slicewatch.faultcheck.load.Api;
@@ -13,6 +11,7 @@ import io.slicewatch.faultcheck.local.LocalCluster;
 import io.slicewatch.faultcheck.local.Nemesis;
 import io.slicewatch.faultcheck.local.Soak;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,15 +61,16 @@ public final class Main {
         description = "The slicewatch command. 'record' can do without.")
     @Nullable Path command;
 
-    Workload workload(int round, Duration sourceWait, boolean shared) {
+    Workload workload(Duration sourceWait, boolean shared, InetSocketAddress webhook) {
       return new Workload(
-          seed + round,
+          seed,
           Duration.ofSeconds(seconds),
           rate,
           sources,
           sourceWait,
           Duration.ofSeconds(settleSeconds),
           shared,
+          webhook,
           command);
     }
   }
@@ -97,9 +97,18 @@ public final class Main {
               defaultValue = "30",
               description = "The cluster's setting.")
           int sourceWaitSeconds,
+      @Option(
+              names = "--host",
+              defaultValue = "127.0.0.1",
+              description = "The name or address at which the nodes reach this machine's webhook.")
+          String host,
+      @Option(names = "--webhook-port", defaultValue = "0", description = "0 is any that is free.")
+          int webhookPort,
       @Option(names = "--out", required = true, paramLabel = "FILE") Path out)
       throws IOException, InterruptedException {
-    Workload workload = load.workload(0, Duration.ofSeconds(sourceWaitSeconds), true);
+    Workload workload =
+        load.workload(
+            Duration.ofSeconds(sourceWaitSeconds), true, new InetSocketAddress(host, webhookPort));
     try (History history = new History(out)) {
       new Recorder(new Api(cluster, credentials), history, workload).record(() -> {});
       return report(history.entries());
@@ -170,50 +179,27 @@ public final class Main {
     }
     Path folder =
         data == null ? Files.createTempDirectory("faultcheck") : Files.createDirectory(data);
-    System.err.println("the nodes' folders, their logs and history.jsonl are in " + folder);
+    System.err.println("the nodes' folders, their logs and the history are in " + folder);
     try (LocalCluster cluster =
         new LocalCluster(command, folder.toAbsolutePath(), port, partitions)) {
       // A round ends with a list of all its verdicts, and those of earlier rounds may expire.
       cluster.found(nodes, Duration.ofSeconds(2L * load.seconds + 3L * load.settleSeconds));
+      InetSocketAddress webhook =
+          new InetSocketAddress(cluster.clientHost(), port + LocalCluster.MOST_NODES);
+      Workload workload = load.workload(LocalCluster.SOURCE_WAIT, false, webhook);
       Nemesis nemesis = new Nemesis(cluster, load.seed, rounds > 1);
-      Soak soak = new Soak(cluster);
-      int status = 0;
-      for (int round = 0; round < rounds; round++) {
-        Workload workload = load.workload(round, LocalCluster.SOURCE_WAIT, status != 0);
-        Path file = folder.resolve("history.jsonl");
-        int outcome;
-        try (History history = new History(file)) {
-          new Recorder(cluster.api(), history, workload)
-              .record(() -> {
-                Duration calm = rounds > 1 ? Soak.CALM : Duration.ZERO;
-                nemesis.run(harms, workload.length().minus(calm), history);
-                if (rounds > 1) {
-                  soak.calm();
-                }
-              });
-          outcome = report(history.entries());
-          soak.note(history.entries());
-        }
-        status = Math.max(status, outcome);
-        if (rounds > 1) {
-          System.out.print(soak);
-          if (outcome != 0) {
-            Files.move(file, folder.resolve("history-" + (round + 1) + ".jsonl"));
-          }
-        }
-      }
       if (rounds > 1) {
-        System.out.println(status == 0 ? "EVERY ROUND PASSED" : "A ROUND FAILED");
+        return new Soak(cluster, nemesis, harms).run(rounds, workload, folder) ? 0 : 1;
       }
-      return status;
+      try (History history = new History(folder.resolve("history.jsonl"))) {
+        new Recorder(cluster.api(), history, workload)
+            .record(() -> nemesis.run(harms, workload.length(), history));
+        return report(history.entries());
+      }
     }
   }
 
   private static int report(List<Entry> history) {
-    Findings findings = Checker.check(history);
-    System.out.println(Timings.report(history));
-    System.out.print(findings);
-    System.out.println(findings.broken().isEmpty() ? "PASSED" : "FAILED " + findings.broken());
-    return findings.broken().isEmpty() ? 0 : 1;
+    return Checker.report(history, System.out) ? 0 : 1;
   }
 }

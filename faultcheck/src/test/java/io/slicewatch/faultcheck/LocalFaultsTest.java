@@ -14,6 +14,7 @@ import io.slicewatch.faultcheck.local.Nemesis;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +43,7 @@ class LocalFaultsTest {
             LocalCluster.SOURCE_WAIT,
             Duration.ofMinutes(2),
             false,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             COMMAND);
     try (History history = new History(file);
         LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(), false)) {
@@ -67,6 +69,7 @@ class LocalFaultsTest {
             Promise.RULES_CHANGE_AT_ONE_TIME,
             Promise.THE_PAST_IS_A_GAP,
             Promise.GAPS_END_AS_TOLD,
+            Promise.WEBHOOKS_ARE_NOTIFIED,
             Promise.TWINS_AGREE,
             Promise.TWO_NODES_TO_ACCEPT);
   }

@@ -3,6 +3,7 @@ package io.slicewatch.faultcheck.check;
 import static io.slicewatch.faultcheck.history.History.only;
 
 import io.slicewatch.faultcheck.history.Entry;
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,10 +32,20 @@ public final class Checker {
     Checker checker = new Checker(history);
     checker.checkReaders();
     new VerdictCheck(history, checker.findings).check(checker.verdicts.values());
+    checker.checkWebhook();
     checker.checkEmitters();
     checker.checkPosts();
     checker.checkFaults();
     return checker.findings;
+  }
+
+  /** Checks a history, prints its timings and findings, and returns whether it passed. */
+  public static boolean report(List<Entry> history, PrintStream out) {
+    Findings findings = check(history);
+    out.println(Timings.report(history));
+    out.print(findings);
+    out.println(findings.broken().isEmpty() ? "PASSED" : "FAILED " + findings.broken());
+    return findings.broken().isEmpty();
   }
 
   private void checkReaders() {
@@ -90,6 +101,26 @@ public final class Checker {
           () -> "one ID for " + before.json() + " and " + verdict.json());
     }
     return verdict.id();
+  }
+
+  private void checkWebhook() {
+    Set<String> notified =
+        only(Entry.Notified.class, history).stream()
+            .flatMap(notification -> notification.ids().stream())
+            .collect(Collectors.toSet());
+    for (Verdict verdict : verdicts.values()) {
+      boolean wanted = verdict.violation() && verdict.rule().equals("counts_restarts");
+      if (wanted || notified.contains(verdict.id())) {
+        findings.require(
+            Promise.WEBHOOKS_ARE_NOTIFIED,
+            wanted && notified.contains(verdict.id()),
+            () -> (wanted ? "no notification of " : "an unwanted notification of ") + verdict);
+      }
+    }
+    for (String id : notified) {
+      findings.require(
+          Promise.NEVER_WITHDRAWN, verdicts.containsKey(id), () -> "only the webhook got " + id);
+    }
   }
 
   private void checkEmitters() {

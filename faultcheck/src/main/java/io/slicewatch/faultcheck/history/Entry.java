@@ -89,6 +89,9 @@ public sealed interface Entry {
    */
   record LogEnd(String node, long atMs, long read, long end) implements Entry {}
 
+  /** A webhook took a notification of these verdicts. */
+  record Notified(List<String> ids) implements Entry {}
+
   /** A whole list of the verdicts, read after everything else. */
   record Listed(String reader, List<Integer> lines) implements Entry {}
 

@@ -103,6 +103,14 @@ public final class Api {
     }
   }
 
+  /** Posts an operator's command, which must succeed. */
+  void command(String path, Map<String, Object> body) throws IOException, InterruptedException {
+    Answer answer = insist("POST", path, JsonMapper.shared().writeValueAsString(body));
+    if (answer.status() != 200) {
+      throw new IOException(path + " got " + answer.status() + " " + answer.body());
+    }
+  }
+
   Answer send(String node, String method, String path, String body) throws InterruptedException {
     String scheme = credentials == null ? "http://" : "https://";
     HttpRequest.Builder request =

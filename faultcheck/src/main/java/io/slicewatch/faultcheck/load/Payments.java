@@ -40,6 +40,7 @@ final class Payments {
   private final Run run;
   private final String name;
   private final double eventsPerSecond;
+  private final int largeStormHolds;
   private final SplittableRandom random;
   private final List<Source> sources = new ArrayList<>();
 
@@ -59,6 +60,8 @@ final class Payments {
     this.run = run;
     name = run.name("p" + index);
     eventsPerSecond = (double) run.workload.eventsPerSecond() / threads;
+    largeStormHolds =
+        index == 0 ? Math.min(run.workload.eventsPerSecond() / 2, MOST_STORM_HOLDS) : STORM_HOLDS;
     random = new SplittableRandom(run.workload.seed() * 1000 + index);
     for (int i = 0; i < Math.max(2, run.workload.sources() / threads); i++) {
       sources.add(
@@ -118,8 +121,7 @@ final class Payments {
     if (second % 13 == 3) {
       String account = name + "-storm" + second;
       // Every sixth storm is a large one, with two alerts for each hold.
-      double size =
-          second % 78 == 29 ? Math.min(eventsPerSecond / 2, MOST_STORM_HOLDS) : STORM_HOLDS;
+      int size = second % 78 == 29 ? largeStormHolds : STORM_HOLDS;
       for (int i = 0; i < size; i++) {
         run.history.add(hold(account, false));
       }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import tools.jackson.databind.JsonNode;
 
 /** Plays a workload to a cluster, and writes down what its clients send and get back. */
@@ -44,7 +45,7 @@ public final class Recorder {
     Readers readers = new Readers(run, clock.emitter::clusterTimeNs);
     Path command = run.workload.command();
     Process alerts = command == null ? null : readers.alerts(command, "--follow");
-    try {
+    try (Webhook webhook = new Webhook(run)) {
       if (alerts != null) {
         start("alerts --follow", () -> readers.follow(alerts));
       }
@@ -82,7 +83,11 @@ public final class Recorder {
           run.history.add(new Entry.Stuck(writer.getName() + " could not finish"));
         }
       }
-      settle(clock.emitter.clusterTimeNs() + LONGEST_DEADLINE_NS, limitNs, readers);
+      settle(
+          clock.emitter.clusterTimeNs() + LONGEST_DEADLINE_NS,
+          limitNs,
+          () -> readers.level() && webhook.level());
+      webhook.remove();
       readers.list();
       run.history.add(new Entry.Ended(System.currentTimeMillis()));
     } finally {
@@ -129,7 +134,7 @@ public final class Recorder {
   }
 
   /** Waits until status says that every rule has been judged past the end, and readers agree. */
-  private void settle(long endNs, long limitNs, Readers readers) throws InterruptedException {
+  private void settle(long endNs, long limitNs, BooleanSupplier level) throws InterruptedException {
     String last;
     int calm = 0;
     do {
@@ -137,7 +142,7 @@ public final class Recorder {
       Api.Answer status = run.api.get(run.api.anyNode(), "/v1/status");
       last = status.body();
       if (status.status() == 200) {
-        calm = judgedNs(status.json()) > endNs && readers.level() ? calm + 1 : 0;
+        calm = judgedNs(status.json()) > endNs && level.getAsBoolean() ? calm + 1 : 0;
       }
       if (calm == 4) {
         return;

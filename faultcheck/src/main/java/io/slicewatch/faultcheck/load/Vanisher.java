@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import tools.jackson.databind.JsonNode;
@@ -103,7 +104,7 @@ final class Vanisher {
       dismiss(gap);
     }
     do {
-      command("/v1/sources/retire", "{\"names\":[\"" + name + "\"]}");
+      run.api.command("/v1/sources/retire", Map.of("names", List.of(name)));
       Thread.sleep(200);
     } while (!listed(name).isMissingNode());
     if (dismissal == Dismissal.AFTER_RETIRING) {
@@ -112,14 +113,7 @@ final class Vanisher {
   }
 
   private void dismiss(String gap) throws IOException, InterruptedException {
-    command("/v1/gaps/dismiss", "{\"gap\":\"" + gap + "\"}");
-  }
-
-  private void command(String path, String body) throws IOException, InterruptedException {
-    Api.Answer answer = run.api.insist("POST", path, body);
-    if (answer.status() != 200) {
-      throw new IOException(path + " " + body + " got " + answer);
-    }
+    run.api.command("/v1/gaps/dismiss", Map.of("gap", gap));
   }
 
   private JsonNode listed(String name) throws InterruptedException {

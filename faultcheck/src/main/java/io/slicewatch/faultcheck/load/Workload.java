@@ -1,5 +1,6 @@
 package io.slicewatch.faultcheck.load;
 
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceWait the cluster's setting, which a straggler outlasts once in a long enough run
  * @param settle how long the cluster gets to catch up after the load
  * @param shared whether the cluster may have served runs that did not finish
+ * @param webhook where to listen for notifications, which the nodes must reach
  * @param command the {@code slicewatch} command, if its {@code alerts} is to be a reader too
  */
 public record Workload(
@@ -20,7 +22,14 @@ public record Workload(
     Duration sourceWait,
     Duration settle,
     boolean shared,
+    InetSocketAddress webhook,
     @Nullable Path command) {
+  /** The same again, with the next seed. */
+  public Workload next(boolean shared) {
+    return new Workload(
+        seed + 1, length, eventsPerSecond, sources, sourceWait, settle, shared, webhook, command);
+  }
+
   /** Whether this source is one that rules are made to wait for. */
   public static boolean isSlowOnPurpose(String source) {
     return source.endsWith("-straggler") || source.contains("-vanishing");

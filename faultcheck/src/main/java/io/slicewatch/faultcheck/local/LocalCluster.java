@@ -1,5 +1,7 @@
 package io.slicewatch.faultcheck.local;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.faultcheck.load.Api;
@@ -61,6 +63,11 @@ public final class LocalCluster implements AutoCloseable {
 
   public Api api() {
     return api;
+  }
+
+  /** The address at which nodes reach this process. */
+  public String clientHost() {
+    return network == null ? "127.0.0.1" : Network.host(Network.CLIENTS);
   }
 
   /** Founds the cluster, and waits until it is well. */
@@ -170,8 +177,11 @@ public final class LocalCluster implements AutoCloseable {
               && status.path("waits").valueStream().allMatch(LocalCluster::isForClients)
               && members.keySet().stream().allMatch(node -> isUp(status, node));
       calm = well ? calm + 1 : 0;
-      if (!well && System.nanoTime() - limitNs > 0) {
-        Files.writeString(folder.resolve("status.json"), status.toString());
+      boolean overdue = !well && System.nanoTime() - limitNs > 0;
+      if (calm == 3 || overdue) {
+        Files.writeString(folder.resolve("statuses.jsonl"), status + "\n", CREATE, APPEND);
+      }
+      if (overdue) {
         throw new IOException(
             "not well after " + RECOVERY + ", with waits " + status.path("waits"));
       }

@@ -1,7 +1,14 @@
 package io.slicewatch.faultcheck.local;
 
+import io.slicewatch.faultcheck.check.Checker;
 import io.slicewatch.faultcheck.check.Timings;
 import io.slicewatch.faultcheck.history.Entry;
+import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.load.Recorder;
+import io.slicewatch.faultcheck.load.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,9 +16,9 @@ import java.util.function.ToDoubleFunction;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Measures a cluster under load in the calm that ends each round of faults, and says whether the
- * figures stay flat. Memory is that of the first node, whose process lives through every round,
- * since a restart would hide a leak.
+ * Records and checks one round after another on the same cluster, so that no history outgrows
+ * memory. Each round ends with a calm under load, in which the cluster is measured. Memory is that
+ * of the first node, whose process lives through every round, since a restart would hide a leak.
  */
 public final class Soak {
   /** The first part of a calm, in which the last fault's moves and backlog are worked off. */
@@ -19,7 +26,6 @@ public final class Soak {
 
   private static final int SAMPLES = 30;
   private static final double FLAT = 1.25;
-  public static final Duration CALM = RECOVERY.plusSeconds(SAMPLES);
 
   private record Sample(double residentBytes, double heapBytes, double diskBytes) {}
 
@@ -32,18 +38,52 @@ public final class Soak {
       long p99Ms) {}
 
   private final LocalCluster cluster;
+  private final Nemesis nemesis;
+  private final List<Harm> harms;
   private final List<Round> rounds = new ArrayList<>();
   private final List<Sample> samples = new ArrayList<>();
   private double uptimeSeconds;
   private long fromMs;
   private long untilMs;
 
-  public Soak(LocalCluster cluster) {
+  public Soak(LocalCluster cluster, Nemesis nemesis, List<Harm> harms) {
     this.cluster = cluster;
+    this.nemesis = nemesis;
+    this.harms = harms;
   }
 
-  /** Leaves the cluster alone for {@link #CALM}, and samples its status. */
-  public void calm() throws InterruptedException {
+  /** Returns whether every round passed. Only the histories of those that failed are kept. */
+  public boolean run(int count, Workload first, Path folder)
+      throws IOException, InterruptedException {
+    List<Integer> failed = new ArrayList<>();
+    Workload workload = first;
+    for (int round = 1; round <= count; round++) {
+      Path file = folder.resolve("history-" + round + ".jsonl");
+      if (play(workload, file)) {
+        Files.delete(file);
+      } else {
+        failed.add(round);
+      }
+      System.out.print(this);
+      workload = workload.next(failed.contains(round));
+    }
+    System.out.println(failed.isEmpty() ? "PASSED every round" : "FAILED rounds " + failed);
+    return failed.isEmpty();
+  }
+
+  private boolean play(Workload workload, Path file) throws IOException, InterruptedException {
+    try (History history = new History(file)) {
+      new Recorder(cluster.api(), history, workload)
+          .record(() -> {
+            nemesis.run(harms, workload.length().minus(RECOVERY).minusSeconds(SAMPLES), history);
+            calm();
+          });
+      note(history.entries());
+      return Checker.report(history.entries(), System.out);
+    }
+  }
+
+  private void calm() throws InterruptedException {
     Thread.sleep(RECOVERY);
     samples.clear();
     fromMs = System.currentTimeMillis();
@@ -67,8 +107,8 @@ public final class Soak {
     untilMs = System.currentTimeMillis();
   }
 
-  /** Ends a round. The least heap is the nearest to what a collection leaves. */
-  public void note(List<Entry> history) {
+  /** The least heap is the nearest to what a collection leaves. */
+  private void note(List<Entry> history) {
     rounds.add(
         new Round(
             cluster.members().size(),

@@ -193,6 +193,14 @@ class CheckerTest {
             "a verdict listed twice",
             Promise.SAME_LOG_EVERYWHERE,
             s -> s.lister = lines -> lines.add(lines.getFirst())),
+        plant(
+            "a webhook that hears nothing",
+            Promise.WEBHOOKS_ARE_NOTIFIED,
+            s -> s.entries.removeIf(Entry.Notified.class::isInstance)),
+        added(
+            "another owner's alert",
+            Promise.WEBHOOKS_ARE_NOTIFIED,
+            new Entry.Notified(List.of("count"))),
         added("a list cut short", Promise.COMPLETE_LISTS, new Entry.LogEnd("a", 10, 5, 4)));
   }
 

@@ -55,6 +55,7 @@ final class Story {
     sent("enter", "", "r-new", 0, 3000);
     violation("old", "edited", "r-old", "edition 1", 3000);
     violation("new", "edited", "r-new", "edition 2", 3000);
+    entries.add(new Entry.Notified(List.of("audit")));
     tellOfGaps();
     entries.add(new Entry.Digests("a", 10, 0));
     entries.add(new Entry.Fault("pause", 7000, 9000, true));
