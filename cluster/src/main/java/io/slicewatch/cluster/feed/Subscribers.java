@@ -129,15 +129,16 @@ final class Subscribers {
     return subscriptions.stream().map(each -> requireNonNull(byCopy.get(each.copy()))).toList();
   }
 
-  /** Whether a subscriber at an offset is the furthest copy of its range. */
+  /** Whether alerts wait for a subscriber at an offset. */
   boolean leadsAt(long offset) {
-    return furthest().containsValue(offset);
+    return all().stream().anyMatch(each -> each.nextOffset == offset && leads(each));
   }
 
-  private Map<PositionRange, Long> furthest() {
-    Map<PositionRange, Long> furthest = new HashMap<>();
-    all().forEach(each -> furthest.merge(each.range, each.nextOffset, Math::max));
-    return furthest;
+  /** A new copy of part of a range does not lead while the copy that it replaces is ahead. */
+  private boolean leads(Subscriber one) {
+    return all().stream()
+        .noneMatch(
+            other -> other.unsentOffset() > one.nextOffset && other.range.contains(one.range));
   }
 
   /**
@@ -146,12 +147,9 @@ final class Subscribers {
    * there. Otherwise it is the lowest, which takes the other groups along as it passes.
    */
   long mostUrgent(NavigableMap<Long, List<Subscriber>> groups, long liveOffset) {
-    Map<PositionRange, Long> furthest = furthest();
     for (long fromOffset : new long[] {liveOffset - NEAR_ENTRIES, 0}) {
       for (Map.Entry<Long, List<Subscriber>> group : groups.entrySet()) {
-        if (group.getKey() >= fromOffset
-            && group.getValue().stream()
-                .anyMatch(each -> group.getKey().equals(furthest.get(each.range)))) {
+        if (group.getKey() >= fromOffset && group.getValue().stream().anyMatch(this::leads)) {
           return group.getKey();
         }
       }

@@ -76,6 +76,7 @@ public final class Balancer {
     if (balancer.scatterOverwhelmed()) {
       return;
     }
+    balancer.splitToFillNodes(true);
     if (plan.loads.behind()) {
       // Moves add work, and the loads of copies that lag mislead. Only a hot shard cannot wait.
       if (balancer.ranges.stream().allMatch(range -> range.leaving().isEmpty())) {
@@ -85,7 +86,7 @@ public final class Balancer {
     }
     balancer.splitHot();
     balancer.splitLarge();
-    balancer.splitToFillNodes();
+    balancer.splitToFillNodes(false);
     if (plan.loads.shifting()) {
       return;
     }
@@ -170,8 +171,13 @@ public final class Balancer {
     }
   }
 
-  /** A cluster that has grown needs more shards before its new nodes can have any. */
-  private void splitToFillNodes() {
+  /**
+   * A cluster that has grown needs more shards before its new nodes can have any.
+   *
+   * @param small whether to take the shards with next to no state. Those need wait for nothing, and
+   *     go straight to the width that they should have
+   */
+  private void splitToFillNodes(boolean small) {
     if (count >= leastRanges) {
       return;
     }
@@ -179,9 +185,12 @@ public final class Balancer {
         Comparator.comparing(
             r -> r.positions().last() - r.positions().first(), Long::compareUnsigned);
     List<Range> widest = ranges.stream().sorted(byWidth.reversed()).toList();
-    for (Range range : widest.subList(0, Math.min(count, leastRanges - count))) {
-      // A shard with next to no state goes straight to the width that it should have.
-      int most = load(range).bytes() < FEW_BYTES ? MOST_PIECES_FOR_NEW_NODES : 2;
+    for (Range range : widest.subList(0, Math.min(widest.size(), leastRanges - count))) {
+      boolean few = load(range).measuredSeconds() > 0 && load(range).bytes() < FEW_BYTES;
+      if (small != few || !plan.canSpare(range)) {
+        continue;
+      }
+      int most = small ? MOST_PIECES_FOR_NEW_NODES : 2;
       int wanted = Math.clamp(Math.round(range.share() * leastRanges), 2, most);
       int pieces = Math.min(wanted, leastRanges - count + 1);
       if (pieces > 2 && plan.isFree(range)) {
@@ -236,6 +245,7 @@ public final class Balancer {
   private boolean mayGrow(Range range) {
     return load(range).measuredSeconds() >= SECONDS_TO_JUDGE
         && !load(range).inDemand()
+        && plan.canSpare(range)
         && plan.isFree(range);
   }
 

@@ -93,7 +93,7 @@ final class Leveller {
       if (plan.loads.of(range.positions()).cores() > NO_ROOM_TO_CATCH_UP_CORES) {
         continue;
       }
-      if (plan.isFree(range)) {
+      if (plan.isFree(range) && plan.canSpare(range)) {
         takers.forEach(taker -> tryCopy(range, giver, taker));
       } else {
         blocked = true;

@@ -47,6 +47,7 @@ public final class Plan {
 
   private final LogPlacement pairing;
   private final Map<Integer, Double> loading = new HashMap<>();
+  private final Map<Integer, Double> givingBytes = new HashMap<>();
   private final Map<Integer, List<Integer>> twinsByNode = new HashMap<>();
   private final Set<PositionRange> touched = new HashSet<>();
   private final List<String> notes = new ArrayList<>();
@@ -63,8 +64,10 @@ public final class Plan {
         .forEach(copy ->
             loading.merge(
                 copy.node(), effort(Weight.of(loads.of(Range.positionsOf(copy)))), Double::sum));
-    Range.of(map)
-        .forEach(range -> pair(range.copies().get(0).node(), range.copies().get(1).node()));
+    for (Range range : Range.of(map)) {
+      pair(range.copies().get(0).node(), range.copies().get(1).node());
+      range.leaving().forEach(copy -> giving(copy, range.positions()));
+    }
   }
 
   public ClusterMap map() {
@@ -118,6 +121,19 @@ public final class Plan {
   boolean hasRoom(Member node) {
     return loading.getOrDefault(node.id(), 0.0) + LEAST_EFFORT
         <= Math.clamp(node.cores() / 2, 1, 4);
+  }
+
+  /**
+   * Whether a range's nodes can give its state away for a reason that can wait. Sending several
+   * large states at once starves a node's lanes, and so delays every alert.
+   */
+  boolean canSpare(Range range) {
+    return range.copies().stream()
+        .allMatch(copy -> givingBytes.getOrDefault(copy.node(), 0.0) < LARGE_SHARD_BYTES / 2);
+  }
+
+  private void giving(ShardCopy copy, PositionRange positions) {
+    givingBytes.merge(copy.node(), (double) loads.of(positions).bytes(), Double::sum);
   }
 
   /** The work of loading a copy and catching up, where 1 is that for a large or a busy shard. */
@@ -183,6 +199,7 @@ public final class Plan {
     PositionRange positions = Range.positionsOf(copy);
     map = copy.live() ? map.with(copy.withState(true, true)) : map.withoutShard(copy.id());
     pressure.add(copy.node(), Weight.of(loads.of(positions)).times(-1));
+    giving(copy, positions);
     touched.add(positions);
   }
 
