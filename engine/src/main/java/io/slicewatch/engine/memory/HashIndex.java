@@ -54,6 +54,10 @@ public final class HashIndex {
     this.slabs = slabs;
   }
 
+  public int size() {
+    return size;
+  }
+
   /** Returns a home bucket that has no candidates. */
   public static long emptyHome(int hash) {
     return Buckets.home(EMPTY_BLOCK, hash);

@@ -22,9 +22,6 @@ final class DecodedEvents {
   private static final int ORIGIN = 1;
   private static final int PLACE = 2;
 
-  /** A block of large events is taken in parts of about this size. */
-  private static final int FULL_BYTES = 4 << 20;
-
   long[] cells = {};
   byte[] bytes = {};
 
@@ -132,8 +129,9 @@ final class DecodedEvents {
     return cells[record + cell + BoundKeys.HASH];
   }
 
-  boolean isFull() {
-    return byteCount + (long) cellCount * Long.BYTES >= FULL_BYTES;
+  /** Returns the size of the records and their bytes. */
+  long sizeBytes() {
+    return byteCount + (long) cellCount * Long.BYTES;
   }
 
   void clear() {

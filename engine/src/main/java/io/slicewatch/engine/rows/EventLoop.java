@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Interest;
 import java.util.BitSet;
 
 /**
@@ -58,6 +59,9 @@ final class EventLoop {
 
   private int fetch(int from) {
     int steps = Math.min(matched.size - from, Prefetch.STEPS);
+    if (matched.isScattered()) {
+      prefetch.touched += matched.touch(from, from + steps);
+    }
     prefetch.fetchSteps(matched, from, steps);
     return steps;
   }
@@ -78,23 +82,25 @@ final class EventLoop {
     int end = Math.min(steps, matched.matches.endOf(run.index) - from);
     run.matches += end - first;
     fireBefore(run, firstNs);
-    boolean idle = watchers.interest(run.index).isIdle();
-    for (int step = first; step < end; step++) {
-      if (idle && (step = plain.take(from, step, end)) == end) {
-        break;
+    for (int step = first; ; step++) {
+      Interest interest = watchers.interest(run.index);
+      step = plain.take(from, step, end, interest);
+      if (step == end) {
+        return end;
       }
       long match = matches[from + step];
       Plan plan = plans[Matches.plan(match)];
       int record = Matches.record(match);
-      if (!idle || events.isFlagged(record)) {
+      if (!interest.isIdle() && run.timers.firstDueNs() < events.timeNs(record)) {
+        fireBefore(run, events.timeNs(record));
+        step--;
+      } else if (!interest.isIdle() || events.isFlagged(record)) {
         applyWatched(block, plan, match);
-        idle = watchers.interest(run.index).isIdle();
       } else if (!plan.touchesOneRow || !stepper.applyEvent(plan, events, match)) {
         fireBefore(run, events.timeNs(record));
         stepper.applyEvent(plan, events, match);
       }
     }
-    return end;
   }
 
   private void fireBefore(RuleRun run, long timeNs) {

@@ -11,6 +11,8 @@ import io.slicewatch.rules.program.Line;
 final class Expiry {
   private static final int MAX_ROWS = Slabs.BLOCK_BYTES / RowLayout.MIN_BYTES;
 
+  private static final int FEW = 32;
+
   private final RowStore store;
   private final Row row = new Row();
   private final int[] offsets = new int[MAX_ROWS];
@@ -30,9 +32,12 @@ final class Expiry {
     Table table = page.table;
     RowLayout layout = table.layout;
     long base = store.pages.address(page.id);
-    if (!page.fetched) {
-      page.fetched = true;
+    if (page.lastDeadlineNs <= untilNs) {
       store.prefetch.fetchBlock(base);
+    } else if (!page.warmed && untilNs - page.dueNs < (page.lastDeadlineNs - page.dueNs) / FEW) {
+      // The rows will go a few at a time, too few to overlap their misses.
+      page.warmed = true;
+      store.prefetch.fetchPage(page, base);
     }
     int count = 0;
     int silentState = Line.DONE;

@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  * several times as much.
  */
 final class MatchedBlock {
+  private static final int CACHED_PLANS = 256;
+  private static final int PART_BYTES_A_PLAN = 4 << 10;
+  private static final int MIN_PART_BYTES = 64 << 10;
+
+  /** A match has room for the numbers of twice this many cells. */
+  private static final int MAX_PART_BYTES = 4 << 20;
+
   final DecodedEvents events = new DecodedEvents();
   final Matches matches = new Matches();
 
@@ -57,12 +64,49 @@ final class MatchedBlock {
     matches.clear(program.rules().size());
     events.clear();
     int event = from;
-    for (; event < block.size() && !events.isFull(); event++) {
+    for (; event < block.size() && events.sizeBytes() < partBytes(); event++) {
       TypePlan type = typePlan(block.type(event));
       match(type, events.add(block, event, type, program), block, rules);
     }
     size = matches.sort(rules);
     return event;
+  }
+
+  /** A few rules take a block in parts that stay in the cache. Many need long runs each. */
+  private int partBytes() {
+    return Math.clamp((long) planCount * PART_BYTES_A_PLAN, MIN_PART_BYTES, MAX_PART_BYTES);
+  }
+
+  /**
+   * Tells whether there are too many plans for them and the block's events to stay in the cache.
+   */
+  boolean isScattered() {
+    return planCount > CACHED_PLANS;
+  }
+
+  /**
+   * Reads what some matches will need of their events and rules, one link of each chain at a time.
+   */
+  long touch(int from, int to) {
+    long[] all = matches.byRule;
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += events.timeNs(Matches.record(all[i])) + events.length(Matches.cell(all[i]));
+      sum += plans[Matches.plan(all[i])].mask;
+    }
+    for (int i = from; i < to; i++) {
+      int offset = events.offset(Matches.record(all[i]), Matches.cell(all[i]));
+      sum += events.bytes[offset] + events.bytes[offset + events.length(Matches.cell(all[i]))];
+      Plan plan = plans[Matches.plan(all[i])];
+      sum += plan.run.index + plan.firstLines.length + (plan.table == null ? 0 : plan.table.level);
+    }
+    for (int i = from; i < to; i++) {
+      Table table = plans[Matches.plan(all[i])].table;
+      if (table != null) {
+        sum += table.run.timers.firstDueNs() + table.layout.shape + table.index.size();
+      }
+    }
+    return sum;
   }
 
   private void match(TypePlan type, int record, EventBlock block, BitSet rules) {

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
+import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
@@ -30,12 +31,12 @@ final class PlainSteps {
   }
 
   /**
-   * Takes some of the fetched steps of a rule that the gap hooks have no interest in, and returns
-   * the first that it does not.
+   * Takes some of one rule's fetched steps, and returns the first that it does not.
    *
    * @param from the match that step 0 is
    */
-  int take(int from, int first, int end) {
+  int take(int from, int first, int end, Interest interest) {
+    boolean idle = interest.isIdle();
     long[] matches = matched.matches.byRule;
     Plan[] plans = matched.plans;
     for (int step = first; step < end; step++) {
@@ -44,6 +45,7 @@ final class PlainSteps {
       Table table = plan.plainTable;
       if (table == null
           || events.isFlagged(Matches.record(match))
+          || !(idle || isUnseen(plan, interest, match))
           || !(hints.ref(step) == NONE
               ? stepFresh(plan, table, match, hints.hash(step))
               : stepStored(plan, table, match, step))) {
@@ -51,6 +53,12 @@ final class PlainSteps {
       }
     }
     return end;
+  }
+
+  /** Tells whether the gap hooks can do without an event, and have had the timers before it. */
+  private boolean isUnseen(Plan plan, Interest interest, long match) {
+    return !plan.isOfInterest(interest)
+        && plan.run.timers.firstDueNs() >= events.timeNs(Matches.record(match));
   }
 
   private boolean stepFresh(Plan plan, Table table, long match, int hash) {

@@ -159,6 +159,15 @@ final class Prefetch {
     return from + count;
   }
 
+  /** Fetches the places that some refs name, for rows of this size. */
+  void fetchPlaces(int[] refs, int from, int to, int rowBytes) {
+    for (int i = from; i < to; i++) {
+      rows[2 * (i - from)] = refs[i];
+      rows[2 * (i - from) + 1] = shape(rowBytes, 0, 0);
+    }
+    fetchRows(2 * (to - from), false);
+  }
+
   /** Fetches a page, and what it takes to change its rows. */
   void fetchPage(RowPage page, long base) {
     fetchBlock(base);
@@ -200,6 +209,11 @@ final class Prefetch {
    */
   private int fetchRows(int end, boolean areHints) {
     long[] all = rows;
+    long sum = 0;
+    for (int i = 0; i < end; i += 2) {
+      sum += pages.addressIfNear(RowStore.pageOf((int) all[i]));
+    }
+    touched += sum;
     int near = 0;
     for (int i = 0; i < end; i += 2) {
       int ref = (int) all[i];

@@ -74,6 +74,7 @@ public final class RowEngine implements Engine {
   public void apply(EventBlock block, BitSet rules) {
     requireOpen();
     try {
+      store.blocks++;
       loop.apply(block, rules);
     } finally {
       Reference.reachabilityFence(this);

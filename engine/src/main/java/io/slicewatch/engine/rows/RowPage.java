@@ -38,9 +38,6 @@ final class RowPage extends Due {
   /** Whether the index slots of its rows were fetched, in time for their timers. */
   boolean warmed;
 
-  /** Whether the page itself was. */
-  boolean fetched;
-
   /** For a page that is not sorted, and once it is due: its rows' offsets by deadline. */
   short @Nullable [] order;
 
@@ -80,7 +77,6 @@ final class RowPage extends Due {
     lastDeadlineNs = Long.MIN_VALUE;
     sorted = true;
     warmed = false;
-    fetched = false;
     order = null;
     cursor = 0;
   }

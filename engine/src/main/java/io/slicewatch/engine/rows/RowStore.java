@@ -40,6 +40,9 @@ final class RowStore implements AutoCloseable {
 
   long holes;
 
+  /** How many blocks of events there have been. Little stays in the cache from one to the next. */
+  int blocks;
+
   /** What families and groups take on the heap. */
   long kinBytes;
 

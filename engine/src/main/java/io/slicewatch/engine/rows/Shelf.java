@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shelf {
   private static final int MAX_HOLES = 2048;
+  private static final int FETCHED_HOLES = 32;
   private static final int MAX_CREDIT = 1024;
 
   /** A timer, or a change of size, cancels the credit of this many ended rows. */
@@ -27,14 +28,32 @@ final class Shelf {
   private int rowBytes;
   private int credit;
 
+  /** The holes from this one on were made or fetched during that block of events. */
+  private int firstWarm;
+
+  private int warmBlock;
+
   /** Returns the ref of a hole for a new row, or NONE. */
-  int takeHole(int size) {
+  int takeHole(int size, RowStore store) {
     if (size != rowBytes) {
       rowBytes = size;
       holeCount = 0;
       penalize();
     }
-    return holeCount == 0 ? RowStore.NONE : holes[--holeCount];
+    if (holeCount == 0) {
+      return RowStore.NONE;
+    }
+    if (holeCount <= firstWarm || warmBlock != store.blocks) {
+      fetchHoles(store);
+    }
+    return holes[--holeCount];
+  }
+
+  /** Traffic comes in bursts, so many holes are filled long after they were made. */
+  private void fetchHoles(RowStore store) {
+    warmBlock = store.blocks;
+    firstWarm = Math.max(0, holeCount - FETCHED_HOLES);
+    store.prefetch.fetchPlaces(holes, firstWarm, holeCount, rowBytes);
   }
 
   /** Notes that a row has ended, and tells whether to {@link #offerHole} its place. */

@@ -39,7 +39,7 @@ final class Shelves {
   int place(int size, int state, long deadlineNs) {
     int number = shelfFor(state, deadlineNs);
     Shelf shelf = shelf(number);
-    int hole = number == IRREGULAR ? RowStore.NONE : shelf.takeHole(size);
+    int hole = number == IRREGULAR ? RowStore.NONE : shelf.takeHole(size, store);
     if (hole == RowStore.NONE || pages.isCold(RowStore.pageOf(hole))) {
       return append(number, size, deadlineNs);
     }
