@@ -22,7 +22,13 @@ public final class EventBlock {
   private static final byte[] NOTHING = {};
   private static final int NO_TRACE = -1;
 
-  private final byte[][] bytes;
+  /**
+   * Storing a reference in an array that has grown old costs the collector's barrier a fence, so a
+   * block that was at least this part full takes a new array.
+   */
+  private static final int RENEWAL_SHARE = 32;
+
+  private byte[][] bytes;
   private final int[] offsets;
   private final int[] types;
   private final long[] timesNs;
@@ -85,7 +91,11 @@ public final class EventBlock {
 
   /** Empties the block and lets go of the arrays. */
   public void clear() {
-    Arrays.fill(bytes, 0, size, NOTHING);
+    if (size * RENEWAL_SHARE >= bytes.length) {
+      bytes = new byte[bytes.length][];
+    } else {
+      Arrays.fill(bytes, 0, size, NOTHING);
+    }
     size = 0;
   }
 
