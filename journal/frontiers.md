@@ -11,6 +11,8 @@ and refuse work under overload without refusing the very events that would end t
 **Promises are not logged.** 40,000 sources promise 160,000 times a second, and most frames hold little else. A new
 primary needs only a lower bound on each promise, and the logged frontier of the source's types is one. So an idle
 source costs no log bytes. The price: after a failover a silent source's gap may start up to 300 ms earlier than it had to.
+I had taken that for the worst case. The fault check found 5 s, since the frontier stands still after an outage, and it
+was for a promise that HTTP had answered with 200. Posted promises are now logged; those in frames still are not.
 
 **One common frontier, with exceptions.** The true frontier differs for every type, since each has its own slowest
 source. Shards would then make a pass for each distinct value. Sources within 550 ms of the clock share one value, and only

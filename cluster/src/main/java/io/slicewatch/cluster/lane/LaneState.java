@@ -55,6 +55,7 @@ final class LaneState implements RecordSink {
       long next,
       long refused,
       long lastNs,
+      long postedPromiseNs,
       Note.Phase phase,
       long gap,
       long sinceNs,
@@ -253,6 +254,7 @@ final class LaneState implements RecordSink {
               offset);
       case Note.Posted posted -> postedNs.put(posted.type(), posted.atNs());
       case Note.Delayed delayed -> delayedUntilNs = delayed.untilNs();
+      case Note.Promised promised -> source(promised.ref()).postedPromiseNs = promised.promiseNs();
       case Note.Lost lost -> accepted -= lost.records();
       case Note.TypeUsed used -> firstUseNs.merge(used.type(), used.firstNs(), Math::min);
     }
@@ -302,6 +304,7 @@ final class LaneState implements RecordSink {
               s.nextSequence,
               s.refused,
               s.lastNs,
+              s.postedPromiseNs,
               s.phase,
               s.gapId,
               s.sinceNs,
@@ -339,6 +342,7 @@ final class LaneState implements RecordSink {
       source.nextSequence = s.next();
       source.refused = s.refused();
       source.lastNs = s.lastNs();
+      source.postedPromiseNs = s.postedPromiseNs();
       state.stand(source, s.phase(), s.gap(), s.sinceNs(), s.phaseOffset());
     }
     return state;

@@ -14,7 +14,8 @@ sealed interface Note {
           TypeUsed.class,
           Lost.class,
           Posted.class,
-          Delayed.class);
+          Delayed.class,
+          Promised.class);
 
   /**
    * A source's first contact.
@@ -46,6 +47,9 @@ sealed interface Note {
 
   /** Posts that arrive until this time may have been delayed by the cluster. */
   record Delayed(long untilNs) implements Note {}
+
+  /** A promise that came in a post, whose answer says that all of it is on disk. */
+  record Promised(int ref, long promiseNs) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -189,6 +189,9 @@ final class Posts {
   private void finish(Post.Part part, Source source, long nowNs) {
     if (part.ownTimes() && !part.closes()) {
       watch.promised(source, part.promiseNs(), nowNs);
+      if (source.promiseNs > source.postedPromiseNs) {
+        draft.note(new Note.Promised(source.ref(), source.promiseNs));
+      }
     } else {
       registry.close(source, Request.Ending.CLEAN);
       draft.note(new Note.Standing(source.ref(), Note.Phase.RETIRED, 0, nowNs));

@@ -15,12 +15,14 @@ final class Source {
   long nextSequence;
   long refused;
   long lastNs;
+  long postedPromiseNs;
   Note.Phase phase = Note.Phase.WATCHED;
   long gapId;
   long sinceNs;
   long phaseOffset;
 
-  // Known only to the primary, in its term. Promises are not logged: frontiers stand for them.
+  // Known only to the primary, in its term. Frames' promises are not logged: frontiers stand for
+  // them.
   long promiseNs;
   long heardAtNs;
   long heldBackUntilNs;

@@ -59,7 +59,8 @@ final class Watch {
           source.holdsFrontier
               ? state.frontier().ofAny(source.declarations.names)
               : source.sinceNs - 1;
-      source.promiseNs = Math.max(source.promiseNs, source.lastNs - 1);
+      source.promiseNs =
+          Math.max(source.promiseNs, Math.max(source.lastNs - 1, source.postedPromiseNs));
     }
   }
 

@@ -128,6 +128,11 @@ final class Waits {
     if (!reason.isEmpty()) {
       waits.add(Wait.onNodes("lane " + chain.id() + " " + reason, chain.open().holders(), ""));
     }
+    if (lane != null && lane.waitsForNewcomers()) {
+      String newcomers =
+          "lane " + chain.id() + " waits up to 3 s for sources that started during an outage";
+      waits.add(Wait.onNodes(newcomers, List.of(), ""));
+    }
     if (lane != null && !lane.awaitedPosts().isEmpty()) {
       String retries =
           "lane %d waits for HTTP clients that a fault may have kept from posting %s"

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.Command;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import java.util.ArrayList;
@@ -157,6 +158,29 @@ class LaneTest {
     payments.send(0, "held", atNs);
     rig.run(200);
     assertThat(rig.transcript).containsExactly("held");
+  }
+
+  @Test
+  void aPostedPromiseOutlivesAFailover() {
+    payments.close(0, Request.Ending.CLEAN);
+    rig.run(200);
+    long promiseNs = rig.nowNs() + 900 * MS;
+    Post.Part part = new Post.Part("bridge", 1, 0, true, true, rig.nowNs(), false, List.of());
+    List<EventSchema> types = List.of(EventSchema.of("hold"));
+    rig.tell(new Post(types, List.of(part), new byte[0], false));
+    part = new Post.Part("bridge", 1, 0, true, true, promiseNs, false, List.of());
+    rig.tell(new Post(types, List.of(part), new byte[0], false));
+    rig.run(20);
+    assertThat(rig.toAgent).filteredOn(Post.Taken.class::isInstance).hasSize(2);
+
+    rig.failOver(100);
+    rig.run(35_000);
+
+    assertThat(rig.notices)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            GapNotice.Opened.class,
+            opened -> assertThat(opened.gap().fromNs()).isEqualTo(promiseNs + 1));
   }
 
   @Test
