@@ -48,6 +48,10 @@ each other.
 **Each record says how far the log was committed.** Without that, a flipped bit in the middle of a
 file looks like a torn end, and the copy would report itself short.
 
+**Calm copies speak every other tick.** An idle node's cost is its wake-ups, so heartbeats go every 200 ms, at the same
+moment for all logs of a machine. Suspicion still comes 0.8 s after the last word, so an idle log tolerates 100 ms less of a
+stall than it did. A busy one speaks with every entry.
+
 ## What was wrong at first
 
 | Guess | What showed it wrong | Now |

@@ -43,9 +43,9 @@ the lanes' and feeds' own work.
 | Straight from epoll | Every 3 ms | 0.59 |
 | Straight from epoll | Every 10 ms | 0.54 |
 
-Both ideas stayed. A loop that gets over 1,000 frames a second visits its sockets every 5 ms. A longer pause gains
+Both ideas stayed. A loop that gets over 1,000 frames a second visits its sockets every 10 ms. A longer pause gains
 little, and it widens the round trips by which emitters set their clocks. Alert p99 was 510 to 550 ms in every row.
-The pipeline is still in the product, as `PipelineEmitter`, because TLS needs it.
+The pipeline is still in the product, as `PipelineEmitter`, for systems without epoll or BoringSSL.
 
 **My wrong guess** was that the system calls were the whole cost. In the profile, Netty's own code between epoll and
 the lane took more than `recv` did. It does little, but it touches over a dozen objects for each connection, and
@@ -56,6 +56,47 @@ epoll transport wraps the allocator and never called that method. It had saved n
 
 What is left is mostly the kernel: `recv`, epoll, and sending one acknowledgement a second to each source. Only
 fewer frames would cut that. I did not try io_uring.
+
+## The budget
+
+`bench --rate 400000 --sources 8000`, which is 50 events a second for each source, on 8 reserved cores shared with the
+load. Nanoseconds for an event in all three nodes, from 20 s of a CPU profile. One run each; the shards' time, which these
+changes do not touch, moved by 5% between runs. The floors are estimates, from the system calls that cannot be avoided.
+
+| Stage | Before | After | With TLS | Floor | The floor is |
+|---|---|---|---|---|---|
+| Finding and reading frames | 313 | 185 | 308 | 90 | Two reads a second for each source, at 2 µs |
+| Acknowledging | 190 | 189 | 218 | 180 | One send a second for each source. On loopback that includes waking the emitter |
+| Checking events, and writing entries | 127 | 96 | 109 | 40 | One pass over 50 bytes |
+| The log's messages and checksums | 70 | 46 | 55 | 15 | |
+| Disk threads, with checkpoints | 246 | 168 | 181 | 100 | Writing and syncing 100 bytes |
+| Links between nodes, with the feeds' batches | 266 | 221 | 315 | 80 | The kernel's two copies of 250 bytes |
+| All of these | 1,212 | 905 | 1,186 | 505 | |
+| Routing, for comparison | 245 | 207 | 210 | | |
+| Alert p50 and p99, ms | 457, 520 | 661, 765 | 663, 745 | | |
+
+The TLS disk figure is from the run before, since a checkpoint fell into this one's window. The load's own CPU fell from
+2.6 to 2.1 s per million events. What did it:
+
+- **A lane of 200 sources asks for a frame every 500 ms.** That is all of the added latency.
+- **A lane writes an entry every 100 ms, 40 ms before its feed's tick.** It wrote every 50 ms, and half of those entries
+  only waited for the feed.
+- **Routine acknowledgements wait for the tick.** A lane with under 480 sources counted as quiet, and gave each of them an
+  entry, with two syncs, of its own. A frame now says whether anything waits for its answer.
+- **A busy loop visits its sockets every 10 ms,** and TLS connections left the pipeline too (see [TLS](#tls)).
+
+| Not kept | Why |
+|---|---|
+| Frames aligned in cluster time, read in one sweep | On paper. It improves the median and not the p99: the oldest event of a sweep is still a whole period old, and then waits for half a second of work to be done at once. Spread frames give the same p99 without the bursts |
+| A frame every 750 ms or 1 s | On paper. p99 would pass 1 s, for about 1% of the server's CPU |
+| An acknowledgement every 2 s | On paper. It would save 90 ns, the largest piece left, but it is how a source notices a paused node, and failover would take 2.5 s |
+| A standby connection to the backup, which could push the news | On paper. It doubles the open files, of which a process has 20,000 |
+| [Edge-triggered epoll](transport/edge-triggered.patch) | Built. At 25 events a second for each source, epoll fell from 134 and 130 ns to 86 and 105, and nothing showed in the whole. It still lacks handling for an end of input that shares an edge with data, and for the limit on reads |
+| Hand-written codecs for the log's messages | CBOR was 8% of a node at 100,000 events a second, but a quarter of that was first touches of the heap, and the rest is spread over many messages |
+
+**My wrong guess** was that halving the frames would halve the reading. The first try saved a sixth, because a timer that
+watches for overdue answers also sent whatever was waiting, which made three frames a second. I had also expected frames to
+be the largest cost. An acknowledgement costs 9 µs here, and reading a frame under 4.
 
 ## TLS
 
@@ -71,7 +112,8 @@ a fresh node, without resumption. The figure is the node's whole CPU for each, w
 Nodes use BoringSSL, and derive the keys of session tickets from the cluster's key, so a ticket from one node works
 on any other. Records matter less than handshakes: even with the JDK's TLS, 300,000 events a second from 10,000
 sources took 3.6 cores against 3.1 in plain text. With BoringSSL the workload of the first table takes 0.74 cores
-in the log loops, so I did not also take TLS connections out of the pipeline.
+in the log loops. Taking TLS connections out of the pipeline too, after their handshake, cut their reading and
+acknowledging from 410 ns an event to 338, outside the kernel's `recv` and epoll. What is left is BoringSSL's own cold state.
 
 **A failure:** I had kept handshakes off the lanes' threads, and thought that enough. On four-core machines with
 40,000 sources they still took the cores at equal priority. Logs looked dead, lanes failed over, and each failover
