@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * node. It has its own thread, because a shard in a storm reads no reply until its turn ends.
  *
  * <p>Each rule has its own queue, and the queues take turns at a small window. So a storm of one
- * rule's verdicts puts at most one window in front of another rule's. The queues hold only what the
- * node's {@link VerdictPublisher}s do, and share their bounds.
+ * rule's verdicts puts at most one window in front of another rule's. A small batch does not wait
+ * for room in it. The queues hold only what the node's {@link VerdictPublisher}s do, and share
+ * their bounds.
  */
 public final class VerdictRelay implements Actor {
   private static final long SERVICE_ID = 60;
@@ -35,7 +36,11 @@ public final class VerdictRelay implements Actor {
   /** The network may be only slow, so not all of a storm's window is sent again at once. */
   private static final int RETRY_BYTES = 2 << 20;
 
-  private record Errand(Address shard, Relay request, int verdicts) {}
+  private record Errand(Address shard, Relay request, int verdicts) {
+    boolean isSmall() {
+      return request.batch().length <= VerdictStore.SMALL_BATCH_BYTES;
+    }
+  }
 
   private final Context context;
   private final LinkedHashMap<String, ArrayDeque<Errand>> queues = new LinkedHashMap<>();
@@ -63,15 +68,20 @@ public final class VerdictRelay implements Actor {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Relay request ->
-          queues
-              .computeIfAbsent(request.rule(), _ -> new ArrayDeque<>())
-              .add(new Errand(from, request, Run.of(request.batch()).verdicts()));
+      case Relay request -> queue(new Errand(from, request, Run.of(request.batch()).verdicts()));
       case Published published -> confirm(published.number());
       case MapUpdate update -> follow(update.map());
       default -> {}
     }
     fillWindow();
+  }
+
+  private void queue(Errand errand) {
+    if (errand.isSmall() && sent.size() < WINDOW_BATCHES) {
+      addToWindow(errand);
+    } else {
+      queues.computeIfAbsent(errand.request.rule(), _ -> new ArrayDeque<>()).add(errand);
+    }
   }
 
   private void confirm(long number) {
@@ -108,10 +118,7 @@ public final class VerdictRelay implements Actor {
       if (!turn.getValue().isEmpty()) {
         queues.put(turn.getKey(), turn.getValue());
       }
-      sentVerdicts += errand.verdicts;
-      sentBytes += errand.request.batch().length;
-      sent.put(nextNumber, errand);
-      send(nextNumber++, errand);
+      addToWindow(errand);
     }
     if (retry == null && !sent.isEmpty()) {
       long oldest = sent.firstKey();
@@ -119,15 +126,21 @@ public final class VerdictRelay implements Actor {
     }
   }
 
+  private void addToWindow(Errand errand) {
+    sentVerdicts += errand.verdicts;
+    sentBytes += errand.request.batch().length;
+    sent.put(nextNumber, errand);
+    send(nextNumber++, errand);
+  }
+
   private void retryIfStuck(long oldest) {
     retry = null;
     if (sent.containsKey(oldest)) {
       long bytes = 0;
       for (Map.Entry<Long, Errand> each : sent.entrySet()) {
-        int length = each.getValue().request.batch().length;
-        if (bytes < RETRY_BYTES || length <= VerdictStore.SMALL_BATCH_BYTES) {
+        if (bytes < RETRY_BYTES || each.getValue().isSmall()) {
           send(each.getKey(), each.getValue());
-          bytes += length;
+          bytes += each.getValue().request.batch().length;
         }
       }
     }
