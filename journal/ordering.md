@@ -85,3 +85,64 @@ instances. The nodes' own counters gave 10.5 and 5.8 CPU-s a million, so about a
 | Disk and checkpoints | 560 | 370 | Cheaper snapshots |
 | Lanes and logs | 110 | 160 | |
 | The compiler, still warming up | 310 | 170 | |
+
+## The budget, and what was left to take
+
+Three local nodes at 800,000 events/s from a cold start, 60M events, on the shared VM while it was busy: 5.0 µs an event
+in all. One run. An event reaches about two ranges, and both twins of each. [`ordering/Stages.java`](ordering/Stages.java)
+times the first three stages alone, at 1M events/s, in two alternating runs each. The floors are estimates: 5 ns to hash
+a key, 2 ns for a pass of a radix sort, 5 ns to copy a row, and 10 ns for a cache miss that overlaps with others.
+
+| Stage, ns an event | On the nodes, before | Alone, before | Alone, after | Floor |
+|---|---|---|---|---|
+| Route: hash, find the ranges, copy the row | 110 | 65 | 44 | 25 |
+| Build batches: sort, pack, copy | 70 | 46 | 45 | 30 |
+| Order, four times: unpack, sort, fill a block | 193 | 175 | 129, and a further 28% less with a young block | 70 |
+| Read the log's entries | 65 | | | |
+| Checkpoints: write rows | 140 | | | 60 at full state |
+| Checkpoints: copy pages that change meanwhile | 150 | | | 20 |
+| Splits: give and take state | 430 | | | 0 at full state |
+
+- **Routing.** Each of an event's three or four routes had its position worked out and searched for. Nearly always all the
+  positions of a leading key lie in one range, so one table look-up for each leading key now answers for all its routes.
+- **Ordering.** The inbox picked five numbers from five bit columns for each event, in the trace's order. It now unpacks a
+  column at a time into plain arrays and sorts one word an event.
+- **The collector's barrier.** A profile of real nodes still showed 18 ns for adding an event to a block. The block's array
+  of references had grown old, so each store ran G1's fence. A fresh array for each block took ordering from 118 ns to 85.
+  The harness showed this only once its young generation was made small.
+- **Bytes.** Lengths in place of offsets, and flags in a column of their own that is nearly always empty, took an event from
+  45.5 bytes to 43.5. No hash crosses the network, and keys are 31 of the rest. Sending a hot key once a batch would save
+  about 13%, by arithmetic, but the engine could no longer read rows where they arrive. It was not built.
+- **Checkpoints.** While the state is small they wrote as much as the log; now half. At full state the two minutes decide,
+  and a longer period would not fit the disks. Skipping unchanged rows was not built: a settled hold lives for 3 minutes and
+  so is written one and a half times, which caps the saving at about a third of 0.2 µs. Nearly all the cost of copying
+  pages was the VM's page faults, at about 4 ms for a huge page.
+- **Twins' digests** cost nothing here. The engine keeps them as it goes, for about 1% of a node.
+
+## Longer turns
+
+We expected longer turns to run on warmer caches, and alerts had 400 ms to spare. Two experiments:
+
+| | Usual | Longer |
+|---|---|---|
+| [One twin of each range turns every 500 ms](ordering/lazy-twin.patch), in one cluster at 500,000 events/s: ns of its turns for each event that it gets | 530 to 613 | 484 to 572 |
+| [Feeds send every 200 ms](ordering/long-tick.patch), on an idle machine, median of three: CPU-s a million at 1M events/s | 7.03 | 7.16 |
+| The same at 100,000 events/s | 15.8 | 15.5 |
+| The same, alert p50 at 1M events/s | 484 ms | 558 ms |
+
+Five times the length saves 9% of a turn, and twice saves nothing that shows. Rows are touched at random, so there is
+little for a cache to keep. Both lost: a lazy twin would save 2% of a node, and no longer hide its twin's pauses. Comparing
+twins within one cluster was the only way that we found to see a few per cent on a busy machine.
+
+## One rule's storm
+
+All rules of a shard took one turn together, and all stopped while the verdict log was full, so a storm delayed every alert
+on its shards. Now a rule that raises over 8,192 verdicts in a turn gets steps of event time that are short enough to keep
+to that, and doubles them again when it calms down. It drops out of the cohort, as a stalled rule does, and alone falls
+behind or waits for the log. The storm's first turn is not cut short, nor is one event that fails 500,000 instances:
+the engine cannot stop inside a step.
+
+## What still grows
+
+A feed forgets the names of sources once it has 65,536. The tables from a lane's numbers for sources to a node's, and
+the sets of sources that each copy has been told of, still take 4 bytes and one bit for each number that the lane has given out.
