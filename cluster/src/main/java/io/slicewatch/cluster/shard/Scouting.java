@@ -2,6 +2,7 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.shard.ShardMessage.Progress;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.scout.Scout;
@@ -11,28 +12,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a copy's {@link Scout}, and starts it afresh when what it has read is no longer good.
- *
- * <p>Only one copy of a range scouts. Until a fault of that one is noticed, alerts wait for overdue
- * sources as they would with no scout.
- *
- * <p>When the source is back, both twins have the same backlog, and only one need finish it for the
- * scout to be done. So the scouting copy leaves the cores to its twin for as long as that is
- * gaining, and catches up afterwards.
+ * Runs a copy's {@link Scout}, and starts it afresh when what it has read is no longer good. Which
+ * twin scouts, and which catches up first, is for {@link ScoutDuty} to say.
  */
 final class Scouting {
   private static final long PROGRESS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** A twin that has been silent this long is not waited for. */
-  private static final long TWIN_SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
-
   private final Home home;
+  private final ScoutDuty duty = new ScoutDuty();
   private @Nullable Scout scout;
   private @Nullable Inbox inbox;
   private boolean isChosen;
   private boolean hasRoomToWait;
-  private long heardNs;
-  private long heardCutNs;
   private boolean isWaiting;
   private boolean toldOfStall;
   private long toldNs;
@@ -55,8 +46,8 @@ final class Scouting {
 
   /** Looks a little further ahead of the stalled rules, and tells whether there is more to do. */
   boolean turn(Parts parts, Inbox current, Frontiers frontiers) {
-    // A new copy that takes over the choice has yet to read what this one has.
-    boolean mayScout = (isChosen || isOut()) && parts.isWhole();
+    long nowNs = home.context.monotonicNs();
+    boolean mayScout = parts.isWhole() && (isOut() || duty.maySetOut(isChosen, nowNs));
     if (scout != null && !(mayScout && current.equals(inbox) && scout.serves(parts.whole()))) {
       close();
       current.setLatecomers(null);
@@ -69,36 +60,33 @@ final class Scouting {
     return scout != null && scout.advance(current, frontiers.commonNs(), frontiers.overdue());
   }
 
-  /** Tells the twin how a stall is going, unless this is the copy that scouts. */
+  /** Tells the twin how a stall is going, and once that it is over. */
   void turned(long leastCutNs, long commonNs, boolean isCatchingUp) {
     long nowNs = home.context.monotonicNs();
-    isWaiting &= nowNs - heardNs < TWIN_SILENCE_NS;
+    isWaiting = hasRoomToWait && duty.isTwinGaining(nowNs);
     boolean isStalled = leastCutNs < commonNs - Scout.PATIENCE_NS;
-    if (scout == null && (isStalled ? nowNs - toldNs >= PROGRESS_PERIOD_NS : toldOfStall)) {
+    if (isStalled ? nowNs - toldNs >= PROGRESS_PERIOD_NS : toldOfStall) {
       toldNs = nowNs;
       toldOfStall = isStalled;
-      ShardMessage.Progress progress = new ShardMessage.Progress(leastCutNs, isCatchingUp);
-      home.twins()
-          .forEach(twin -> home.context.send(Address.shard(twin.node(), twin.id()), progress));
+      Progress progress = new Progress(leastCutNs, isCatchingUp, isChosen, isOut());
+      for (ShardCopy twin : home.twins()) {
+        home.context.send(Address.shard(twin.node(), twin.id()), progress);
+      }
     }
   }
 
-  void twinProgressed(ShardMessage.Progress twin, long leastCutNs, long commonNs) {
-    if (scout == null || twin.cutNs() < leastCutNs) {
-      return;
-    }
-    long nowNs = home.context.monotonicNs();
-    isWaiting = twin.isCatchingUp() && twin.cutNs() - heardCutNs > nowNs - heardNs;
-    heardNs = nowNs;
-    heardCutNs = twin.cutNs();
-    if (twin.cutNs() > leastCutNs && twin.cutNs() >= commonNs - Scout.PATIENCE_NS) {
+  void twinProgressed(Progress twin, long leastCutNs, long commonNs) {
+    duty.hear(twin, leastCutNs, home.context.monotonicNs());
+    if (scout != null
+        && twin.cutNs() > leastCutNs
+        && twin.cutNs() >= commonNs - Scout.PATIENCE_NS) {
       scout.standDown(twin.cutNs());
     }
   }
 
   /** Whether a rule should leave its backlog for later, since the twin is working it off. */
   boolean defers(int rule) {
-    return isWaiting && hasRoomToWait && scout != null && scout.isOutFor(rule);
+    return isWaiting && scout != null && scout.isOutFor(rule);
   }
 
   private boolean borrow(long changeBytes) {
@@ -106,11 +94,10 @@ final class Scouting {
     long spareBytes = budget.lend(changeBytes);
     // Only the engine's progress lets the scout free anything.
     hasRoomToWait = spareBytes > budget.lentBytes() / 8;
-    boolean fits = spareBytes >= 0;
-    if (!fits && changeBytes > 0) {
+    if (spareBytes < 0 && changeBytes > 0) {
       Shard.LOG.info("{} has no memory to look further ahead of an overdue source", home);
     }
-    return fits;
+    return spareBytes >= 0;
   }
 
   /** Whether the scout is ahead of some rule. */

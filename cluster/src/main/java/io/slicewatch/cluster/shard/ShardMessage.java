@@ -37,12 +37,14 @@ public interface ShardMessage extends Message {
   record StateRefused(long transfer) implements ShardMessage {}
 
   /**
-   * How a copy that does not scout is getting on with a stall, for its twin that does.
+   * How a copy is getting on with a stall, for its twin. See {@link ScoutDuty}.
    *
    * @param cutNs the least cut of its rules
    * @param isCatchingUp whether it has a backlog that it can work on
+   * @param isChosen whether it is the one that usually scouts
    */
-  record Progress(long cutNs, boolean isCatchingUp) implements ShardMessage {}
+  record Progress(long cutNs, boolean isCatchingUp, boolean isChosen, boolean isScouting)
+      implements ShardMessage {}
 
   /** The digest of a range's state with every rule's cut at one time. */
   record Digest(long cutNs, long digest) implements ShardMessage {}

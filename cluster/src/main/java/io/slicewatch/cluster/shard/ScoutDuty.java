@@ -1,0 +1,49 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.shard.ShardMessage.Progress;
+import io.slicewatch.engine.scout.Scout;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How twins share the work of a stall, from what one hears of the other. Being wrong here costs
+ * time and never a verdict.
+ *
+ * <p>One chosen copy scouts, or its twin while the chosen one is too far behind. When the source is
+ * back both have the same backlog, and only one need finish it for the scout to be done. So the
+ * scouting copy leaves the cores to its twin for as long as that gains, and catches up afterwards.
+ */
+final class ScoutDuty {
+  /** What a twin said counts for this long. */
+  private static final long HEEDED_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private long standsInUntilNs = Long.MIN_VALUE;
+  private long twinScoutsUntilNs = Long.MIN_VALUE;
+  private long twinGainsUntilNs = Long.MIN_VALUE;
+  private long heardNs;
+  private long heardCutNs;
+
+  void hear(Progress twin, long ownCutNs, long nowNs) {
+    long untilNs = nowNs + HEEDED_NS;
+    if (twin.isScouting()) {
+      twinScoutsUntilNs = untilNs;
+    }
+    if (twin.isChosen()) {
+      boolean isBehind = twin.cutNs() + Scout.PATIENCE_NS < ownCutNs;
+      standsInUntilNs = isBehind ? untilNs : nowNs;
+    }
+    if (!twin.isScouting() && twin.cutNs() >= ownCutNs) {
+      boolean gains = twin.isCatchingUp() && twin.cutNs() - heardCutNs > nowNs - heardNs;
+      twinGainsUntilNs = gains ? untilNs : nowNs;
+      heardNs = nowNs;
+      heardCutNs = twin.cutNs();
+    }
+  }
+
+  boolean maySetOut(boolean isChosen, long nowNs) {
+    return (isChosen || nowNs < standsInUntilNs) && nowNs >= twinScoutsUntilNs;
+  }
+
+  boolean isTwinGaining(long nowNs) {
+    return nowNs < twinGainsUntilNs;
+  }
+}
