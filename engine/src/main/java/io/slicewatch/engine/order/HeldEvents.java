@@ -11,6 +11,9 @@ final class HeldEvents {
   /** What a batch costs beside its bytes. */
   private static final int BATCH_OVERHEAD_BYTES = 80;
 
+  /** Sorting an event takes twice the memory that holding it does, so a spill goes in parts. */
+  private static final int RUN_EVENTS = 1 << 18;
+
   private record Ending(long maxNs, int events) {}
 
   private final List<Batch> batches = new ArrayList<>();
@@ -34,12 +37,35 @@ final class HeldEvents {
 
   /**
    * Returns where a window that starts after {@code afterNs} should end to hold about {@code
-   * events} events. It holds more if batches overlap much in time.
+   * events} events. It holds more only if they are at one instant, or in many runs on disk.
    */
   long windowEndNs(long afterNs, long limitNs, int events) {
     if (eventsInMemory <= events && (backlog == null || backlog.isEmpty())) {
       return limitNs;
     }
+    long endNs = endOfEnoughBatches(afterNs, limitNs, events);
+    long firstNs = endNs;
+    List<Batch> overlapping = new ArrayList<>();
+    for (Batch batch : batches) {
+      if (batch.maxNs > afterNs && batch.minNs <= endNs) {
+        overlapping.add(batch);
+        firstNs = Math.min(firstNs, Math.max(afterNs + 1, batch.minNs));
+      }
+    }
+    // Batches that overlap much in time all end late, long after there are enough events.
+    while (endNs > firstNs && count(overlapping, afterNs, endNs) > 2L * events) {
+      endNs = firstNs + ((endNs - firstNs) >>> 1);
+    }
+    return endNs;
+  }
+
+  private static long count(List<Batch> some, long afterNs, long untilNs) {
+    return some.stream()
+        .mapToLong(batch -> batch.firstAfter(untilNs) - batch.firstAfter(afterNs))
+        .sum();
+  }
+
+  private long endOfEnoughBatches(long afterNs, long limitNs, int events) {
     List<Ending> endings = new ArrayList<>();
     for (Batch batch : batches) {
       if (batch.maxNs > afterNs && batch.maxNs < limitNs) {
@@ -114,11 +140,20 @@ final class HeldEvents {
       behindBytes += batch.maxNs <= leadNs ? cost(batch) : 0;
     }
     long untilNs = behindBytes >= memoryBytes / 4 ? leadNs : Long.MAX_VALUE;
-    List<Batch> going = batches.stream().filter(batch -> batch.maxNs <= untilNs).toList();
-    scratch.events.grow(going.stream().mapToInt(batch -> batch.count).sum());
-    going.forEach(batch -> scratch.pick(batch, Long.MIN_VALUE, untilNs));
-    scratch.sort(afterNsByType.get());
-    backlog.add(scratch);
+    long[] afterNs = afterNsByType.get();
+    List<Batch> going =
+        batches.stream()
+            .filter(batch -> batch.maxNs <= untilNs)
+            .sorted(Comparator.comparingLong(batch -> batch.minNs))
+            .toList();
+    for (int i = 0; i < going.size(); i++) {
+      scratch.pick(going.get(i), Long.MIN_VALUE, untilNs);
+      if (scratch.events.size() >= RUN_EVENTS || i == going.size() - 1) {
+        scratch.sort(afterNs);
+        backlog.add(scratch);
+        scratch.clear();
+      }
+    }
     remove(untilNs);
   }
 

@@ -43,8 +43,7 @@ final class Unpacked {
     return size - events;
   }
 
-  /** Makes room for this many events in all. */
-  void grow(int capacity) {
+  private void grow(int capacity) {
     timesNs = Arrays.copyOf(timesNs, capacity);
     types = Arrays.copyOf(types, capacity);
     flags = Arrays.copyOf(flags, capacity);

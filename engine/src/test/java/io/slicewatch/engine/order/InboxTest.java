@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -223,6 +224,19 @@ class InboxTest {
     recorder.passes = 0;
     advance(maxBytes, 400_000, 400_000);
     assertThat(recorder.passes).isOne();
+  }
+
+  @Test
+  void batchesThatAllSpanALongStretchAreTakenInBoundedWindows() {
+    for (int batch = 0; batch < 10; batch++) {
+      long firstNs = batch + 1L;
+      add(LongStream.range(0, 20_000).mapToObj(i -> event(0, firstNs + 10 * i)).toList());
+    }
+
+    assertThat(inbox.advance(recorder, _ -> 1_000_000)).isTrue();
+    assertThat(recorder.seen.getFirst()).hasSizeBetween(10_000, 65_536);
+    advance(Long.MAX_VALUE, 1_000_000, 1_000_000);
+    assertThat(recorder.seen.getFirst()).hasSize(200_000);
   }
 
   @Test
