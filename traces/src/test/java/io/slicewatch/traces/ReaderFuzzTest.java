@@ -20,11 +20,14 @@ class ReaderFuzzTest {
   /** An escape in a name sends a line to Jackson, which thereby judges our own short cut. */
   @Test
   void theShortCutAgreesWithJackson() {
-    List<String> lines =
-        List.of(TraceReaderTest.JSON.lines().toList().getLast().substring(1), RICH_MEMBERS);
+    agreeOnDamaged(TraceReaderTest.JSON.lines().toList().getLast().substring(1));
+    agreeOnDamaged(RICH_MEMBERS);
+  }
+
+  private static void agreeOnDamaged(String members) {
     int accepted = 0;
     for (int seed = 0; seed < ROUNDS; seed++) {
-      String rest = damage(lines.get(seed % 2), new SplittableRandom(seed));
+      String rest = damage(members, new SplittableRandom(seed));
       List<String> plain = outcome("{\"x\":0," + rest, 999);
       assertThat(plain)
           .as("seed %d: %s", seed, rest)

@@ -27,6 +27,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class TraceCheckTest {
@@ -65,18 +67,17 @@ class TraceCheckTest {
         .collect(Collectors.joining("\n"));
   }
 
-  /**
-   * Half of the files have each source's lines together, as far from the trace's order as can be.
-   */
-  @Test
-  void agreesWithTheReferenceOnAnyNumberOfThreadsAndFromDisk() {
+  /** With each source's lines together, a file is as far from the trace's order as can be. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void agreesWithTheReferenceOnAnyNumberOfThreadsAndFromDisk(boolean bySource) {
     int found = 0;
     for (int seed = 0; seed < 12; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       RuleSet rules = RuleSet.compile(new RandomRules(random, SECOND_NS).file(3));
       List<TraceEvent> events =
           new ArrayList<>(new RandomTraces(random, SECOND_NS, 4).generate(rules, START_NS, 6000));
-      if (seed % 2 == 0) {
+      if (bySource) {
         events.sort(Comparator.comparing(TraceEvent::source).reversed());
       }
       long untilNs = TraceEvent.inTraceOrder(events).getLast().timeNs() + 5 * SECOND_NS;
