@@ -62,6 +62,52 @@ the median, and none could at p99.9 on this machine. Packing keys in the sender 
 A new JVM was far worse, at 47 µs, because 50 calls a second leave the code interpreted for minutes. The library now emits
 30,000 events into a scratch spool, a second after it starts, which brought that to 12 µs.
 
+## Trying to make the cold path lean
+
+It did not get leaner. What did improve is a new JVM's first call and its tail.
+
+How cold a call is depends on what else the host is doing: one build gave medians from 2 to 8 µs within minutes. So variants were loaded
+side by side in one JVM, and called in turn, 20 ms apart. Even then, the same code differs by a microsecond or two with where its objects fall.
+
+| Median ns at 50 a second, in one such run each | Caller interpreted | Caller compiled |
+|---|---|---|
+| Before | 10,666 to 17,867 | 3,224 to 7,972 |
+| Fewer objects, no copy routine, a better warm-up (kept) | 9,654 to 11,727 | 2,664 to 8,342 |
+| The same with no packing of keys, as if the sender did it | 11,407 against 10,756 | 2,704 against 2,664 |
+| The same, reading the tail and the type early ([patch](emit-path/prefetch.patch)) | 10,446 and 11,357 | 6,239 to 8,974 |
+| That, with loops that the compiler cannot unroll | 9,895 and 11,858 | 5,979 to 8,753 |
+| Methods that do nothing but read the clock | 3,886 | 501 to 781 |
+
+The last row is the important one. A service that emits seldom runs its own call site in the interpreter, and that alone takes most of 5 µs.
+Clock readings between the steps gave, in ns: thread-local 500, first key 1,750, second key 660, number and tag 310, type 380, stamp 630, tail 740,
+write 430. Packing a UUID reads no memory and still takes 500, so much of the cost is fetching code, and no step is worth a new spool format.
+
+The compiler's log showed that the warm-up had not done its job. Its own caller was compiled and absorbed the small public methods, which
+stayed in the profiling tier. And the application's first thread took a branch of `ThreadLocal` that the warm-up never had, which threw away the
+code for `event`. Now the caller stays interpreted, and each round has a new thread. The first call fell from about 200 µs to 50, and the p99 of the
+first 180 calls from 65 to 140 µs to 17 to 33. Making odd values rare in the warm-up, to keep their code out of line
+([patch](emit-path/narrow-warm-up.patch)), lost that gain in the tail and did not help the median.
+
+Three runs on an otherwise idle machine of 32 cores, with the cases running at once on cores of their own. The old code's medians are beside
+them, and are no worse: asleep, they are better, perhaps because the broader warm-up makes larger code, though runs side by side did not show that.
+
+| ns | Median | Before | p99.9 | Before | Maximum |
+|---|---|---|---|---|---|
+| One thread, a loop | 211 to 221 | 211 to 221 | 1,159 to 1,743 | 1,215 to 1,495 | 4.0 ms |
+| 8 threads, 200,000/s each | 341 to 481 | 321 to 461 | 1,927 to 11,647 | 2,399 to 2,911 | 8.8 ms |
+| 8 threads, a loop | 391 to 551 | 381 to 471 | 10,495 to 25,599 | 6,495 to 17,919 | 5.7 ms |
+| Cluster down | 201 to 210 | 210 to 220 | 3,887 to 5,279 | 3,727 to 4,863 | 0.9 ms |
+| Buffer full | 221 to 531 | 230 to 371 | 6,655 to 11,647 | 4,383 to 9,599 | 3.4 ms |
+| 50/s, asleep in between | 6,399 to 10,431 | 5,311 to 5,983 | 30,207 to 96,767 | 33,279 to 63,999 | 6.7 ms |
+| 50/s, caches evicted | 5,919 to 6,783 | 5,599 to 5,951 | 35,839 to 60,415 | 20,095 to 69,119 | 0.2 ms |
+| 50/s, a new JVM | 7,455 to 9,087 | 6,623 to 7,647 | 79,871 to 122,367 | 104,959 to 187,391 | 0.2 ms |
+
+## Staying full
+
+A buffer that had overflowed took events again as soon as one chunk was free, so a lagging source alternated between events and drops with
+keys. Each such drop costs the cluster more than an event, and the overload fed itself. Now it drops until three quarters are free, so an episode
+has at most `knownDrops` keyed drops and then one blind stretch. The price is more drops after a single short overflow.
+
 ## The sender
 
 One thread that does nothing but emit, about 6M events a second, outruns the sender, and over half of its events are

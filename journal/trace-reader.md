@@ -77,7 +77,70 @@ The archive won on CPU, and can be trained on several commands. Two traps: on a 
 turns compressed pointers off and the archive is silently ignored; and a JVM that rejects an archive loses its default one too.
 Picocli's classes are too old to be archived, and are now the largest part of what is left.
 
-## Where it stands
+## Second round: idle cores, not slow code
 
-10M events take 6.3 to 8.1 s, or 1.25 to 1.6M a second, which is short of the target on this busy machine. About 60% of the CPU is the engine's
-three rule steps an event, 20% decoding, and 15% routing and spilling.
+10M events took 5.4 s on 4 reserved cores, for 16 CPU-s. A CPU profile cannot show the missing 5 s. Sampling the process's CPU every
+100 ms did: the engines kept all four cores busy, and the readers only 2.4. Three things stopped them. A reader that filled a range's inbox
+sorted and spilled it while the others queued for that range. The compiler's thread took a core from whichever reader had the next turn.
+And each young collection copied batches to fresh pages, for up to 40 ms. Figures in this part are single runs or medians of 3 to 11, with
+other work on the machine's other cores, and traces come from [`Generate.java`](trace-reader/Generate.java).
+
+| Design | |
+|---|---|
+| Smaller spills, from the start | Not built. It keeps the locks, and still sorts and encodes each event twice |
+| A private external sort in each reader | Not built. It would be a second copy of the inbox |
+| Judge while reading, and start again on a late line | Not built. Every range's instances are live at once, and standard input cannot be read twice |
+| **Pile the batches up as they are, and feed them to the inbox by their first times** | A nearly ordered file is never sorted on disk. Any other falls back on the inbox's own sort, now in parallel |
+
+With that, and with readers that leave a finished piece for whoever brings the one before it (`Turns`), reading kept 3.9 cores busy: 3.6 s, and
+440 MB resident in place of 800.
+
+The first version was wrong for a file with one source after another: 1.5 GB resident, and out of memory in a heap of 250 MB. Each inbox
+kept the arrays of its largest sort after it had been played. Dropping it gave 680 MB, 320 MB in the small heap, and 3.8 s where the old
+design took 6.4. The same change lets 2M events at a single instant fit in that heap.
+
+More ranges now do help a little (1M events: 1,000 ms with 4, 860 with 16; 10M: 3,690 with 12, 3,540 with 64), and the largest goes first.
+They hurt with 3,000 rules, where 11% of the CPU was engines preparing rules, so rules count against the number of ranges.
+
+### Escapes and nesting
+
+Python's `json.dumps` escapes every non-ASCII character, and real logs have nested members, so these are not rare lines. The short cut now
+takes both. It unescapes in place, and only once the whole object has passed, since Jackson must be able to read the line if it has not.
+
+| 1M events, wall s | Before | After |
+|---|---|---|
+| Plain | 0.94 to 1.07 | 0.73 to 1.09 |
+| Escaped keys | 2.05 to 2.19 | 0.93 to 1.11 |
+| A nested member | 2.12 to 2.39 | 1.01 |
+
+Names seemed the next thing: finding members and sources was 60 of the decoder's 235 ns. A table with 16 bytes of each name in its slot, also
+put in front of the shared table of sources ([patch](trace-reader/inline-names.patch)), changed nothing: 2,385 and 2,330 ms of decoding before,
+2,480 and 2,312 after. The guess is that the profile charges those look-ups for mispredicted branches that any design would have.
+
+### The ahead-of-time cache, again
+
+It lost to the class archive above on a check of 8 events, but that was the wrong test. The cache also holds method profiles, so hot methods
+skip the profiling tier, whose counters four threads fight over.
+
+| Wall ms | 8 events | 100,000 | 1M | 2M |
+|---|---|---|---|---|
+| Class archive, first compiler only | 175 | 347 | 858 | |
+| Class archive, both compilers | | | 1,207 | 1,622 |
+| Cache, first compiler only | 158 | 291 | 783 | 1,421 |
+| Cache, both compilers | 160 | 517 | 906 | 1,384 |
+
+So the choice by file size stays. Six compiler threads took 7% more off 2M events. Eager compilation, other delays and fewer loop
+optimisations were within the noise. Training takes 3.5 s of the first build, which is about 10 s in all with Maven's cache full.
+
+Picocli was then 90 ms of a small check's 160. Rewriting its classes to a version that the cache accepts saved 27 ms, which is not worth
+patching a library. Reading the usual `check` line by hand, and leaving all else to picocli, saved 35, and a test holds the two equal. What
+is left is 45 ms to load the cache, and 30 ms in which the JVM generates classes for pattern switches. The other commands still pay for picocli.
+
+The checkout's launcher takes about 15 ms, most of it the checksum. Comparing times in place of contents would save half, and could run a stale build
+in a copied checkout, so it was left.
+
+## An outside reading of the rules
+
+A model in Python, written from the specification alone, agreed with `check` on random rules with up to three levels, decimals, overflows,
+tags, ties between non-ASCII sources, and lost lines; and with `send` and `alerts` on three nodes. It found no wrong answer. Trying sizes did
+find a crash: `send` with 100,000 sources ran out of memory mappings, and the JVM died with status 1. It now refuses over 60,000.
