@@ -24,7 +24,7 @@ import org.openjdk.jmh.annotations.Warmup;
 /**
  * The engine's time for one event, through every rule that it matches and with its share of timers,
  * once state is full: about 10 million instances. At the end it prints their memory, and the size
- * and time of a snapshot and a restore.
+ * and time of a snapshot and a restore. The collector and the compiler are set as in a node.
  */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
@@ -33,7 +33,12 @@ import org.openjdk.jmh.annotations.Warmup;
 @Measurement(iterations = 5, time = 2)
 @Fork(
     value = 1,
-    jvmArgsAppend = {"-Xmx6g", "-XX:+UseSerialGC"})
+    jvmArgsAppend = {
+      "-Xmx6g",
+      "-XX:+UseG1GC",
+      "-XX:FreqInlineSize=100",
+      "-XX:InlineSmallCode=1000"
+    })
 @SuppressWarnings("NullAway.Init") // JMH sets the parameter and calls the set-up.
 public class StepBenchmark {
   /** Longer than a settled hold is remembered. */

@@ -10,6 +10,9 @@ public enum Traffic {
   LONG_KEYS,
   /** Amounts are decimals. */
   DECIMALS,
+  /** One more rule keeps each account's last hold in a text variable. */
+  TEXTS,
+
   /** 600 copies of the five rules, each with its own event types. */
   MANY_RULES,
   /** One rule per organisation, account and hold. One event in 50 flips a parent's children. */
@@ -64,6 +67,15 @@ public enum Traffic {
       }
       """;
 
+  private static final String LAST_HOLD =
+      """
+      rule not_held_twice# per account {
+        var last: text = ""
+        state start { on hold# if hold == last fail "the same hold again"
+                      on hold# set last = hold }
+      }
+      """;
+
   private static final String THREE_LEVEL_RULE =
       """
       event hold0(org: key, account: key, hold: key, amount: int)
@@ -94,6 +106,7 @@ public enum Traffic {
     String one =
         (DECLARATIONS
                 + (this == ONE_SLICE ? "" : FOUR_RULES)
+                + (this == TEXTS ? LAST_HOLD : "")
                 + (this == HOLD_ONLY ? "" : RUNNING_TOTAL))
             .replace("NUMBER", this == DECIMALS ? "decimal" : "int")
             .replace("ACCOUNT", this == HOLD_ONLY ? "" : "account: key,");

@@ -85,10 +85,12 @@ public final class Buckets {
   /** Lists the {@link #pair}s of a block, and returns how many there are. */
   static int list(long block, long[] pairs) {
     int count = 0;
-    for (long bucket = block; bucket < block + Slabs.BLOCK_BYTES; bucket += BUCKET_BYTES) {
-      for (int slot = 0; slot < Long.BYTES; slot++) {
-        pairs[count] = pairIn(bucket + slot);
-        count += ((int) ((pairs[count] >>> 32) & 0xFF) + 0xFF) >>> 8;
+    // Neighbours in the list are of different buckets, so adding one need not wait for the last.
+    for (int slot = 0; slot < Long.BYTES; slot++) {
+      for (int bucket = 0; bucket < Slabs.BLOCK_BYTES; bucket += BUCKET_BYTES) {
+        long pair = pairIn(block + bucket + slot);
+        pairs[count] = pair;
+        count += ((int) ((pair >>> 32) & 0xFF) + 0xFF) >>> 8;
       }
     }
     return count;

@@ -91,10 +91,7 @@ final class EventLoop {
       long match = matches[from + step];
       Plan plan = plans[Matches.plan(match)];
       int record = Matches.record(match);
-      if (!interest.isIdle() && run.timers.firstDueNs() < events.timeNs(record)) {
-        fireBefore(run, events.timeNs(record));
-        step--;
-      } else if (!interest.isIdle() || events.isFlagged(record)) {
+      if (!interest.isIdle() || events.isFlagged(record)) {
         applyWatched(block, plan, match);
       } else if (!plan.touchesOneRow || !stepper.applyEvent(plan, events, match)) {
         fireBefore(run, events.timeNs(record));

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
+import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.program.Frame;
@@ -47,21 +48,25 @@ final class PlainSteps {
           || events.isFlagged(Matches.record(match))
           || !(idle || isUnseen(plan, interest, match))
           || !(hints.ref(step) == NONE
-              ? stepFresh(plan, table, match, hints.hash(step))
-              : stepStored(plan, table, match, step))) {
+              ? stepFresh(plan, table, match, hints.hash(step), interest)
+              : stepStored(plan, table, match, step, interest))) {
         return step;
       }
     }
     return end;
   }
 
-  /** Tells whether the gap hooks can do without an event, and have had the timers before it. */
+  /**
+   * Tells whether the gap hooks need not see an event first. They may look at other levels when a
+   * timer fires, so if there are any, the timers before the event must have fired.
+   */
   private boolean isUnseen(Plan plan, Interest interest, long match) {
-    return !plan.isOfInterest(interest)
-        && plan.run.timers.firstDueNs() >= events.timeNs(Matches.record(match));
+    return !interest.inEvent(plan.trigger)
+        && (plan.run.tables.length == 1
+            || plan.run.timers.firstDueNs() >= events.timeNs(Matches.record(match)));
   }
 
-  private boolean stepFresh(Plan plan, Table table, long match, int hash) {
+  private boolean stepFresh(Plan plan, Table table, long match, int hash, Interest interest) {
     if (!plan.touchesOneRow || hints.mayHaveAdded(table, hash)) {
       return false;
     }
@@ -69,18 +74,20 @@ final class PlainSteps {
     long timeNs = events.timeNs(record);
     Line line = plan.firstLines[0];
     if (line == null || timeNs >= plan.run.drainFromNs) {
-      return true;
+      return !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
     }
     RowLayout layout = table.layout;
     layout.initialVariables(frame);
     if (!line.isBare()) {
       line = run(line, record, timeNs);
       if (line == null || !line.isSimple()) {
-        return line == null && !frame.overflowed();
+        return line == null
+            && !frame.overflowed()
+            && !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
       }
     }
     if (!line.keepsCopy()) {
-      return true;
+      return !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
     }
     int state = Math.max(0, line.target());
     long deadlineNs = line.deadlineNs(timeNs);
@@ -111,7 +118,7 @@ final class PlainSteps {
     return true;
   }
 
-  private boolean stepStored(Plan plan, Table table, long match, int step) {
+  private boolean stepStored(Plan plan, Table table, long match, int step, Interest interest) {
     int ref = hints.ref(step);
     // Until a page is freed, a row in it can only give way to another of its table and size.
     long page = store.pages.addressIfNoted(RowStore.pageOf(ref));
@@ -131,19 +138,21 @@ final class PlainSteps {
     long deadlineNs = layout.plainDeadlineNs(address, state);
     Line line = plan.firstLines[state];
     if (deadlineNs < timeNs || line == null) {
-      return deadlineNs >= timeNs;
+      return deadlineNs >= timeNs && !interest.inUntraced(plan.trigger, state);
     }
     int hash = hints.hash(step);
     long weight = RowLayout.weightOf(hash, layout.readVariables(address, frame));
     if (!line.isBare()) {
       line = run(line, record, timeNs);
       if (line == null || !line.isSimple()) {
-        return line == null && !frame.overflowed();
+        return line == null && !frame.overflowed() && !interest.inUntraced(plan.trigger, state);
       }
     }
     int target = line.target();
-    if (target != Line.DONE && (table.firstKin != null || !line.keepsCopy())) {
-      return !line.keepsCopy();
+    if (line.keepsCopy() ? table.firstKin != null : interest.inUntraced(plan.trigger, state)) {
+      return false;
+    } else if (target == Line.STAY && !line.sets()) {
+      return true;
     }
     store.beforeChange(RowStore.pageOf(ref));
     long factor = Row.digestFactor(state, deadlineNs);

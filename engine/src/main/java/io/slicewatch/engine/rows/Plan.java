@@ -1,7 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.Glimpse;
-import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
@@ -35,9 +33,6 @@ final class Plan {
   /** The same table again, if {@link PlainSteps} may take the steps. */
   final @Nullable Table plainTable;
 
-  private Interest askedInterest = Interest.IDLE;
-  private boolean isOfInterest;
-
   Plan(Route route, TypePlan type, RuleRun run) {
     this.route = route;
     this.run = run;
@@ -65,18 +60,5 @@ final class Plan {
     this.lookups = needed;
     this.touchesOneRow = route.level() == 0 && below.isEmpty();
     this.plainTable = kins == null && table != null && table.layout.isPlain() ? table : null;
-  }
-
-  /** Tells whether the gap hooks may want to hear of an event, in some state. */
-  @SuppressWarnings("ReferenceEquality") // A new interest is a new object.
-  boolean isOfInterest(Interest interest) {
-    if (interest != askedInterest) {
-      askedInterest = interest;
-      isOfInterest = interest.inEvent(trigger);
-      for (int state = Glimpse.ABSENT; state < firstLines.length; state++) {
-        isOfInterest |= interest.inUntraced(trigger, state);
-      }
-    }
-    return isOfInterest;
   }
 }

@@ -1,0 +1,99 @@
+package io.slicewatch.engine.rows;
+
+import static io.slicewatch.engine.rows.Rig.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.memory.Pages;
+import io.slicewatch.engine.memory.Slabs;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The edges of decoding, hints and packing, which small random rules seldom reach. */
+class ShortCutsTest {
+  @Test
+  void numbersOfEveryLengthAreReadBetweenKeysThatAreOutOfOrder() {
+    String rules =
+        """
+        event put(second: key, n: int, first: key, words: text)
+        event get(first: key, second: key)
+        rule kept per first, second {
+          var value: int = 0
+          state start { on put if words == "yes" set value = n  on get fail f"{value}" }
+        }
+        """;
+    List<Long> numbers =
+        LongStream.range(0, 64)
+            .flatMap(i -> LongStream.of(1L << i, (1L << i) - 1))
+            .boxed()
+            .toList();
+    try (Rig rig = new Rig(rules)) {
+      for (long n : numbers) {
+        String first = "é".repeat(1 + Long.bitCount(n));
+        rig.emit(0, "put", "second", "s" + n, "n", n, "first", first, "words", "yes");
+        rig.emit(0, "get", "first", first, "second", "s" + n);
+      }
+      rig.advance(0);
+
+      assertThat(rig.verdicts.stream().map(verdict -> Long.parseLong(verdict.message())))
+          .containsExactlyElementsOf(numbers);
+    }
+  }
+
+  @Test
+  void hundredsOfBusyRulesEachKeepTheirOwnRows() {
+    String rule =
+        """
+        event open#(id: key)
+        event shut#(id: key)
+        rule shuts# per id {
+          state start { on open# -> open }
+          state open { on shut# -> done  after 1s fail "left open" -> done }
+        }
+        """;
+    int count = 200;
+    String rules =
+        IntStream.range(0, count)
+            .mapToObj(i -> rule.replace("#", Integer.toString(i)))
+            .collect(Collectors.joining());
+    try (Rig rig = new Rig(rules)) {
+      for (String type : List.of("open", "shut")) {
+        for (int id = type.equals("open") ? 0 : 1; id < 4; id++) {
+          for (int i = 0; i < count; i++) {
+            rig.emit(0, type + i, "id", Integer.toString(id));
+          }
+        }
+      }
+      rig.advance(SECOND);
+
+      assertThat(rig.summaries()).hasSize(count).containsOnly("[0] 1 left open");
+    }
+  }
+
+  @Test
+  void aHintDiesWithItsPageThoughTheNumberIsUsedAgain() {
+    try (Slabs slabs = new Slabs();
+        Pages pages = new Pages(slabs)) {
+      int page = pages.allocate(1);
+      long address = pages.note(page);
+      assertThat(pages.addressIfNoted(page)).isEqualTo(address);
+
+      pages.free(page);
+      assertThat(pages.addressIfNoted(page)).isZero();
+      assertThat(pages.allocate(1)).isEqualTo(page);
+      assertThat(pages.addressIfNoted(page)).isZero();
+    }
+  }
+
+  @Test
+  void aCauseHoldsTheLastSourceTriggerAndState() {
+    long cause = Cause.of(Sources.MAX_SOURCES - 1, 1023, 1022);
+
+    assertThat(cause & ~Cause.MASK).isZero();
+    assertThat(List.of(Cause.source(cause), Cause.trigger(cause), Cause.state(cause)))
+        .containsExactly(Sources.MAX_SOURCES - 1, 1023, 1022);
+  }
+}
