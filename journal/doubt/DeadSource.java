@@ -83,7 +83,7 @@ public class DeadSource {
     return events;
   }
 
-  /** A mishap is none, lost (one in 1,000), burst (all of one second lost), past, or retired:TYPES or returns:TYPES with + between the types. */
+  /** A mishap is none, lost (one in 1,000), burst (all of one second lost), flood (a third lost, with :TYPES also in a gap), past, or retired:TYPES or returns:TYPES with + between the types. */
   static List<Verdict> run(RuleSet rules, List<Ev> trace, String mishap, int seconds, List<Verdict> truth) {
     Program program =
         mishap.equals("past")
@@ -97,7 +97,7 @@ public class DeadSource {
     }
     List<Verdict> verdicts = new ArrayList<>();
     Sources sources = new Sources();
-    Engine engine = Engine.create(program, PositionRange.ALL, sources, verdicts::add);
+    Engine engine = Engine.create(program, PositionRange.ALL, sources, v -> { if (v.isViolation()) verdicts.add(v); });
     BitSet all = new BitSet();
     all.set(0, program.rules().size());
     EventBlock block = new EventBlock(256);
@@ -113,7 +113,8 @@ public class DeadSource {
       for (; next < trace.size() && trace.get(next).ns <= untilNs; next++) {
         Ev event = trace.get(next);
         int index = block.add(event.type, event.ns, source, next, event.fields, 0);
-        if ((mishap.equals("lost") && second >= 60 && next % 1000 == 0) || (mishap.equals("burst") && second == 60)) {
+        if ((mishap.equals("lost") && second >= 60 && next % 1000 == 0) || (mishap.equals("burst") && second == 60)
+            || (mishap.startsWith("flood") && second >= 60 && next % 3 == 0)) {
           block.markLost(index);
         }
         if (block.isFull()) {

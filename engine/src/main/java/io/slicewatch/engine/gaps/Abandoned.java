@@ -33,7 +33,19 @@ final class Abandoned {
   }
 
   void add(Binding binding, Stretch drop) {
+    add(binding, drops(binding), drop);
+  }
+
+  /** Adds a drop to a binding only if that is here already, and tells whether it is. */
+  boolean addIfListed(Binding binding, Stretch drop) {
     List<Stretch> before = drops(binding);
+    if (!before.isEmpty()) {
+      add(binding, before, drop);
+    }
+    return !before.isEmpty();
+  }
+
+  private void add(Binding binding, List<Stretch> before, Stretch drop) {
     List<Stretch> after = Drops.with(before, drop);
     if (!after.equals(before)) {
       put(binding, after);

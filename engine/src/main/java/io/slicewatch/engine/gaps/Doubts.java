@@ -120,7 +120,9 @@ public final class Doubts implements GapHooks {
     if (told.size() == REMEMBERED_REPORTS) {
       told.clear();
     }
-    if (!hasHandedOver(rule, drop) && told.add(new Told(rule.index(), drop.gapId()))) {
+    Told report = new Told(rule.index(), drop.gapId());
+    if (!told.contains(report) && !hasHandedOver(rule, drop)) {
+      told.add(report);
       Stretch second = Drops.wholeSecond(drop, List.of());
       tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }

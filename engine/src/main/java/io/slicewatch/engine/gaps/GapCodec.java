@@ -6,14 +6,12 @@ import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** The binary form of a notice: a version, a kind, its place in time, then its own fields. */
 final class GapCodec {
@@ -22,6 +20,9 @@ final class GapCodec {
   private static final int STRETCH = 1;
   private static final int ENDED = 2;
   private static final int DISMISSED = 3;
+  private static final int MAX_FIXED_BYTES = 40;
+  private static final int MAX_UTF8_BYTES = 3;
+  private static final List<Gap.Reason> REASONS = List.of(Gap.Reason.values());
 
   private GapCodec() {}
 
@@ -35,83 +36,79 @@ final class GapCodec {
   }
 
   static byte[] encode(GapNotice notice) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (DataOutputStream out = new DataOutputStream(bytes)) {
-      out.writeByte(VERSION);
-      out.writeByte(kind(notice));
-      out.writeLong(notice.atNs());
-      switch (notice) {
-        case Opened opened -> writeGap(out, opened.gap());
-        case Stretch stretch -> {
-          writeGap(out, stretch.gap());
-          out.writeLong(stretch.untilNs());
-        }
-        case Ended ended -> {
-          out.writeLong(ended.gapId());
-          out.writeLong(ended.untilNs());
-          out.writeBoolean(ended.known());
-        }
-        case Dismissed dismissed -> out.writeLong(dismissed.gapId());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    Gap gap =
+        switch (notice) {
+          case Opened opened -> opened.gap();
+          case Stretch stretch -> stretch.gap();
+          case Ended _, Dismissed _ -> null;
+        };
+    ByteBuffer out = ByteBuffer.allocate(MAX_FIXED_BYTES + (gap == null ? 0 : maxTextBytes(gap)));
+    out.put((byte) VERSION).put((byte) kind(notice)).putLong(notice.atNs());
+    switch (notice) {
+      case Opened opened -> writeGap(out, opened.gap());
+      case Stretch stretch -> writeGap(out, stretch.gap()).putLong(stretch.untilNs());
+      case Ended ended ->
+          out.putLong(ended.gapId()).putLong(ended.untilNs()).put((byte) (ended.known() ? 1 : 0));
+      case Dismissed dismissed -> out.putLong(dismissed.gapId());
     }
-    return bytes.toByteArray();
+    return Arrays.copyOf(out.array(), out.position());
   }
 
   static GapNotice decode(byte[] bytes, int offset, int length) {
-    try (DataInputStream in =
-        new DataInputStream(new ByteArrayInputStream(bytes, offset, length))) {
-      int version = in.readUnsignedByte();
+    try {
+      ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
+      int version = Byte.toUnsignedInt(in.get());
       if (version != VERSION) {
         throw new IllegalArgumentException("a gap notice has the unknown version " + version);
       }
-      int kind = in.readUnsignedByte();
-      long atNs = in.readLong();
+      int kind = Byte.toUnsignedInt(in.get());
+      long atNs = in.getLong();
       return switch (kind) {
         case OPENED -> new Opened(atNs, readGap(in));
-        case STRETCH -> new Stretch(atNs, readGap(in), in.readLong());
-        case ENDED -> new Ended(atNs, in.readLong(), in.readLong(), in.readBoolean());
-        case DISMISSED -> new Dismissed(atNs, in.readLong());
+        case STRETCH -> new Stretch(atNs, readGap(in), in.getLong());
+        case ENDED -> new Ended(atNs, in.getLong(), in.getLong(), in.get() != 0);
+        case DISMISSED -> new Dismissed(atNs, in.getLong());
         default -> throw new IllegalArgumentException("a gap notice has the unknown kind " + kind);
       };
-    } catch (IOException | IndexOutOfBoundsException e) {
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("a gap notice is damaged", e);
     }
   }
 
-  private static void writeGap(DataOutputStream out, Gap gap) throws IOException {
-    out.writeLong(gap.id());
-    writeText(out, gap.source());
-    out.writeInt(gap.types().size());
+  private static int maxTextBytes(Gap gap) {
+    int bytes = Integer.BYTES + MAX_UTF8_BYTES * gap.source().length();
     for (String type : gap.types()) {
-      writeText(out, type);
+      bytes += Integer.BYTES + MAX_UTF8_BYTES * type.length();
     }
-    out.writeLong(gap.fromNs());
-    out.writeByte(gap.reason().ordinal());
+    return bytes;
   }
 
-  private static Gap readGap(DataInputStream in) throws IOException {
-    long id = in.readLong();
+  private static ByteBuffer writeGap(ByteBuffer out, Gap gap) {
+    writeText(out.putLong(gap.id()), gap.source());
+    out.putInt(gap.types().size());
+    gap.types().forEach(type -> writeText(out, type));
+    return out.putLong(gap.fromNs()).put((byte) gap.reason().ordinal());
+  }
+
+  private static Gap readGap(ByteBuffer in) {
+    long id = in.getLong();
     String source = readText(in);
     List<String> types = new ArrayList<>();
-    for (int left = in.readInt(); left > 0; left--) {
+    for (int left = in.getInt(); left > 0; left--) {
       types.add(readText(in));
     }
-    return new Gap(id, source, types, in.readLong(), Gap.Reason.values()[in.readUnsignedByte()]);
+    return new Gap(id, source, types, in.getLong(), REASONS.get(in.get()));
   }
 
-  private static void writeText(DataOutputStream out, String text) throws IOException {
+  private static void writeText(ByteBuffer out, String text) {
     byte[] utf8 = text.getBytes(UTF_8);
-    out.writeInt(utf8.length);
-    out.write(utf8);
+    out.putInt(utf8.length).put(utf8);
   }
 
-  private static String readText(DataInputStream in) throws IOException {
-    int length = in.readInt();
-    if (length < 0 || length > in.available()) {
-      throw new IOException("text runs past the end");
-    }
-    return new String(in.readNBytes(length), UTF_8);
+  private static String readText(ByteBuffer in) {
+    int length = in.getInt();
+    Objects.checkFromIndexSize(in.position(), length, in.limit());
+    in.position(in.position() + length);
+    return new String(in.array(), in.position() - length, length, UTF_8);
   }
 }

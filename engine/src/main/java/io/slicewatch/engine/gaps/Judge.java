@@ -28,15 +28,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Judge implements Case.TimerListener {
   private static final int MAX_GAPS_NAMED = 4;
+  private static final int REMEMBERED_WORDINGS = 4096;
 
   /** A ruling, and the dropped events behind it. */
   private record Decision(Ruling ruling, List<Stretch> drops, boolean mayBeFrozen) {}
+
+  /** The drops of one gap that reach the rule through one trigger. */
+  private record Dropped(long gapId, int trigger) {}
+
+  private record Wording(String message, String reason, List<Verdict.Gap> gaps) {}
 
   final HeldBack heldBack;
   private final Cases cases;
   private final Instances rows;
   private final VerdictSink sink;
   private final Map<VerdictId, Decision> awaited = new HashMap<>();
+  private final Map<Dropped, Wording> wordings = new HashMap<>();
 
   Judge(Cases cases, Instances rows, VerdictSink sink, Room room) {
     this.cases = cases;
@@ -86,24 +93,50 @@ final class Judge implements Case.TimerListener {
   /** Reports a binding if a dropped event was named by its state, or would have created it. */
   void dropped(
       Case doubt, @Nullable Instance row, Outcome outcome, Occasion.Event event, Stretch drop) {
-    List<Move> moves = new ArrayList<>(outcome.moves());
-    moves.removeIf(move -> !move.to().isPlain());
-    moves.add(outcome.inRow());
-    moves.removeIf(move -> !matters(move, event.route().trigger()));
-    if (moves.isEmpty() && !cases.abandoned.has(doubt.binding)) {
+    int trigger = event.route().trigger();
+    Move shown = null;
+    for (Move move : outcome.moves()) {
+      shown = shown == null && move.to().isPlain() && matters(move, trigger) ? move : shown;
+    }
+    shown = shown == null && matters(outcome.inRow(), trigger) ? outcome.inRow() : shown;
+    if (shown == null && !cases.abandoned.has(doubt.binding)) {
       return;
     }
-    moves.add(Move.staying(cases.shape().fresh));
     doubt.reported = true;
     if (event.route().isReader() || owns(doubt.binding)) {
       List<Evidence> evidence = new ArrayList<>(row == null ? List.of() : row.evidence());
-      evidence.add(event.evidence(moves.getFirst()));
-      VerdictId id = event.id(INCONCLUSIVE, doubt.binding);
-      Verdict draft = draft(id, doubt.binding, drop.gap().fromNs(), evidence);
-      Verdict told =
-          reworded(draft, "a dropped " + event.route().type().name() + " concerns this binding");
-      sink.accept(decidedAt(inconclusive(told, id, List.of(drop), ""), event.timeNs()));
+      evidence.add(event.evidence(shown == null ? Move.staying(cases.shape().fresh) : shown));
+      long timeNs = drop.gap().fromNs();
+      Wording wording = wordingOf(drop, trigger);
+      sink.accept(
+          new Verdict(
+              event.id(INCONCLUSIVE, doubt.binding),
+              INCONCLUSIVE,
+              about(timeNs),
+              doubt.binding.toMap(rule()),
+              timeNs,
+              event.timeNs(),
+              wording.message,
+              evidence,
+              wording.reason,
+              wording.gaps));
     }
+  }
+
+  /** Reports that share their texts are far cheaper to make and to store. */
+  private Wording wordingOf(Stretch drop, int trigger) {
+    if (wordings.size() == REMEMBERED_WORDINGS) {
+      wordings.clear();
+    }
+    return wordings.computeIfAbsent(
+        new Dropped(drop.gapId(), trigger),
+        _ -> {
+          List<Stretch> gaps = List.of(Drops.wholeSecond(drop, drop.gap().types()));
+          return new Wording(
+              "a dropped " + drop.gap().types().getFirst() + " concerns this binding",
+              Explanations.reason(gaps),
+              Explanations.describe(gaps));
+        });
   }
 
   private boolean matters(Move move, int trigger) {
@@ -185,10 +218,14 @@ final class Judge implements Case.TimerListener {
     return cases.shape().version;
   }
 
+  private Verdict.Rule about(long timeNs) {
+    return Verdicts.rule(rows.program(), rule(), Math.max(timeNs, rule().fromNs()));
+  }
+
   private Verdict draft(VerdictId id, Binding binding, long timeNs, List<Evidence> evidence) {
-    Verdict.Rule about = Verdicts.rule(rows.program(), rule(), Math.max(timeNs, rule().fromNs()));
     Map<String, String> keys = binding.toMap(rule());
-    return new Verdict(id, VIOLATION, about, keys, timeNs, timeNs, "", evidence, "", List.of());
+    return new Verdict(
+        id, VIOLATION, about(timeNs), keys, timeNs, timeNs, "", evidence, "", List.of());
   }
 
   private static Verdict inconclusive(Verdict v, VerdictId id, List<Stretch> gaps, String note) {

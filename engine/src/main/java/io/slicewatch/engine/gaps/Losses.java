@@ -39,8 +39,7 @@ final class Losses {
       judge.dropped(plain, row, outcome, event, drop);
       if (!shape.isWriter(trigger)) {
         return false;
-      } else if (cases.abandoned.has(binding)) {
-        cases.abandoned.add(binding, drop);
+      } else if (cases.abandoned.addIfListed(binding, drop)) {
         return false;
       } else if (shape.isFlat() && outcome.isCertain()) {
         return true;
