@@ -1,0 +1,107 @@
+package io.slicewatch.engine.gaps;
+
+import static io.slicewatch.engine.Tallyfin.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Tallyfin;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Keys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** How doubt is kept, in memory and in snapshots. */
+class StoredDoubtTest {
+  private static final String RULE =
+      """
+      event a(k: key, n: int) event b(k: key)
+      rule r per k {
+        var v: int = 0
+        state s { on a set v = n -> t }
+        state t { on b -> done  after 10s fail "late" -> done }
+      }
+      """;
+
+  /** Cut at 20 s, with gap 7 of b open since 0 s, an a at 1 s, and one that was lost at 15 s. */
+  private static final String FIRST_FORMAT =
+      """
+      AQABLAEAGPridpO0AAAAAAAAAAAABwAAAARnb25lAAAAAQAAAAFiGPridpO0AAAAAQABNAEBGPridpO0AAAAAAAA
+      AAAABwAAAARnb25lAAAAAQAAAAFiGPridpO0AAAAf/////////8BBAAAtJN24voY/v/fxK3ijoXOAQAAtJN24voY
+      /////////3//////////fwAAAQEEBFWHHWoA1sUReuL6GACA4LqEvwMBAwMAAQQAgOiN3Yyf8foxAQH/////////
+      //8B////////////AQEzAQEY+uJ6EcXWAGJXTrlVCGPpAAAAA2FwcAAAAAEAAAABYRj64noRxdYABxj64noRxdYA
+      ALrRZXzi+hgAAQEEBETlTQQAyk7PduL6GICQ38BKVwGCpOX4++8eyT5fpj3jzmRSAK5aI3ni+hgAAAFy3MVtA4Ge
+      xk4AAAAAAQFrBGhlbGQEbGF0ZQKAkN/ASgFzAXQAAWEDYXBwAAAAAXQEZG9uZQEBAWIAAA==
+      """;
+
+  @Test
+  void theFirstFormatKeepsItsGapsCasesAndHeldBackViolations() {
+    List<Verdict> verdicts = new ArrayList<>();
+    Program program = Program.of(RuleSet.compile(RULE));
+    BitSet rules = BitSet.valueOf(new long[] {1});
+    try (Engine engine = Engine.create(program, PositionRange.ALL, new Sources(), verdicts::add)) {
+      engine.advance(rules, at(20));
+      engine.gaps().restore(Base64.getMimeDecoder().decode(FIRST_FORMAT));
+      engine.apply(new GapNotice.Ended(at(21), 7, at(21), true), rules);
+      engine.advance(rules, at(99));
+
+      assertThat(Tallyfin.summaries(verdicts)).containsExactly("r held 11 late", "r lost 25 late");
+      assertThat(engine.holdsNothing(0)).isTrue();
+    }
+  }
+
+  @Test
+  void aBindingMapAgreesWithATreeMapAsItGrowsOffTheHeapAndShrinks() {
+    SplittableRandom random = new SplittableRandom(1);
+    Room room = new Room();
+    BindingMap map = new BindingMap(room, 1, new int[] {1});
+    Map<Binding, Long> dues = new TreeMap<>();
+    for (int i = 0; i < 60_000; i++) {
+      Binding binding = pair(random.nextInt(50), random.nextInt(400));
+      if (random.nextInt(4) == 0) {
+        map.remove(binding);
+        dues.remove(binding);
+      } else {
+        dues.put(binding, random.nextLong(1_000_000));
+        map.put(binding, valueFor(dues.get(binding)), dues.get(binding));
+      }
+    }
+    Binding parent = pair(3, 0).project(1);
+
+    assertThat(map.containing(parent))
+        .isEqualTo(dues.keySet().stream().filter(binding -> binding.contains(parent)).toList());
+    List<Long> inOrder = new ArrayList<>();
+    for (Binding due = map.firstDueBy(1_000_000); due != null; due = map.firstDueBy(1_000_000)) {
+      inOrder.add(map.firstDueNs());
+      assertThat(map.get(due)).isEqualTo(valueFor(dues.get(due)));
+      map.remove(due);
+    }
+    assertThat(inOrder).isEqualTo(dues.values().stream().sorted().toList());
+    assertThat(room.usedBytes()).isZero();
+  }
+
+  private static byte[] valueFor(long dueNs) {
+    byte[] value = new byte[(int) (dueNs % 60)];
+    Arrays.fill(value, (byte) dueNs);
+    return value;
+  }
+
+  private static Binding pair(int parent, int child) {
+    byte[] first = Keys.pack("parent " + parent);
+    byte[] second = Keys.pack("child " + child);
+    byte[] keys = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, keys, first.length, second.length);
+    return new Binding(3, keys);
+  }
+}
