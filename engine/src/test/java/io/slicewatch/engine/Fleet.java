@@ -32,6 +32,7 @@ public final class Fleet {
   private final EventBlock block;
   private final MemoryBudget budget;
   private long doubtBytesAtEnd;
+  private long budgetedBytesAtEnd;
 
   private Fleet(Program program, @Nullable RandomGenerator random) {
     this.program = program;
@@ -65,6 +66,7 @@ public final class Fleet {
     advance(untilNs);
 
     doubtBytesAtEnd = engines.stream().mapToLong(engine -> engine.gaps().bytes()).sum();
+    budgetedBytesAtEnd = engines.stream().mapToLong(Engine::bytes).sum();
     engines.forEach(Engine::close);
     return verdicts.values().stream()
         .sorted(Comparator.comparingLong(Verdict::timeNs).thenComparing(Verdict::id))
@@ -74,6 +76,11 @@ public final class Fleet {
   /** The memory that doubt took when {@link #run} ended. */
   public long doubtBytesAtEnd() {
     return doubtBytesAtEnd;
+  }
+
+  /** The memory that the engines counted against their budget then. */
+  public long budgetedBytesAtEnd() {
+    return budgetedBytesAtEnd;
   }
 
   public static Finding finding(Verdict v) {

@@ -56,7 +56,7 @@ final class Abandoned {
     for (Binding binding : gapId == Gap.ALL ? List.<Binding>of() : dropsByBinding.bindings()) {
       put(binding, Drops.without(drops(binding), gapId));
     }
-    if (gapId == Gap.ALL) {
+    if (gapId == Gap.ALL || isEmpty()) {
       clear();
     }
   }

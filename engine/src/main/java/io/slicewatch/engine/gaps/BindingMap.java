@@ -10,11 +10,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map from bindings to bytes, off the heap when it is large. It can also find the bindings that
- * an event matches, and the one that is due first.
+ * A map from bindings to bytes, off the heap. It can also find the bindings that an event matches,
+ * and the one that is due first.
  */
 final class BindingMap {
-  private static final int LEAST_CAPACITY = 4;
+  private static final int LEAST_CAPACITY = 16;
+  private static final int LEAST_SPARE_BYTES = 4096;
 
   /** Sees one entry. */
   interface Visitor {
@@ -84,11 +85,16 @@ final class BindingMap {
     if (slots != null && slot != Slots.NONE) {
       slots.remove(slot);
       count(binding, -1);
-      if (slots.size() == 0) {
-        clear();
-      } else if (slots.isSparse()) {
+      if (slots.isSparse()) {
         resize(0);
       }
+    }
+  }
+
+  /** Frees the memory if nothing is left. Doing so at once would churn it with every entry. */
+  void trim() {
+    if (size() == 0) {
+      clear();
     }
   }
 
@@ -152,7 +158,7 @@ final class BindingMap {
   }
 
   long firstDueNs() {
-    return slots == null ? Long.MAX_VALUE : slots.dueNs(slots.at(0));
+    return slots == null || slots.size() == 0 ? Long.MAX_VALUE : slots.dueNs(slots.at(0));
   }
 
   private List<Binding> extending(Binding event, int limit) {
@@ -183,7 +189,8 @@ final class BindingMap {
     Slots old = slots;
     long bytes = moreBytes + (old == null ? 0 : old.liveBytes());
     int capacity = LEAST_CAPACITY + size() + size() / 2;
-    Slots resized = new Slots(room, partMasks.length + 1, capacity, bytes + bytes / 2 + 256);
+    Slots resized =
+        new Slots(room, partMasks.length + 1, capacity, bytes + bytes / 2 + LEAST_SPARE_BYTES);
     if (old != null) {
       resized.addAll(old);
       old.free();

@@ -136,12 +136,6 @@ final class Case {
         .anyMatch(world -> world.isPlain() && world.state() == World.FROZEN);
   }
 
-  /** Forgets all that dropped events did. */
-  void giveWayToRows() {
-    drops = List.of();
-    Arrays.setAll(possible, level -> base[level].join(possible[level].hidden()));
-  }
-
   void blame(Stretch drop) {
     drops = Drops.with(drops, drop);
   }

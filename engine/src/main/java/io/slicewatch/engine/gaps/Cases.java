@@ -211,7 +211,10 @@ final class Cases {
 
   /** Stores a case after an event at a time, until its next review. */
   void keep(Case doubt, long timeNs) {
-    abandonIfHopeless(doubt);
+    if (abandons(doubt)) {
+      table.remove(doubt.binding);
+      return;
+    }
     if (presumption.isBlurredAtOrAfter(timeNs)) {
       shape.anything.blur(doubt, presumption.causeAt(timeNs));
     }
@@ -241,13 +244,15 @@ final class Cases {
    * would be wasted. That is the fate of a running total, the busiest kind of slice, after one
    * drop.
    */
-  private void abandonIfHopeless(Case doubt) {
-    if (shape.masks.length == 1
-        && !doubt.drops.isEmpty()
-        && ((doubt.reported && doubt.mayBeFrozen()) || abandoned.has(doubt.binding))) {
+  private boolean abandons(Case doubt) {
+    boolean isHopeless =
+        shape.masks.length == 1
+            && !doubt.drops.isEmpty()
+            && ((doubt.reported && doubt.mayBeFrozen()) || abandoned.has(doubt.binding));
+    if (isHopeless) {
       doubt.drops.forEach(drop -> abandoned.add(doubt.binding, drop));
-      doubt.giveWayToRows();
     }
+    return isHopeless;
   }
 
   /** Stores or forgets a case that, like the rows, has been brought to this time. */

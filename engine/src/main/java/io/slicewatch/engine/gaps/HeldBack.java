@@ -76,6 +76,7 @@ final class HeldBack {
         put(held, verdictBytes(value(key)), nowNs);
       }
     }
+    map.trim();
   }
 
   /** Takes out the violations that no gap could have prevented after all, oldest first. */
@@ -85,6 +86,7 @@ final class HeldBack {
       map.remove(held.key);
       sink.accept(violation);
     }
+    map.trim();
   }
 
   boolean isEmpty() {

@@ -199,15 +199,19 @@ final class Judge implements Case.TimerListener {
       String note = decision.mayBeFrozen ? Explanations.MAY_BE_FROZEN : "";
       if (cause != null) {
         gaps.addAll(cases.timeline.blamedFor(cause, MAX_GAPS_NAMED));
-        // Dismissing the past says that it is over, not that nothing happened in it.
-        boolean isPast = gaps.stream().anyMatch(gap -> gap.gap().reason() == Gap.Reason.PAST);
-        if (isHeld && !isPast) {
+        if (isHeld && gaps.stream().noneMatch(Judge::heldEvents)) {
           heldBack.hold(binding, violation, cause);
         }
       }
       VerdictId id = Verdicts.id(binding, rule(), draft.timeNs(), draft.id().low());
       sink.accept(inconclusive(violation, id, gaps, note));
     }
+  }
+
+  /** Dismissing such a gap says that it is over, not that nothing happened in it. */
+  private static boolean heldEvents(Stretch stretch) {
+    Gap.Reason reason = stretch.gap().reason();
+    return reason == Gap.Reason.PAST || reason == Gap.Reason.OVERFLOW;
   }
 
   private boolean owns(Binding binding) {

@@ -44,7 +44,9 @@ final class Losses {
       } else if (shape.isFlat() && outcome.isCertain()) {
         return true;
       }
-      Case opened = cases.open(binding, row, event.timeNs());
+      // A case that is abandoned at once need not know what other gaps may have done.
+      boolean isHopeless = shape.masks.length == 1 && plain.reported && Ruling.mayBeFrozen(outcome);
+      Case opened = isHopeless ? plain : cases.open(binding, row, event.timeNs());
       opened.reported = plain.reported;
       follow(opened, step, false, event, drop);
       return false;

@@ -150,6 +150,7 @@ final class Marks {
         map.remove(due);
       }
     }
+    map.trim();
   }
 
   /** Removes the marks of whole bindings whose doubt no gap accounts for any longer. */

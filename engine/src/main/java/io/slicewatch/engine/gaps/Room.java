@@ -1,9 +1,6 @@
 package io.slicewatch.engine.gaps;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
+import io.slicewatch.engine.memory.Memory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
@@ -14,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * verdict must not depend on one: the count goes into the budget that rows share.
  */
 final class Room {
-  /** Freeing memory off the heap briefly stops every thread, so small areas are arrays. */
-  private static final long MAX_ARRAY_BYTES = 1 << 18;
+  /** Closing an arena briefly stops every thread, so small areas are left to the collector. */
+  private static final long MAX_COLLECTED_BYTES = 1 << 18;
 
   /** Starts its thread only once some area is large. */
   private static final class Freer {
@@ -28,22 +25,19 @@ final class Room {
     return usedBytes;
   }
 
-  /** A stretch of memory that starts as zeros. */
+  /** A stretch of memory that starts as zeros. Offsets are not checked. */
   final class Area {
     private final MemorySegment memory;
+    private final long base;
     private final Cleaner.@Nullable Cleanable cleanable;
 
     @SuppressWarnings("MustBeClosedChecker") // The cleanable closes the arena.
     Area(long bytes) {
-      if (bytes <= MAX_ARRAY_BYTES) {
-        memory = MemorySegment.ofArray(new long[(int) Math.ceilDiv(bytes, Long.BYTES)]);
-        cleanable = null;
-      } else {
-        Arena arena = Arena.ofShared();
-        memory = arena.allocate(bytes, Long.BYTES);
-        cleanable = Freer.CLEANER.register(this, arena::close);
-      }
-      usedBytes += memory.byteSize();
+      Arena arena = bytes <= MAX_COLLECTED_BYTES ? Arena.ofAuto() : Arena.ofShared();
+      memory = arena.allocate(bytes, Long.BYTES);
+      base = memory.address();
+      cleanable = bytes <= MAX_COLLECTED_BYTES ? null : Freer.CLEANER.register(this, arena::close);
+      usedBytes += bytes;
     }
 
     long size() {
@@ -51,33 +45,33 @@ final class Room {
     }
 
     int getInt(long offset) {
-      return memory.get(JAVA_INT, offset);
+      return Memory.getInt(base + offset);
     }
 
     void putInt(long offset, int value) {
-      memory.set(JAVA_INT, offset, value);
+      Memory.putInt(base + offset, value);
     }
 
     long getLong(long offset) {
-      return memory.get(JAVA_LONG, offset);
+      return Memory.getLong(base + offset);
     }
 
     void putLong(long offset, long value) {
-      memory.set(JAVA_LONG, offset, value);
+      Memory.putLong(base + offset, value);
     }
 
     byte[] getBytes(long offset, int length) {
       byte[] bytes = new byte[length];
-      MemorySegment.copy(memory, JAVA_BYTE, offset, bytes, 0, length);
+      Memory.read(base + offset, bytes, 0, length);
       return bytes;
     }
 
     void putBytes(long offset, byte[] bytes) {
-      MemorySegment.copy(bytes, 0, memory, JAVA_BYTE, offset, bytes.length);
+      Memory.write(base + offset, bytes, 0, bytes.length);
     }
 
-    void copy(Area from, long fromOffset, long offset, long length) {
-      MemorySegment.copy(from.memory, fromOffset, memory, offset, length);
+    void copy(Area from, long fromOffset, long offset, int length) {
+      Memory.copy(from.base + fromOffset, base + offset, length);
     }
 
     void free() {

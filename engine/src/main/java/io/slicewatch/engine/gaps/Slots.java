@@ -63,7 +63,7 @@ final class Slots {
   }
 
   boolean isSparse() {
-    return size < capacity / 8;
+    return size < capacity / 8 - 8;
   }
 
   /** Returns the slot at a place from 0 to the size. The first is due first. */
@@ -109,7 +109,7 @@ final class Slots {
       int keyLength = from.get(old, KEY_LENGTH);
       int valueLength = from.get(old, VALUE_LENGTH);
       int slot = take(from.get(old, MASK), keyLength, valueLength, from.dueNs(old));
-      data.copy(from.data, from.dataOf(old), dataOf(slot), (long) keyLength + valueLength);
+      data.copy(from.data, from.dataOf(old), dataOf(slot), keyLength + valueLength);
       for (int index = 0; index < indexes; index++) {
         link(slot, index, from.get(old, link(index) + HASH));
       }

@@ -93,6 +93,7 @@ final class Tracker {
     reach(timeNs + 1);
     isQuiet = presumption.isQuietBy(timeNs);
     cases.marks.tidy(timeNs);
+    cases.table.trim();
     judge.heldBack.tidy(timeNs);
   }
 
@@ -233,6 +234,7 @@ final class Tracker {
   private boolean isWorthFollowing(Case presumed, Occasion.Event event) {
     return cases.shape().isFull(event.route().trigger())
         && !event.route().isReader()
+        && !cases.abandoned.has(presumed.binding)
         && event.timeNs() > presumption.lastHiddenNs()
         && presumed.possible[presumed.possible.length - 1].worlds().stream()
             .noneMatch(world -> world.state() == World.FROZEN);

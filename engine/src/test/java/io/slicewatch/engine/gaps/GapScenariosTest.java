@@ -11,99 +11,14 @@ import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** How much stays exact after a gap, and when doubt ends, in cases that a reader can follow. */
-class GapScenariosTest {
-  private static final String SETTLED = "hold_settled_once";
-  private static final String CLOSED = "no_hold_on_closed_account";
-  private static final String ENDS = "holds_end_with_account";
-  private static final String WITHIN = "capture_within_hold";
-  private static final long GAP = 7;
-
-  private static final String NEEDS_HOLD =
-      """
-      rule needs_hold per hold {
-        state start { on hold -> held  on capture fail "no hold" }
-        state held  { on capture -> done  after 30s -> done }
-      }
-      """;
-
-  private static final String TOKENS =
-      """
-      event write(file: key, token: int)
-      rule tokens per file {
-        var last: int = 0
-        state start { on write if token < last fail "went down"  on write set last = token }
-      }
-      """;
-
-  private static final String EXEMPT =
-      """
-      event hold(account: key, hold: key, amount: int)
-      event release(hold: key)
-      event close(account: key)
-      rule r per account, hold {
-        state start { on hold -> open }
-        state open  { on release -> exempt  on close fail "closed"  after 10s -> done }
-        state exempt { }
-      }
-      """;
-
-  private final Tallyfin trace = new Tallyfin(0);
-  private Program program = Tallyfin.PROGRAM;
-
-  @Test
-  void aLostCaptureIsReportedOnceAndNeverTimesOut() {
-    trace.hold(0, "a", "h1").hold(0, "a", "h2").capture(5, "h1", 100).lost();
-
-    assertThat(verdicts(SETTLED))
-        .containsExactlyInAnyOrder(
-            "* 5 inconclusive", "h1 5 inconclusive", "h2 30 neither captured nor released");
-    assertThat(verdicts(CLOSED)).isEmpty();
-  }
-
-  @Test
-  void aLostEventWhoseEffectIsCertainStillLeadsToViolations() {
-    trace.close(1, "a").lost().hold(2, "a", "h").reopen(3, "a").hold(4, "a", "i");
-
-    assertThat(verdicts(CLOSED))
-        .containsExactlyInAnyOrder(
-            "* 1 inconclusive", "a 1 inconclusive", "a 2 new hold on a closed account");
-  }
-
-  @Test
-  void aLostParentEventReachesEveryLiveChildAndNoOther() {
-    trace
-        .hold(0, "a", "h1")
-        .hold(0, "a", "h2")
-        .hold(0, "b", "h3")
-        .close(1, "a")
-        .lost()
-        .release(2, "h2");
-
-    assertThat(verdicts(ENDS))
-        .containsExactlyInAnyOrder(
-            "* 1 inconclusive",
-            "a,h1 1 inconclusive",
-            "a,h2 1 inconclusive",
-            "a,h1 11 still open after the account closed");
-  }
-
-  @Test
-  void aLostAmountIsInDoubtUntilItsInstanceEnds() {
-    trace.hold(0, "a", "h").lost().capture(1, "h", 500).hold(2, "a", "h").capture(3, "h", 500);
-
-    assertThat(verdicts(WITHIN))
-        .containsExactlyInAnyOrder(
-            "* 0 inconclusive", "h 0 inconclusive", "h 3 captured more than was held");
-  }
-
+/** How much stays exact after a gap with unknown keys, and when doubt ends. */
+class GapScenariosTest extends Scenarios {
   @Test
   void delayedEventsMayHaveHappenedAnywhereInTheirGap() {
     trace.hold(0, "x", "slow").close(1, "cased").lost();
@@ -135,42 +50,12 @@ class GapScenariosTest {
   }
 
   @Test
-  void aLateEventThatLacksAKeyReachesInstancesThatTheRowsHaveForgotten() {
-    program = Program.of(RuleSet.compile(EXEMPT));
-    trace.hold(0, "a", "h").release(5, "h").arrivingAt(20);
-    trace.hold(30, "a", "h").hold(30, "a", "other").close(31, "a");
-
-    assertThat(verdicts("r"))
-        .containsExactlyInAnyOrder("* 5 inconclusive", "a,h 31 inconclusive", "a,other 31 closed");
-  }
-
-  @Test
   void anEventThatLacksAKeyMayHaveMovedAnInstanceThatWasNeverSeen() {
     program = Program.of(RuleSet.compile(EXEMPT));
     retire(0, 2, "hold");
     trace.release(5, "h").hold(30, "a", "h").close(31, "a");
 
     assertThat(verdicts("r")).containsExactly("* 0 inconclusive", "a,h 31 inconclusive");
-  }
-
-  @Test
-  void aRunningTotalIsInDoubtFromALostAmountUntilThatIsDismissed() {
-    String rule =
-        """
-        event hold(account: key, hold: key, amount: int)
-        rule total per account {
-          var sum: int = 0
-          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
-        }
-        """;
-    program = Program.of(RuleSet.compile(rule));
-    trace.hold(0, "a", "h").hold(1, "a", "h").lost().hold(2, "a", "h").hold(3, "a", "h");
-    trace.notice(new Dismissed(at(4), Gap.ALL)).hold(5, "a", "h");
-
-    assertThat(verdicts("total"))
-        .containsExactlyInAnyOrder(
-            "* 1 inconclusive", "a 1 inconclusive", "a 3 inconclusive", "a 5 over");
-    assertThat(run()).anyMatch(verdict -> verdict.reason().contains("could have overflowed"));
   }
 
   @Test
@@ -227,6 +112,15 @@ class GapScenariosTest {
     assertThat(verdicts(SETTLED))
         .containsExactlyInAnyOrder(
             "* 5 inconclusive", "h 30 inconclusive", "h 30 neither captured nor released");
+  }
+
+  @Test
+  void dismissingAnOverflowRaisesNoAlertForTheEventsThatItLost() {
+    Gap overflow = new Gap(GAP, "pay-3", List.of("capture"), at(5), Gap.Reason.OVERFLOW);
+    trace.hold(0, "a", "h").notice(new Stretch(at(5), overflow, at(6)));
+    trace.notice(new Dismissed(at(99), Gap.ALL));
+
+    assertThat(verdicts(SETTLED)).containsExactly("* 5 inconclusive", "h 30 inconclusive");
   }
 
   @Test
@@ -343,59 +237,6 @@ class GapScenariosTest {
   }
 
   @Test
-  void aHundredThousandDropsInARowAreAllKnownByKey() {
-    int drops = 100_000;
-    for (int i = 0; i < drops; i++) {
-      trace.close(i / 10_000, "a" + i).lost();
-    }
-    trace.close(20, "other").hold(21, "other", "h").hold(21, "a7", "i");
-
-    List<String> verdicts = verdicts(CLOSED);
-
-    assertThat(verdicts.stream().filter(summary -> summary.startsWith("*"))).hasSize(10);
-    assertThat(verdicts.size()).isEqualTo(10 + drops + 2);
-    assertThat(verdicts.subList(10 + drops, verdicts.size()))
-        .containsExactlyInAnyOrder(
-            "other 21 new hold on a closed account", "a7 21 new hold on a closed account");
-  }
-
-  @Test
-  void massLossInAGapTakesNoMemoryAndEveryDropIsReported() {
-    int drops = 20_000;
-    trace.notice(new Stretch(at(0), silent(0, "capture"), at(10)));
-    for (int i = 0; i < drops; i++) {
-      trace.hold(1, "a", "h" + i).capture(2, "h" + i, 1).lost();
-    }
-    Fleet fleet = Fleet.plain(program);
-    fleet.run(trace.inputs(), at(3));
-    trace.hold(11, "a", "afterwards");
-
-    assertThat(fleet.doubtBytesAtEnd()).isZero();
-    List<String> verdicts = Tallyfin.summaries(run());
-    assertThat(verdicts.stream().filter(summary -> summary.matches(".*h\\d+ 2 inconclusive")))
-        .hasSize(3 * drops);
-    assertThat(verdicts.stream().filter(summary -> !summary.endsWith("inconclusive")))
-        .containsExactly(SETTLED + " afterwards 41 neither captured nor released");
-  }
-
-  @Test
-  void aSequenceNumberThatConditionsAdvanceIsWidenedAtOnce() {
-    String rule =
-        """
-        event write(file: key, token: int)
-        rule counts per file {
-          var seen: int = 0
-          state start { on write if token == seen + 1 set seen = token  on write fail "skipped" }
-        }
-        """;
-    program = Program.of(RuleSet.compile(rule));
-    write(0, 1).write(1, 2).trace.arrivingAt(5);
-    write(6, 3);
-
-    assertThat(verdicts("counts")).contains("f 6 inconclusive").noneMatch(v -> v.contains("skip"));
-  }
-
-  @Test
   void aKeyThatNeverPausesIsExactAgainOnceItsWindowHasFilled() {
     String rule =
         "event fail_(user: key) rule few per user { expect fail_ at most 2 times in any 10s }";
@@ -420,34 +261,20 @@ class GapScenariosTest {
     assertThat(fleet.doubtBytesAtEnd()).isZero();
   }
 
-  private GapScenariosTest write(int second, long token) {
-    trace.event(second, "write", Map.of("file", "f", "token", token));
-    return this;
-  }
+  @Test
+  void marksAndCasesCountInTheBudgetAndGoWhenTheirInstancesHaveTimedOut() {
+    retire(0, 10, "hold");
+    for (int i = 0; i < 5_000; i++) {
+      trace.capture(1, "unseen" + i, 1).hold(2, "a", "lost" + i).lost();
+    }
+    Fleet during = Fleet.plain(program);
+    Fleet after = Fleet.plain(program);
 
-  private static Gap silent(int second, String... types) {
-    return new Gap(GAP, "pay-3", List.of(types), at(second), Gap.Reason.SILENT);
-  }
+    during.run(trace.inputs(), at(11));
+    after.run(trace.inputs(), at(2 * 86_400));
 
-  private void retire(int silentFrom, int retiredAt, String... types) {
-    trace.notice(new Opened(at(silentFrom), silent(silentFrom, types)));
-    trace.notice(new Ended(at(retiredAt), GAP, at(retiredAt), false));
-  }
-
-  /** Replaces the rules at 100 s. */
-  private void change(String text, Set<String> acceptedTypes) {
-    AppliedRules next = new AppliedRules(RuleSet.compile(text), at(100), acceptedTypes);
-    program = Program.of(List.of(Tallyfin.PROGRAM.history().getFirst(), next), 0);
-  }
-
-  private List<Verdict> run() {
-    return Fleet.plain(program).run(trace.inputs(), at(1_000));
-  }
-
-  private List<String> verdicts(String rule) {
-    return Tallyfin.summaries(run()).stream()
-        .filter(summary -> summary.startsWith(rule + " "))
-        .map(summary -> summary.substring(rule.length() + 1))
-        .toList();
+    assertThat(during.doubtBytesAtEnd()).isBetween(5_000 * 200L, 5_000 * 1_000L);
+    assertThat(during.budgetedBytesAtEnd()).isGreaterThan(during.doubtBytesAtEnd());
+    assertThat(after.doubtBytesAtEnd()).isZero();
   }
 }

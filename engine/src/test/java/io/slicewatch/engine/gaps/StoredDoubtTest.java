@@ -62,7 +62,7 @@ class StoredDoubtTest {
   }
 
   @Test
-  void aBindingMapAgreesWithATreeMapAsItGrowsOffTheHeapAndShrinks() {
+  void aBindingMapAgreesWithATreeMapAsItGrowsAndShrinks() {
     SplittableRandom random = new SplittableRandom(1);
     Room room = new Room();
     BindingMap map = new BindingMap(room, 1, new int[] {1});
@@ -84,10 +84,12 @@ class StoredDoubtTest {
     List<Long> inOrder = new ArrayList<>();
     for (Binding due = map.firstDueBy(1_000_000); due != null; due = map.firstDueBy(1_000_000)) {
       inOrder.add(map.firstDueNs());
-      assertThat(map.get(due)).isEqualTo(valueFor(dues.get(due)));
+      assertThat(map.get(due)).isEqualTo(valueFor(dues.getOrDefault(due, 0L)));
       map.remove(due);
     }
     assertThat(inOrder).isEqualTo(dues.values().stream().sorted().toList());
+    assertThat(room.usedBytes()).isLessThan(20_000);
+    map.trim();
     assertThat(room.usedBytes()).isZero();
   }
 

@@ -1,0 +1,164 @@
+package io.slicewatch.engine.gaps;
+
+import static io.slicewatch.engine.Tallyfin.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Fleet;
+import io.slicewatch.engine.Tallyfin;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.GapNotice.Dismissed;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What lost and late events, whose keys are known, do to verdicts. */
+class DropScenariosTest extends Scenarios {
+  @Test
+  void aLostCaptureIsReportedOnceAndNeverTimesOut() {
+    trace.hold(0, "a", "h1").hold(0, "a", "h2").capture(5, "h1", 100).lost();
+
+    assertThat(verdicts(SETTLED))
+        .containsExactlyInAnyOrder(
+            "* 5 inconclusive", "h1 5 inconclusive", "h2 30 neither captured nor released");
+    assertThat(verdicts(CLOSED)).isEmpty();
+  }
+
+  @Test
+  void aLostEventWhoseEffectIsCertainStillLeadsToViolations() {
+    trace.close(1, "a").lost().hold(2, "a", "h").reopen(3, "a").hold(4, "a", "i");
+
+    assertThat(verdicts(CLOSED))
+        .containsExactlyInAnyOrder(
+            "* 1 inconclusive", "a 1 inconclusive", "a 2 new hold on a closed account");
+  }
+
+  @Test
+  void aLostParentEventReachesEveryLiveChildAndNoOther() {
+    trace
+        .hold(0, "a", "h1")
+        .hold(0, "a", "h2")
+        .hold(0, "b", "h3")
+        .close(1, "a")
+        .lost()
+        .release(2, "h2");
+
+    assertThat(verdicts(ENDS))
+        .containsExactlyInAnyOrder(
+            "* 1 inconclusive",
+            "a,h1 1 inconclusive",
+            "a,h2 1 inconclusive",
+            "a,h1 11 still open after the account closed");
+  }
+
+  @Test
+  void aLostAmountIsInDoubtUntilItsInstanceEnds() {
+    trace.hold(0, "a", "h").lost().capture(1, "h", 500).hold(2, "a", "h").capture(3, "h", 500);
+
+    assertThat(verdicts(WITHIN))
+        .containsExactlyInAnyOrder(
+            "* 0 inconclusive", "h 0 inconclusive", "h 3 captured more than was held");
+  }
+
+  @Test
+  void aLateEventThatLacksAKeyReachesInstancesThatTheRowsHaveForgotten() {
+    program = Program.of(RuleSet.compile(EXEMPT));
+    trace.hold(0, "a", "h").release(5, "h").arrivingAt(20);
+    trace.hold(30, "a", "h").hold(30, "a", "other").close(31, "a");
+
+    assertThat(verdicts("r"))
+        .containsExactlyInAnyOrder("* 5 inconclusive", "a,h 31 inconclusive", "a,other 31 closed");
+  }
+
+  @Test
+  void aRunningTotalIsInDoubtFromALostAmountUntilThatIsDismissed() {
+    String rule =
+        """
+        event hold(account: key, hold: key, amount: int)
+        rule total per account {
+          var sum: int = 0
+          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    trace.hold(0, "a", "h").hold(1, "a", "h").lost().hold(2, "a", "h").hold(3, "a", "h");
+    trace.notice(new Dismissed(at(4), Gap.ALL)).hold(5, "a", "h");
+
+    assertThat(verdicts("total"))
+        .containsExactlyInAnyOrder(
+            "* 1 inconclusive", "a 1 inconclusive", "a 3 inconclusive", "a 5 over");
+    assertThat(run()).anyMatch(verdict -> verdict.reason().contains("could have overflowed"));
+  }
+
+  @Test
+  void dismissingSomeOfABindingsDropsLeavesItInDoubt() {
+    program = Program.of(RuleSet.compile(TOKENS.replace("token < last", "token == last")));
+    write(0, 10);
+    for (int second = 1; second <= 5; second++) {
+      write(second, 0).trace.lost();
+    }
+    List<Verdict> reports = run().stream().filter(v -> v.binding().isEmpty()).toList();
+    for (int named : List.of(0, 1, 4)) {
+      trace.notice(new Dismissed(at(6), Gap.parseId(reports.get(named).gaps().getFirst().id())));
+    }
+    write(7, 10);
+
+    assertThat(verdicts("tokens"))
+        .contains("f 7 inconclusive")
+        .allMatch(v -> v.endsWith("inconclusive"));
+  }
+
+  @Test
+  void aHundredThousandDropsInARowAreAllKnownByKey() {
+    int drops = 100_000;
+    for (int i = 0; i < drops; i++) {
+      trace.close(i / 10_000, "a" + i).lost();
+    }
+    trace.close(20, "other").hold(21, "other", "h").hold(21, "a7", "i");
+
+    List<String> verdicts = verdicts(CLOSED);
+
+    assertThat(verdicts.stream().filter(summary -> summary.startsWith("*"))).hasSize(10);
+    assertThat(verdicts.size()).isEqualTo(10 + drops + 2);
+    assertThat(verdicts.subList(10 + drops, verdicts.size()))
+        .containsExactlyInAnyOrder(
+            "other 21 new hold on a closed account", "a7 21 new hold on a closed account");
+  }
+
+  @Test
+  void massLossInAGapTakesNoMemoryAndEveryDropIsReported() {
+    int drops = 20_000;
+    trace.notice(new Stretch(at(0), silent(0, "capture"), at(10)));
+    for (int i = 0; i < drops; i++) {
+      trace.hold(1, "a", "h" + i).capture(2, "h" + i, 1).lost();
+    }
+    Fleet fleet = Fleet.plain(program);
+    fleet.run(trace.inputs(), at(3));
+    trace.hold(11, "a", "afterwards");
+
+    assertThat(fleet.doubtBytesAtEnd()).isZero();
+    List<String> verdicts = Tallyfin.summaries(run());
+    assertThat(verdicts.stream().filter(summary -> summary.matches(".*h\\d+ 2 inconclusive")))
+        .hasSize(3 * drops);
+    assertThat(verdicts.stream().filter(summary -> !summary.endsWith("inconclusive")))
+        .containsExactly(SETTLED + " afterwards 41 neither captured nor released");
+  }
+
+  @Test
+  void aSequenceNumberThatConditionsAdvanceIsWidenedAtOnce() {
+    String rule =
+        """
+        event write(file: key, token: int)
+        rule counts per file {
+          var seen: int = 0
+          state start { on write if token == seen + 1 set seen = token  on write fail "skipped" }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    write(0, 1).write(1, 2).trace.arrivingAt(5);
+    write(6, 3);
+
+    assertThat(verdicts("counts")).contains("f 6 inconclusive").noneMatch(v -> v.contains("skip"));
+  }
+}
