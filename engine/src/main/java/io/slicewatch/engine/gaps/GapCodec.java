@@ -107,8 +107,8 @@ final class GapCodec {
 
   private static String readText(ByteBuffer in) {
     int length = in.getInt();
-    Objects.checkFromIndexSize(in.position(), length, in.limit());
-    in.position(in.position() + length);
-    return new String(in.array(), in.position() - length, length, UTF_8);
+    byte[] utf8 = new byte[Objects.checkIndex(length, in.remaining() + 1)];
+    in.get(utf8);
+    return new String(utf8, UTF_8);
   }
 }
