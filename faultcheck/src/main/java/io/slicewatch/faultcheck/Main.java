@@ -139,6 +139,7 @@ public final class Main {
   int local(
       @Mixin Load load,
       @Option(names = "--nodes", paramLabel = "N", defaultValue = "3") int nodes,
+      @Option(names = "--memory", paramLabel = "SIZE", defaultValue = "2g") String memory,
       @Option(names = "--port", paramLabel = "P", defaultValue = "12000") int port,
       @Option(
               names = "--partitions",
@@ -181,7 +182,7 @@ public final class Main {
         data == null ? Files.createTempDirectory("faultcheck") : Files.createDirectory(data);
     System.err.println("the nodes' folders, their logs and the history are in " + folder);
     try (LocalCluster cluster =
-        new LocalCluster(command, folder.toAbsolutePath(), port, partitions)) {
+        new LocalCluster(command, folder.toAbsolutePath(), port, memory, partitions)) {
       // A round ends with a list of all its verdicts, and those of earlier rounds may expire.
       cluster.found(nodes, Duration.ofSeconds(2L * load.seconds + 3L * load.settleSeconds));
       InetSocketAddress webhook =
@@ -194,6 +195,7 @@ public final class Main {
       try (History history = new History(folder.resolve("history.jsonl"))) {
         new Recorder(cluster.api(), history, workload)
             .record(() -> nemesis.run(harms, workload.length(), history));
+        nemesis.requireHealth(history);
         return report(history.entries());
       }
     }

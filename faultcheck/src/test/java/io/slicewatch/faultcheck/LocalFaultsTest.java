@@ -46,7 +46,7 @@ class LocalFaultsTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             COMMAND);
     try (History history = new History(file);
-        LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(), false)) {
+        LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(), "2g", false)) {
       cluster.found(NODES, Duration.ofDays(1));
       Nemesis nemesis = new Nemesis(cluster, 1, false);
       new Recorder(cluster.api(), history, workload)

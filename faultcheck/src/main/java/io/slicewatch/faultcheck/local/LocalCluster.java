@@ -34,17 +34,19 @@ public final class LocalCluster implements AutoCloseable {
   private final Path command;
   private final Path folder;
   private final int firstPort;
+  private final String memory;
   private final @Nullable Network network;
   private final Api api;
   private final Map<Integer, Process> members = new ConcurrentSkipListMap<>();
   private final Thread onExit = new Thread(this::killAll);
   private int newest;
 
-  public LocalCluster(Path command, Path folder, int firstPort, boolean partitions)
+  public LocalCluster(Path command, Path folder, int firstPort, String memory, boolean partitions)
       throws IOException, InterruptedException {
     this.command = command;
     this.folder = folder;
     this.firstPort = firstPort;
+    this.memory = memory;
     // This builds the product if need be, so that no node's start has to.
     Commands.run(command.toString(), "--version");
     network = partitions ? new Network(MOST_NODES) : null;
@@ -221,7 +223,11 @@ public final class LocalCluster implements AutoCloseable {
   private void startEmpty(int node, String... how) throws IOException {
     List<String> options = new ArrayList<>(List.of(how));
     options.addAll(
-        List.of("--port=" + (firstPort + node), "--machine=m" + node, "--cores=2", "--memory=2g"));
+        List.of(
+            "--port=" + (firstPort + node),
+            "--machine=m" + node,
+            "--cores=2",
+            "--memory=" + memory));
     if (network != null) {
       options.add("--host=" + Network.host(node));
       options.add("--credentials=" + folder.resolve("secrets/node.credentials"));

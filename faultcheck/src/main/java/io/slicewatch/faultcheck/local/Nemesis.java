@@ -94,6 +94,15 @@ public final class Nemesis {
     }
   }
 
+  /** Notes it in the history if the cluster is not well, as when a node has died by itself. */
+  public void requireHealth(History history) throws InterruptedException {
+    try {
+      cluster.awaitHealth();
+    } catch (IOException e) {
+      history.add(new Entry.Stuck("at the end: " + e.getMessage()));
+    }
+  }
+
   private void stopAccepting(Harm harm, String what, List<Integer> nodes, History history)
       throws IOException, InterruptedException {
     cluster.signal(harm == Harm.ALONE ? "STOP" : "KILL", nodes);

@@ -78,6 +78,7 @@ public final class Soak {
             nemesis.run(harms, workload.length().minus(RECOVERY).minusSeconds(SAMPLES), history);
             calm();
           });
+      nemesis.requireHealth(history);
       note(history.entries());
       return Checker.report(history.entries(), System.out);
     }
