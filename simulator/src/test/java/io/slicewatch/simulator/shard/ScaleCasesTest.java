@@ -95,7 +95,7 @@ class ScaleCasesTest {
                 source.emit("hold", Map.of("hold", prefix + (first + i)));
                 source.emit("capture", Map.of("hold", prefix + (first + i)));
               });
-          diskBytes = Math.max(diskBytes, checkpointBytes(rig));
+          diskBytes = Math.max(diskBytes, diskBytes(rig, "shard/"));
           logEntries = Math.max(logEntries, rig.logEntriesKept());
         }
         levels.add(
@@ -114,11 +114,11 @@ class ScaleCasesTest {
     }
   }
 
-  private static long checkpointBytes(ShardRig rig) {
+  private static long diskBytes(ShardRig rig, String folder) {
     long bytes = 0;
     for (Host host : rig.cluster.hosts()) {
       for (String path : host.disk().paths()) {
-        byte[] content = path.startsWith("shard/") ? host.disk().durableBytes(path) : null;
+        byte[] content = path.startsWith(folder) ? host.disk().durableBytes(path) : null;
         bytes += content == null ? 0 : content.length;
       }
     }
@@ -197,12 +197,17 @@ class ScaleCasesTest {
       rig.cluster.hosts().forEach(host -> host.disk().setSyncTime(Duration.ofMillis(80)));
       List<Long> epochs = rig.cluster.map().logs().stream().map(log -> log.open().epoch()).toList();
 
+      long bytesBefore = diskBytes(rig, "");
+
       rig.play(40, 4, i -> source.emit("ping", Map.of("id", "p" + i)));
       rig.await(() -> rig.subscriber.deliveries().size() == holds + 40);
 
       assertThat(rig.violated("settled", "hold").stream().distinct().count()).isEqualTo(holds);
       assertThat(rig.longestDelay("pinged")).isLessThan(ON_TIME);
       assertThat(rig.cluster.map().logs()).map(log -> log.open().epoch()).isEqualTo(epochs);
+      assertThat(diskBytes(rig, "") - bytesBefore)
+          .as("two copies of 64 bytes for each")
+          .isLessThan(holds * 128L);
     }
   }
 }
