@@ -29,6 +29,8 @@ and the exact engine, and for a violation that a gap held back. The verdict's ow
 
 ## Storms
 
+This was the first round of work on them. [storms.md](storms.md) has the second, which overturned the last paragraph.
+
 `journal/log/storm FOLDER PORT` closes an account with 500,000 holds on three local nodes, twice,
 and then lists the million. The machine has 32 cores, and other work kept its load between 25 and 70.
 
