@@ -36,6 +36,14 @@ the swap, recovery is the same: send to the first, close the second. So the adop
   A welcome now lasts for a second.
 - **Going back.** A lane remembers a closed source, so that a late hello cannot reopen it. Hence the visit's number.
 
+## On processes
+
+Two nodes grew to four under `bench --rate 250000 --sources 5000 --profile stragglers`, on four cores. Within 16 s of the
+joins the four new lanes had their share, and every verdict was right. I had picked the dearest sources first, to save
+handshakes. That evened the CPU, but the old lanes kept 4,060 of the 5,000 connections, and one new lane ended with five.
+Connections are what runs out of open files, and what a failover must make again. So a request now also names a number of
+sources, which the cheapest fill.
+
 ## Planted bugs
 
 500 seeds each, of moves among crashes, stalled connections and full disks.

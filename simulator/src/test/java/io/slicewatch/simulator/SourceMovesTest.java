@@ -219,6 +219,24 @@ class SourceMovesTest {
   }
 
   @Test
+  void aLaneGivesUpTheConnectionsThatItIsAskedForWithItsBusySource() {
+    Rig rig = new Rig(1);
+    Application busy = rig.connect("busy");
+    int lane = rig.laneOfOnlySource();
+    IntStream.range(0, 40).forEach(i -> rig.connect("idle-" + i));
+    rig.loadOf(lane, busy);
+    int sources = rig.status(lane).openSources();
+
+    LaneMessage shed = new LaneMessage.Shed(1 - lane, 0.75, 10);
+    rig.operator.ask(rig.cluster.map().log(lane).primary(), shed, _ -> {});
+    rig.loadOf(lane, busy);
+
+    assertThat(rig.status(lane).openSources()).isEqualTo(sources - 11);
+    assertThat(rig.status(1 - lane).sources()).anyMatch(source -> source.name().equals("busy"));
+    rig.world.shutDown();
+  }
+
+  @Test
   void aLaneShedsItsShareAndKeepsASourceThatIsTooLargeForIt() {
     Rig rig = new Rig(1);
     Application busy = rig.connect("busy");

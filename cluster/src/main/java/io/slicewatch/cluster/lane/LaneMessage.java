@@ -41,8 +41,14 @@ public interface LaneMessage extends Message {
    * earlier request for the same lane.
    *
    * @param share how much of the lane's load to give up, from 0 to 1
+   * @param sources how many sources should make that up, in order to even out connections too. With
+   *     0, as few as will do
    */
-  record Shed(int toLane, double share) implements LaneMessage {}
+  record Shed(int toLane, double share, int sources) implements LaneMessage {
+    public Shed(int toLane, double share) {
+      this(toLane, share, 0);
+    }
+  }
 
   /** Dismisses one gap, or {@link Gap#ALL}. The answer is {@link Dismissed}. */
   record Dismiss(long gapId) implements LaneMessage {}

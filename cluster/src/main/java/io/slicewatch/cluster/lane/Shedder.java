@@ -12,8 +12,9 @@ import java.util.function.ObjIntConsumer;
 /**
  * Measures what each source costs its lane, and picks those that should move to another.
  *
- * <p>Each move is a new connection, so the dearest sources go first, and only a few at a time. A
- * lane shares its thread, so costs are estimated from the events and frames that it has handled.
+ * <p>Each move is a new connection, so they go a few at a time, and those picked for their load
+ * first. A lane shares its thread, so costs are estimated from the events and frames that it has
+ * handled.
  */
 final class Shedder {
   /** With routing, and sending to the twins. */
@@ -26,9 +27,13 @@ final class Shedder {
   /** A source that has just moved here stays for this long, so that none goes back and forth. */
   private static final long SETTLING_NS = Duration.ofSeconds(10).toNanos();
 
+  /** A request that comes later than this knows of the moves so far, and replaces all others. */
+  private static final long PLAN_LASTS_NS = Duration.ofSeconds(2).toNanos();
+
   private final LaneState state;
   private final ClusterClock clock;
   private final SequencedMap<Source, Integer> leaving = new LinkedHashMap<>();
+  private long plannedNs;
   private long advisedNs;
 
   Shedder(LaneState state, ClusterClock clock) {
@@ -49,21 +54,32 @@ final class Shedder {
     return cores;
   }
 
-  /** Picks sources that make up the share. One that would overshoot it by over half stays. */
+  /**
+   * Picks sources that make up the share: the cheapest for the number that is asked for, and the
+   * dearest for the rest. One that would overshoot by over half stays.
+   */
   void plan(LaneMessage.Shed shed) {
-    leaving.values().removeIf(lane -> lane == shed.toLane());
-    List<Source> dearestFirst =
+    boolean outdated = clock.nowNs() - plannedNs > PLAN_LASTS_NS;
+    plannedNs = clock.nowNs();
+    leaving.values().removeIf(lane -> outdated || lane == shed.toLane());
+    List<Source> cheapestFirst =
         state.sources().stream()
             .filter(source -> canMove(source) && !leaving.containsKey(source))
-            .sorted(Comparator.comparingDouble(source -> -source.cores))
+            .sorted(Comparator.comparingDouble(Shedder::coresOf))
             .toList();
 
     double leftCores =
         shed.share()
             * state.sources().stream().filter(s -> !s.ended()).mapToDouble(Shedder::coresOf).sum();
-    for (Source source : dearestFirst) {
+    int cheap = 0;
+    while (cheap < Math.min(shed.sources(), cheapestFirst.size())
+        && coresOf(cheapestFirst.get(cheap)) <= leftCores) {
+      leftCores -= coresOf(cheapestFirst.get(cheap));
+      leaving.putLast(cheapestFirst.get(cheap++), shed.toLane());
+    }
+    for (Source source : cheapestFirst.subList(cheap, cheapestFirst.size()).reversed()) {
       if (coresOf(source) <= 1.5 * leftCores) {
-        leaving.put(source, shed.toLane());
+        leaving.putFirst(source, shed.toLane());
         leftCores -= coresOf(source);
       }
     }
