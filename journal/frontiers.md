@@ -50,6 +50,9 @@ frontiers have passed the change. It adds about 300 ms to `rules apply`.
   looks at the shards at all.
 - We assumed that no frame arrives once a term has ended and its listener is gone. Frames already in flight do
   (seeds 302 and 1601 of that day), and one appended to a log that had resigned.
+- A lane let an emitter wait for a cluster whose clock had come back behind, but refused one with its own times, taking
+  those for unchecked. The emitter has checked them too. Two seeds in 1,500 showed the needless gap, once the simulator had
+  such sources. Only a post is now refused at once.
 - Having the lane log a gap again for a rule that starts later looked simple. It is unsound, because a gap that opens
   30 s after a source fell silent is placed 30 s in the past, before a rule that did not exist then. The engine keeps
   a ledger of notices instead.

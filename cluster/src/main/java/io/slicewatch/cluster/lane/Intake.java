@@ -25,11 +25,15 @@ final class Intake {
 
     /** The records from this one on must be sent again later. */
     void heldBack(long fromSequence);
+
+    /** Whether records can be held back at all. */
+    boolean canWait();
   }
 
   /**
-   * An emitter that stamps with the cluster's clock runs ahead of it only by the cluster's own
-   * fault, which must make no gap. Its events wait, unless they would wait longer than this.
+   * An emitter checks every time against the cluster's clock, so it runs ahead only by the
+   * cluster's own fault, which must make no gap. Its events wait, unless they would wait longer
+   * than this.
    */
   private static final long MAX_CLOCK_WAIT_NS = 60_000_000_000L;
 
@@ -89,7 +93,7 @@ final class Intake {
     LaneFrontier frontier = draft.state().frontier();
     long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
     long latestNs = Math.min(horizonNs, aheadNs);
-    long wildNs = source.info.ownTimes() ? aheadNs : nowNs + MAX_CLOCK_WAIT_NS;
+    long wildNs = refusals.canWait() ? nowNs + MAX_CLOCK_WAIT_NS : aheadNs;
     long endSequence = frame.firstSequence() + frame.count();
     cursor.reset(declared.layouts, bytes, frame.blockOffset(), frame.blockLength());
     for (long sequence = frame.firstSequence(); sequence < endSequence; sequence++) {

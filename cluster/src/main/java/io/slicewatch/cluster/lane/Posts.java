@@ -212,6 +212,11 @@ final class Posts {
       public void heldBack(long fromSequence) {
         throw new IllegalStateException("a post that was admitted is taken whole");
       }
+
+      @Override
+      public boolean canWait() {
+        return false;
+      }
     };
   }
 

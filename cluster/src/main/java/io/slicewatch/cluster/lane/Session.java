@@ -75,6 +75,11 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     reply(new Reply.Backpressure(handle, fromSequence, lane.retryDelayNs()));
   }
 
+  @Override
+  public boolean canWait() {
+    return true;
+  }
+
   private void data(DataFrame frame, byte[] bytes) {
     Source source = source(frame.handle());
     if (source.phase == Note.Phase.RETIRED) {

@@ -141,6 +141,18 @@ class LaneTest {
   }
 
   @Test
+  void anEmitterWithItsOwnTimesWaitsForAClusterWhoseClockIsBehind() {
+    long atNs = rig.nowNs() + 5_000 * MS;
+    payments.send(0, "ahead", atNs);
+    rig.run(4_500);
+    assertThat(payments.got(Reply.Backpressure.class)).hasSize(1);
+
+    payments.send(0, "ahead", atNs);
+    rig.run(200);
+    assertThat(rig.transcript).containsExactly("ahead");
+  }
+
+  @Test
   void fullDiskIsBackpressureAndMakesNoGap() {
     payments.keepUp(0, 1000);
     rig.freeBytes = 0;
