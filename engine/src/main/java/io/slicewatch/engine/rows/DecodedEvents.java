@@ -124,7 +124,7 @@ final class DecodedEvents {
     return (int) cells[bindingCell];
   }
 
-  /** Returns the hash of a key or a binding. */
+  /** Returns the hash of the key in one of a record's cells. */
   long hash(int record, int cell) {
     return cells[record + cell + BoundKeys.HASH];
   }

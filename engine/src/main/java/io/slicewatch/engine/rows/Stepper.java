@@ -8,9 +8,6 @@ import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.Timer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class Stepper {
   private final RowStore store;
   private final Reporter reporter;
-  private final Spiller spiller;
+  private final ParentSteps parents;
   private final Frame frame = new Frame();
   private final Row row = new Row();
   private final BoundKeys eventKeys = new BoundKeys();
   private final BoundKeys rowKeys = new BoundKeys();
-  private final IntStack members = new IntStack();
-  private final IntConsumer addMember = this::addMember;
-  private final List<Group> moving = new ArrayList<>();
-  private final IntStack targets = new IntStack();
 
   private EventBlock block = new EventBlock(0);
   private int event;
@@ -48,7 +41,7 @@ final class Stepper {
   Stepper(RowStore store, Reporter reporter, Spiller spiller) {
     this.store = store;
     this.reporter = reporter;
-    this.spiller = spiller;
+    this.parents = new ParentSteps(this, store, spiller, frame);
   }
 
   void startBlock(EventBlock events) {
@@ -96,16 +89,10 @@ final class Stepper {
       }
     }
     if (plan.kins != null) {
-      stepKins(plan.kins, plan.route);
+      isWatched = false;
+      parents.applyEvent(plan.kins, plan.route, eventKeys, timeNs, cause);
     }
     return true;
-  }
-
-  private void stepKins(Kin[] kins, Route route) {
-    isWatched = false;
-    for (Kin kin : kins) {
-      stepKin(kin, eventKeys, route);
-    }
   }
 
   /** Fires the timer of one row. */
@@ -116,19 +103,9 @@ final class Stepper {
 
   /** Fires the timer that a moved group holds for all of its members. */
   void fireGroup(Group group) {
-    Kin kin = group.family.kin;
-    RuleRun run = kin.table.run;
     startTimer(group.dueNs);
-    Line[] lines = run.rule.timer(group.slot).lines();
-    Line line =
-        treatAllAlike(lines) && !reporter.watchesTimer(run, group.slot) ? frame.step(lines) : null;
-    if (line != null && !line.fails()) {
-      kin.groups.withdraw(group);
-      kin.groups.move(group, line.target(), frame.deadlineNs(), timeNs, cause);
-    } else {
-      kin.forEachFrom(group.head, addMember);
-      stepMembers(kin.table, null);
-    }
+    boolean watched = reporter.watchesTimer(group.family.kin.table.run, group.slot);
+    parents.fireGroup(group, watched, cause);
   }
 
   private void startTimer(long deadlineNs) {
@@ -154,7 +131,7 @@ final class Stepper {
   }
 
   /** Steps a stored instance for a timer, or for an event that binds only some of its keys. */
-  private void stepRow(Table table, int ref, @Nullable Route route) {
+  void stepRow(Table table, int ref, @Nullable Route route) {
     long address = store.address(ref);
     table.readHead(address, row);
     if (row.state == Line.DONE || row.overflowed) {
@@ -239,12 +216,12 @@ final class Stepper {
   private boolean loadOriginal(Table table, BoundKeys keys) {
     RuleRun run = table.run;
     for (int level = table.level - 1; level >= 0; level--) {
-      Table parents = run.tables[level];
-      int ref = parents.find(keys);
-      if (ref != NONE && readLive(parents, ref, store.address(ref))) {
+      Table above = run.tables[level];
+      int ref = above.find(keys);
+      if (ref != NONE && readLive(above, ref, store.address(ref))) {
         long address = store.address(ref);
-        parents.layout.readRest(address, row);
-        parents.layout.readVariables(address, frame);
+        above.layout.readRest(address, row);
+        above.layout.readVariables(address, frame);
         return !row.overflowed;
       }
     }
@@ -281,114 +258,5 @@ final class Stepper {
       row.changedNs = timeNs;
       row.changedCause = Cause.in(cause, row.state);
     }
-  }
-
-  /** Steps every row of one table that contains the event's binding. */
-  private void stepKin(Kin kin, BoundKeys keys, Route route) {
-    int found = kin.find(keys);
-    if (found != NONE && !RowStore.isTag(found)) {
-      found = kin.promoteIfLong(found, keys);
-    }
-    if (!RowStore.isTag(found)) {
-      // A step keeps its row's place in a plain list, and leaves the other rows where they are.
-      for (int ref = found, next; ref != NONE; ref = next) {
-        next = kin.next(store.address(ref));
-        stepRow(kin.table, ref, route);
-      }
-      return;
-    }
-    Kin mover = kin.table.movedKin;
-    if (mover != null
-        && !kin.groups.areCurrent()
-        && kin.groups.shouldDisplace(mover, kin.family(found))) {
-      writeOutMoves(mover);
-      stepKin(kin, keys, route);
-      return;
-    }
-    if (kin.groups.areCurrent()) {
-      moveGroups(kin.family(found), route);
-    } else {
-      kin.forEachRow(found, addMember);
-    }
-    stepMembers(kin.table, route);
-  }
-
-  /** Moves the groups that the event treats alike, and lists the members that it does not. */
-  private void moveGroups(Family family, Route route) {
-    Kin kin = family.kin;
-    for (int state = 0; state < family.idleSlot(); state++) {
-      Group first = family.groups[state];
-      if (first == null) {
-        continue;
-      }
-      Line[] lines = route.lines(state);
-      boolean alike = treatAllAlike(lines);
-      Line line = alike ? frame.step(lines) : null;
-      if (!alike || (line == null ? frame.overflowed() : line.fails())) {
-        for (Group group = first; group != null; group = group.next) {
-          kin.forEachFrom(group.head, addMember);
-        }
-      } else if (line != null && line.target() != Line.STAY) {
-        moving.add(kin.groups.gather(first));
-        targets.push(line.target());
-      }
-    }
-    // No group arrives in a state until all that are leaving it have left.
-    while (!moving.isEmpty()) {
-      int target = targets.pop();
-      long deadlineNs =
-          target == Line.DONE ? Timer.NEVER : route.rule().timer(target).fixedDeadlineNs(timeNs);
-      kin.groups.move(moving.removeLast(), target, deadlineNs, timeNs, cause);
-    }
-  }
-
-  /** Gives every row of a moved group its true state, so that no group overrules it. */
-  private void writeOutMoves(Kin mover) {
-    Table table = mover.table;
-    mover.groups.forEachMovedRow(addMember);
-    forEachMember(
-        table,
-        ref -> {
-          long address = store.address(ref);
-          table.loadKeys(address, rowKeys);
-          table.readHead(address, row);
-          if (row.state == Line.DONE) {
-            table.remove(ref, address, rowKeys, row);
-          } else {
-            table.layout.readVariables(address, frame);
-            table.update(ref, address, rowKeys, row, frame);
-          }
-        });
-  }
-
-  private void addMember(int ref) {
-    members.push(ref);
-    spiller.relieve();
-  }
-
-  private void stepMembers(Table table, @Nullable Route route) {
-    if (members.size() > 0) {
-      forEachMember(table, ref -> stepRow(table, ref, route));
-    }
-  }
-
-  private void forEachMember(Table table, IntConsumer action) {
-    for (int i = 0, fetched = 0; i < members.size(); i++) {
-      if (i == fetched) {
-        fetched = store.prefetch.fetchListed(table, members, i);
-      }
-      action.accept(members.get(i));
-      spiller.relieve();
-    }
-    members.clear();
-  }
-
-  private static boolean treatAllAlike(Line[] lines) {
-    for (Line line : lines) {
-      if (line.readsVariables() || line.sets()) {
-        return false;
-      }
-    }
-    return true;
   }
 }
