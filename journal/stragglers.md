@@ -6,7 +6,7 @@ A rule's frontier is its slowest source's promise. In the `stragglers` profile a
 minute, so a third of all alerts wait for it, for up to 20 s. With waiting alone, every one of the slowest 1% of alerts
 fell in a cut-off. Pauses of 1 s and killed processes stayed under 1.4 s at p99, and needed nothing.
 
-## Three designs on the same traffic
+## Three designs on the same traffic, at a twentieth of the rate
 
 ```sh
 ./slicewatch up --nodes 3 --data DIR --port P --memory 8g [--source-wait 1s]
@@ -37,7 +37,7 @@ counts an alert as affected if any stall at that moment could have changed it, e
 A short wait loses on every count. It refuses events that were merely slow, pays for [doubt](doubt.md) on every binding,
 and leaves each running total that a late event touched in doubt for good. Looking ahead is the default.
 
-## How it looks ahead
+## The first scout
 
 The first plan was an overlay: copy each row as it is touched, and step the copies with the overdue sources as gaps. It
 was not built, for two reasons. Following a binding through a gap costs ten times a plain step, for every event, to find
@@ -60,7 +60,96 @@ was 2.07 s. Only one twin scouts.
 - Planted bugs, to check that test: ignoring the overdue types failed at seed 19, and ignoring a returned source's events
   at seed 69.
 
+## At full load
+
+On separate machines at 2M events/s the first scout's unaffected p99 was 16 s, at twice the CPU. One machine showed the same
+at 500,000 events/s with the nodes on 6 cores: 9.6 s. All of the slowest 1% fell in a cut-off. In its first 10 s the scout
+took every core and alerts were 4 s late. Then its CPU fell away and so did its alerts, which we read as its running out
+of heap. The rest came with the engine's catch-up.
+
+Three other designs were weighed on paper, and not built:
+
+| Design | Why not |
+|---|---|
+| Run the real engine ahead, and repair the bindings that the returned events touch | It would leave no backlog at all. But a source that never returns needs every step undone, so the engine must keep its old rows, groups and timers beside the new. A returned `close` touches all of an account's holds, and a hot total must be replayed whole. Checkpoints and moves would wait for the repair |
+| One twin runs ahead while the other waits | Every stall would end with a copy of the whole state, and leave one good copy meanwhile |
+| A table of approximate states by hash, with histories read back from the spill | By arithmetic it is no smaller than the events once it can find them, and it goes stale when the source returns |
+
+So the scout kept its shape, lists of events, and lost its costs:
+
+| Change | Why |
+|---|---|
+| Events lie off the heap, each beside its links, and are freed as the engine passes them | About 150 bytes an event in both of its ranges, and one cache miss for each event of a list |
+| It borrows the memory that rows leave free, from one pool for the node | An even share for each copy starved the busy ones |
+| A step is first replayed on plain frames, with rows fetched together | Only one step in 20,000 needs the reasoning about gaps, which allocates freely |
+| A failure that an overdue source could change is kept, and asked about again when that changes | Those alerts no longer wait for the backlog, and the scout need not wait for a second, shorter stall |
+| Deadlines are looked for once a second, a little early | Finding what is due reads many rows that are not |
+| Parents' children, rehearsals and long lists have allowances | Reading a busy account's list again for each event was a fifth of the scout |
+| The scouting twin leaves its backlog until the other has caught up, and then stands down | One twin is enough for alerts. Two backlogs at once kept the scout out for twice as long |
+| The other twin scouts while the chosen one is behind | Otherwise a second stall soon after would find nobody ready |
+
+Each row below is one run of 115 s with the nodes on 6 cores of the shared machine, whose other cores were busy. 750,000
+events/s there is the target's load for each core.
+
+| | Events/s | Unaffected p99 | p99.9 | The others, from the return, p99 | CPU-s a million |
+|---|---|---|---|---|---|
+| The first scout | 500,000 | 9.6 s | 13.2 s | 10.2 s | 5.7 |
+| Off the heap, starting after 1 s | 500,000 | 2.0 s | 2.3 s | 0.66 s | 6.2 |
+| The same after 0.7 s | 500,000 | 1.19 s | 1.30 s | 0.66 s | 6.3 |
+| The same after 0.3 s | 500,000 | 1.77 s | 3.5 s | 3.1 s | 6.4 |
+| After 0.7 s | 750,000 | 3.6 s | 6.6 s | 4.4 s | 6.0 |
+| With one twin first, and the allowances | 750,000 | 1.59 s | 1.77 s | 1.0 s | 5.0 |
+| The same, another seed | 750,000 | 1.74 s | 20.6 s | 0.96 s | 5.0 |
+ROWS
+The engine got faster between the fourth row and the fifth, so CPU compares only within those groups. In the fifth, three
+scouts ran out of memory. We did not find the cause of the fourth row's tail, which came in one catch-up, nor of the five or
+so alerts behind the p99.9 of 20.6 s. Those waited a whole cut-off. The benchmark takes a source to be overdue from 250 ms before its stall, and
+that run's frames were further apart, so it may have counted as unaffected some alerts that were not.
+
+Starting after 0.3 s scouts every pause of 1 s, and gained 65 ms of the median. We kept 0.7 s, so that a source that is always a
+little late does not cost a third more CPU for ever.
+
+## The three designs again
+
+The commands at the top, with `--rate 500000 --sources 2000 --warmup 15 --seconds 100 --seed 31`, `--memory 5g` and the
+nodes on 6 cores. One run each, on the shared machine, after doubt had been made cheap.
+
+| | Wait 30 s | Wait 1 s, then a gap | Look ahead |
+|---|---|---|---|
+| Unaffected p50 | 0.70 s | 0.53 s | 0.69 s |
+| Unaffected p99 | 19.9 s | 8.3 s | **1.47 s** |
+| Unaffected p99.9 | 20.5 s | 13.5 s | 1.65 s |
+| The others, from the source's return, p99 | 16.6 s | 6.3 s | 0.69 s |
+| All, p50 / p99 / p99.9 | 1.13 / 20.0 / 20.5 s | 0.80 / 20.0 / 20.9 s | 0.75 / 19.5 / 20.2 s |
+| Conclusive share, in the end | 100% | 100% | 100% |
+| Inconclusive verdicts | 0 | 36,275 | 0 |
+| Events refused as late | 0 | 7,100 | 0 |
+| Server CPU-s a million events | 3.7 | 6.2 | 4.5 |
+| Peak memory of the three nodes | 7.7 GB | 9.1 GB | 9.9 GB |
+| Working off 20 s of backlog | About 4.5 s | | 3.2 s for one twin, 6.7 s for both |
+
+No run had a false or a missing alert. Looking ahead costs a fifth more CPU in this profile, and nothing while no source is overdue.
+
+## Wrong guesses
+
+- That the new scout would cost 1 µs an event. It took 1.9, and 1.3 or so after tuning, which is about what one twin's engine takes. It makes the same
+  look-ups, and a tenth of it is the VM's page faults.
+- That a cheap scout was enough. At the target's load it was not, since it ran for as long as the catch-up and slowed that down.
+- That the spill would be a main cost. It is 2% of the CPU, and as much again went on flushing files that were about to be deleted,
+  which smaller files avoid. Spilling batches unsorted would save the 2%, but at full size a batch is only 11 KB.
+
+## The same verdicts, also when the source never returns
+
+The first property test had every source come back. With stalls that end in drops, late events, silence or retirement, seed
+1446 showed the scout reporting a violation that the engine later called inconclusive. The violation was true. But the engine
+forgot what it knew of an idle binding after a minute, and the scout, replaying from the cut, did not. Running out of room
+for doubt did the same. Now the scout reports a step only where the engine's own [reasoning](doubt.md) is sure to find it
+certain, which is narrower than its being certain. The test compares IDs, and passes 12,000 seeds. In the simulator the scout
+reported 3,166 violations in 200 seeds.
+
 ## What is left
 
-If the source never returns and the rule then runs out of room for doubt, the engine calls a step inconclusive that the
-scout has already reported. The violation is true, and both verdicts are stored.
+- The scout does not look again at later steps of a binding that a returned event changes. Those alerts wait for the catch-up.
+- A binding with a long history in the stall, such as a busy account's total, waits too.
+- While the scouting copy's node is failing, and until that is noticed, nobody scouts. A range that moves during a stall starts its scout again.
+- The profile plays no wrong host clocks. An emitter reads the wall clock only for the age of an orphaned spool's mark, so there is nothing for them to change.

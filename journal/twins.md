@@ -25,3 +25,6 @@ copy and it still missed the limit of 4 s:
 - While any shard is down, lanes push back, so every application feels it.
 
 Twins also check each other. Their digests are the only test of determinism that runs in production.
+
+Twins need not do everything alike. Only one scouts during a stall, and the other [catches up first](stragglers.md#at-full-load).
+Letting one take longer turns all the time [saved too little](ordering.md#longer-turns).
