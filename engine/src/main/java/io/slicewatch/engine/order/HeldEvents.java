@@ -157,6 +157,11 @@ final class HeldEvents {
     remove(untilNs);
   }
 
+  /** How many events are held, or more than any window if some are on disk. */
+  long events() {
+    return backlog == null || backlog.isEmpty() ? eventsInMemory : Integer.MAX_VALUE;
+  }
+
   long memoryBytes() {
     return memoryBytes;
   }

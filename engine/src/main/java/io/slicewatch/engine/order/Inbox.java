@@ -47,6 +47,9 @@ public final class Inbox {
 
   private static final int LEAST_BLOCK_EVENTS = 4096;
 
+  /** The arrays that a backlog needed are let go of afterwards, unless they are this small. */
+  private static final int KEPT_WINDOW_EVENTS = 8192;
+
   /** Reads ahead of the frontiers, so that input may arrive for times that it has passed. */
   public interface Latecomers {
     long passedNs();
@@ -72,12 +75,12 @@ public final class Inbox {
   private final InputSources inputSources;
   private final Sources sources;
   private final HeldEvents held;
-  private final Window window;
 
   private final Map<Integer, Input> inputs = new HashMap<>();
   private final List<GapNotice> notices = new ArrayList<>();
   private Consumer<GapNotice> arrivals = _ -> {};
   private EventBlock block = new EventBlock(BLOCK_EVENTS_PER_RULE);
+  private Window window;
   private Program program;
   private @Nullable Latecomers latecomers;
   private boolean noticesSorted = true;
@@ -277,6 +280,9 @@ public final class Inbox {
       leadNs = Math.max(leadNs, ruleNs);
     }
     release(leastNs);
+    if (window.events.capacity() > Math.max(KEPT_WINDOW_EVENTS, 2 * held.events())) {
+      window = new Window(sources);
+    }
     if (held.memoryBytes() > maxBytes) {
       // A window of its own, since this one may grow far larger than any that is applied.
       held.fit(maxBytes, leadNs, () -> afterNsByType(cutNs), new Window(sources));

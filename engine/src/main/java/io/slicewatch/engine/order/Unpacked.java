@@ -64,6 +64,10 @@ final class Unpacked {
     return (int) at;
   }
 
+  int capacity() {
+    return timesNs.length;
+  }
+
   int size() {
     return size;
   }
