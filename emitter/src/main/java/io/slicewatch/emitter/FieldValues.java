@@ -43,25 +43,17 @@ final class FieldValues {
     return type;
   }
 
-  /**
-   * Stores no reference that is unchanged, since each store also writes to the collector's tables.
-   */
-  @SuppressWarnings("ReferenceEquality")
   void reset(EventType type) {
-    if (this.type != type) {
-      this.type = type;
-      names = type.fieldNames;
-      types = type.fieldTypes;
-      if (starts.length < names.length) {
-        starts = new int[names.length];
-        ends = new int[names.length];
-      }
+    this.type = type;
+    names = type.fieldNames;
+    types = type.fieldTypes;
+    if (starts.length < names.length) {
+      starts = new int[names.length];
+      ends = new int[names.length];
     }
     end = START;
     inOrder = 0;
-    if (problem != null) {
-      problem = null;
-    }
+    problem = null;
   }
 
   /** Returns a field's position, or -1 after noting that there is none. */
