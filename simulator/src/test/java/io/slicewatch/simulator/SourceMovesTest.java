@@ -115,6 +115,10 @@ class SourceMovesTest {
               .orElseThrow();
     }
 
+    List<String> namesOn(int lane) {
+      return status(lane).sources().stream().map(LaneStatus.SourceStatus::name).toList();
+    }
+
     int laneOfOnlySource() {
       assertThat(status(0).openSources() + status(1).openSources()).isEqualTo(1);
       return status(1).openSources();
@@ -195,6 +199,34 @@ class SourceMovesTest {
 
     assertThat(rig.laneOfOnlySource()).isEqualTo(1 - from);
     assertThat(laggard.stats().accepted()).isEqualTo(400);
+    assertThat(rig.subscriber.verdicts()).isEmpty();
+    rig.world.shutDown();
+  }
+
+  @Test
+  void sourcesThatShareConnectionsMoveBothWaysAtOnce() {
+    Rig rig = new Rig(1);
+    EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
+    EmitterHost host = new EmitterHost(rig.world, rig.world.addHost(100), rig.cluster.endpoints());
+    List<Emitter> emitters =
+        IntStream.range(0, 30)
+            .mapToObj(i -> host.start(EmitterHost.small("s" + i).sharedConnection().declare(tick)))
+            .toList();
+    rig.world.runFor(Duration.ofSeconds(1));
+    List<String> onFirst = rig.namesOn(0);
+
+    rig.shed(0, 1);
+    rig.shed(1, 1);
+    for (int n = 1; n <= 200; n++) {
+      for (int i = 0; i < emitters.size(); i++) {
+        var _ = emitters.get(i).event(tick).set("counter", "c" + i).set("n", n).emit();
+      }
+      rig.world.runFor(Duration.ofMillis(5));
+    }
+    rig.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(rig.namesOn(1)).isNotEmpty().containsExactlyInAnyOrderElementsOf(onFirst);
+    assertThat(rig.status(0).accepted() + rig.status(1).accepted()).isEqualTo(200 * 30);
     assertThat(rig.subscriber.verdicts()).isEmpty();
     rig.world.shutDown();
   }

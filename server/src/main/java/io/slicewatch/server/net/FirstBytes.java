@@ -89,16 +89,19 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     } else if (magic >>> 24 >= 'A' && magic >>> 24 <= 'Z') {
       takeHttp(channel);
     } else {
-      if (magic >>> 8 == PeerHello.MAGIC >>> 8) {
-        services
-            .peers()
-            .warn(
-                channel.remoteAddress()
-                    + " speaks version "
-                    + (magic & 0xFF)
-                    + " of the peers' protocol");
-      }
+      warnOfVersion(channel, magic, PeerHello.MAGIC, "peers'");
+      warnOfVersion(channel, magic, Protocol.MAGIC, "emitters'");
       refuse(channel, Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  private void warnOfVersion(Channel channel, int magic, int ownMagic, String whose) {
+    if (magic >>> 8 == ownMagic >>> 8) {
+      services
+          .peers()
+          .warn(
+              "%s speaks version %d of the %s protocol"
+                  .formatted(channel.remoteAddress(), magic & 0xFF, whose));
     }
   }
 

@@ -154,7 +154,7 @@ public final class Peers implements AutoCloseable {
   void warn(String problem) {
     if (System.nanoTime() - warnedNs >= WARNING_PAUSE_NS) {
       warnedNs = System.nanoTime();
-      LOG.warn("Refused a peer's connection: {}", problem);
+      LOG.warn("Refused a connection: {}", problem);
     }
   }
 
