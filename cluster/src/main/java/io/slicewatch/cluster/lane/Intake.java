@@ -62,6 +62,7 @@ final class Intake {
     if (source.ended()) {
       return;
     }
+    source.frames++;
     if (frame.firstSequence() > source.nextSequence) {
       // Frames under way at backpressure skip ahead. At any other time the emitter is waiting for
       // an acknowledgement that can never come, so it is told where to go on from.
@@ -159,6 +160,7 @@ final class Intake {
       offset = 0;
     }
     draft.events(source.ref(), source.nextSequence, runCount, runLastNs, bytes, offset, length);
+    source.events += runCount;
     if (runLost > 0) {
       draft.note(new Note.Lost(runLost));
     }

@@ -200,10 +200,7 @@ final class Primary implements ClientListener {
   }
 
   void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
-    long firstSequence = source.nextSequence;
     intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
-    source.frames++;
-    source.events += source.nextSequence - firstSequence;
     if (draft.size() >= ENTRY_BYTES) {
       draft.frontier(draft.state().frontier());
     }
