@@ -7,6 +7,7 @@ import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
@@ -138,6 +139,20 @@ class DelayedPostsTest {
     post("hold", "a");
 
     assertNoViolationUntilTheDoubtHasEnded();
+  }
+
+  @Test
+  void dismissingTheGapReportsWhatItHeldBack() {
+    settleOne();
+    post("hold", "a");
+    outage();
+    post("capture", "a");
+    run(30);
+
+    operator.ask(cluster.map().log(0).primary(), new LaneMessage.Dismiss(Gap.ALL), _ -> {});
+    run(2);
+
+    assertThat(verdicts()).contains("a not captured", "a no hold");
   }
 
   @Test

@@ -83,12 +83,14 @@ final class OtherVisit extends Party {
     // While it arrives, a repeated hello is its promise and its sign of life.
     if (state == State.APART || (state == State.OPEN && arriving && tick)) {
       Visits visits = spool.visits();
-      lane.ask(session.hello(handle, visits.otherNumber(), outbox.acknowledgedSequence()));
+      lane.ask(
+          outbox.hello(
+              sender.nowNs(), handle, visits.otherNumber(), outbox.acknowledgedSequence()));
       state = State.GREETING;
     } else if (state == State.OPEN && !arriving) {
       // A spool that has lost its records may also be wrong about which lane took the last ones.
       Request.Ending ending =
-          session.hasLostRecords() ? Request.Ending.UNKNOWN_TAIL : Request.Ending.CLEAN;
+          outbox.hasLostRecords() ? Request.Ending.UNKNOWN_TAIL : Request.Ending.CLEAN;
       lane.ask(new Request.Close(sender.nowNs(), handle, 0, ending));
       state = State.CLOSING;
     }

@@ -9,6 +9,7 @@ import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Request;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.WireException;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,16 @@ final class Outbox {
   /** Returns whether drops at the ring's end have no record. */
   boolean isBlind() {
     return reader.isBlind();
+  }
+
+  /** Returns whether a dead process left such drops, or its records had to be given up. */
+  boolean hasLostRecords() {
+    return ring == null && isBlind();
+  }
+
+  Request.Hello hello(long stampNs, int handle, int visit, long firstSequence) {
+    return new Request.Hello(
+        stampNs, handle, spool.source(), visit, firstSequence, promiseNs() + 1);
   }
 
   /** Writes the next records as a block of about {@code budgetBytes}; returns where it ends. */

@@ -217,7 +217,8 @@ public final class Session extends Party {
     }
     if (state == State.APART && !isPaused()) {
       outbox.rewind(0);
-      lane.ask(hello(handle, spool.visits().number(), outbox.nextSequence()));
+      lane.ask(
+          outbox.hello(sender.nowNs(), handle, spool.visits().number(), outbox.nextSequence()));
       state = State.GREETING;
     } else if (state == State.OPEN
         && wantsToClose
@@ -232,15 +233,6 @@ public final class Session extends Party {
         owesFrame = false;
       }
     }
-  }
-
-  Request.Hello hello(int asHandle, int visit, long first) {
-    long earliestNs = outbox.promiseNs() + 1;
-    return new Request.Hello(sender.nowNs(), asHandle, spool.source(), visit, first, earliestNs);
-  }
-
-  boolean hasLostRecords() {
-    return ring == null && outbox.isBlind();
   }
 
   /** Returns whether the source has emitted nothing, and no lane can know of it. */
