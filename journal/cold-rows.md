@@ -53,3 +53,27 @@ one run, on a busy machine.
 - One event for an idle row brings back 84 neighbours, which must be written again. Traffic that is spread evenly over
   more rows than fit runs at the store's speed.
 - A read blocks its shard.
+
+## How far down it goes
+
+The 45% above was the memory that the run was given, not the least that works. `step-speed/EventFeeder.java` with `-Dmib`
+piles up settled holds at a sixteenth of the target's rate, for as long as the target takes, with a cold store on the heap.
+An instance takes 62 bytes with no limit. Single runs on a busy machine; times are of the last stretch.
+
+| Seconds | Instances | Budget | Resident bytes each | Share | ns an event |
+|---|---|---|---|---|---|
+| 260 | 14.8M | none | | | 735 |
+| 260 | 14.8M | 280 MiB | 24.0 | 39% | 758 |
+| 260 | 14.8M | 220 MiB | 22.5 | 36% | 1,861, with busy pages going to the store |
+| 400 | 21.8M | none | 62.1 | | 600 |
+| 400 | 21.8M | 330 MiB | 19.1 | 31% | 867 |
+
+About 12 bytes are the index, 1.4 the pages' objects, and the rest the holds that are still open, which are in use and must
+stay. At the target's proportions those alone are 10 bytes of the 15.5 that a quarter allows. So the index would have to
+come down to 4 bytes. We thought through three ways and built none:
+
+| | Bytes an entry | Catch |
+|---|---|---|
+| Fill the index to 90% | 9 | Both of an entry's buckets are in one block of 512 slots, and past about 78% chance overfills blocks |
+| A second, frozen index for old entries: sorted, 16 bits of hash and the ref | 6.5 | About 31% in all, and two more misses for each new key |
+| The frozen index on disk, behind 16-bit fingerprints | 3 | Reaches a quarter, but merges are then disk work, and a cold hit takes two reads |

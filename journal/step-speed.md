@@ -59,3 +59,87 @@ times as much. A step passes through about 40 small objects of its rule, and non
 Taking blocks rule by rule costs five rules nothing, so it is the only way now. Touching objects ahead spread through
 seven classes for a tenth, and was dropped. What remains is about 3.5 µs for each rule in each block, so with many rules
 a node wants few shards and long turns.
+
+## A second pass
+
+The aim was a third of the time. We reached about two thirds.
+
+### Why a node was slower than the microbenchmark
+
+On cores of its own it hardly was. With `bench --rate 500000 --sources 1000`, a twin spent 1,050 ns an event in the engine,
+not the 2 µs that we had seen with the load on the same cores. `step-speed/EventFeeder.java`, which feeds four engines in
+turns, took 850 ns and had the same profile. The difference was snapshots and their copies (75 ns), page faults on fresh
+huge pages (about 4 ms each on this virtual machine), and page tables and holes that go cold between turns. Digests and
+the census did not show. The engines' share of a node was 52%.
+
+### Wrong guesses
+
+- **That G1's barrier was the gap.** Storing a reference in an old object runs a fence, and a step did that about eight
+  times. G1 against Serial was 850 against 820 ns. It did matter in ordering.
+- **That memory segments' checks were the cost.** Masking addresses so that the checks fold gave 2%, and the JDK's own
+  `Unsafe` 4 to 5%, both before and after the rewrite.
+- **That a miss could hide behind other work.** Touching a bucket in the loop that computes its address made the buckets
+  four times dearer, 31% of an event. Only a loop that does nothing else keeps enough misses under way.
+- **That two lines in one page cost less than two apart.** `step-speed/Lines.java`: in 1 GB one line costs 7.1 ns, and two
+  13.6 to 14.0 wherever they lie. The core's bandwidth is the limit, so only the number of lines counts.
+- **That we could estimate instructions from the source.** We were low by a factor of two or three every time. There are no
+  hardware counters here, so we single-stepped the thread (`step-speed/count-instructions.c`). After the first round of
+  changes an event still took 8,100 instructions, at over 3 a cycle. Most of them follow references, check bounds and
+  spill registers. The engine was never mainly waiting on memory.
+
+### What we changed
+
+Each figure is against the old engine running beside it, on 11 million instances.
+
+| Change | Time |
+|---|---|
+| Decode and hash each event once, into two flat arrays; keep the row that fetching found; move a row as bytes; end silent timers in runs | 0.79 to 0.85 |
+| Keep the index slot too, trust a miss unless the key was added since, and check cuts once for each rule | 0.76 to 0.80 |
+| `PlainSteps`: write straight to the row when a step reports nothing | 0.65 to 0.69 |
+
+`PlainSteps` says a second time what a step does, which we had tried to avoid. The general stepper passes each step through
+a row, a binding and a frame, and tightening that had stopped paying. The property tests compare both with the interpreter.
+
+A hint must not outlive its page. The page table has a bit for that, which freeing clears. At first the fetch for a parent's
+children set the bit too, so a page that was freed and reused within one run of steps could be taken for the old one. The
+120 seeds of the build passed, and 600 found a hang.
+
+| Smaller changes | Result | Kept |
+|---|---|---|
+| Fetching for 48, 96 or 192 steps at a time | 802, 786, 752 ns | 192 |
+| Taking a block in parts of 24, 64 or 192 KiB | No difference in the harness. It spares a node writing 780 KB of cold scratch for each block | 64 |
+| Fetching holes 32 at a time | Cold holes were 4.9% of a node's engine time, and nothing in the harness, whose traffic has no bursts | yes |
+| Keeping some freed huge pages for the next snapshot | Not measured alone | yes |
+| Rebuilding the index slot by slot, not bucket by bucket | 626 and 631 ns | yes, for nothing |
+| 3,000 rules: touching events ahead; then plans and tables; then shelves and lines (`step-speed/deep-touch.patch`) | 1,682; 1,577; 1,551 ns, from 2,112 | the first two |
+| Plain steps for changing rows that are in lists of children, with such a rule added | 728 against 737 ns | no |
+| `-XX:-UseFPUForSpilling`, or the JVM's usual limits on inlining in place of a node's | No difference | no |
+
+### The budget
+
+ns for an event of the standard workload, which takes 4.5 steps and reaches 1.96 engines. From profiles of the harness on a
+busy machine, scaled to 850 and 570 in all. A floor is 7 ns for each cache line that must be fetched, or our guess at code
+with no generality.
+
+| Part | Before | Now | Floor |
+|---|---|---|---|
+| Decode, hash and match | 100 | 87 | 35 |
+| Wait for index buckets, 8 lines | 82 | 74 | 56, or 35 with one line a look-up |
+| Wait for rows, neighbours and the page table | 105 | 85 | 50 |
+| Work out what to fetch | 95 | 63 | 25 |
+| Steps | 400 | 205 | 80 |
+| Timers | 40 | 33 | 12 |
+| Growing indexes, while state fills | 22 | 18 | 8 |
+| Snapshots, in a node | 75 | 35 | 15 |
+
+The floors add up to a third of the old time, so the aim needed all of them at once.
+
+### Not built
+
+| Idea | Our estimate | Why not |
+|---|---|---|
+| Bytecode for each rule | A quarter of what is left | Expressions are 2%. The rest is code that the generated class would have to contain, and the compiler already takes a fifth of a node's first minute |
+| One row for rules with the same key | 15% | Their timers differ, so the row would need a place in two queues |
+| One line for each look-up, with a count of overflows in the bucket | 5% | A fifth of look-ups would need a second round |
+| No lists of children until a parent's event comes | Up to 14% | Closes come 20 times a second, and scanning for them costs what the lists do. A column of parents' tags would be cheap to scan, but large and frequent parents still need today's structures |
+| Changing state in place | 2% | The move is a copy of 48 bytes that are in the cache, and it is what keeps timers sorted |

@@ -35,3 +35,5 @@ That was meant to be a second mechanism, a heap of rows with a back pointer in e
   next block. An event that finds its own row overdue fires them first.
 - The heap of pages first compared page objects, and missed the cache at each level. It is now 4-ary, with the times in
   an array beside it.
+- Most timers only end their row. Those of a sorted page now go in one run, whatever other pages are due, since nobody can
+  see their order (`Expiry`). Before, each hashed its keys twice: once to fetch its bucket, and once in its step.
