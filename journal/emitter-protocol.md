@@ -20,7 +20,8 @@ flushed 1.1 s after a node was killed.
 Two waits in that were only ticks: an answer was looked at 500 ms after it was asked for and not 400, and a new primary
 was followed at the next frame. Both are now exact, which takes up to 350 ms off. With TLS and 7,000 sources on four local
 nodes, pausing each in turn, the longest wait of a flushing source was 1.1 to 1.2 s, and the latest alert 2.6 s. With 5,000
-sources on one lane and a busy machine they were 1.5 s and 3.1 s.
+sources on one lane and a busy machine they were 1.5 s and 3.1 s. Killing nodes, twice the leader, with nodes and load on
+four cores, gave 1.1 to 1.4 s, and alerts at 3.3 to 4.2 s, probably because both ends of every handshake shared those cores.
 
 TLS then broke the target on real machines, with 4,000 handshakes on the sender's one thread. Their arithmetic moved to
 helper threads: 2,000 warm connections went from 3.2 s to 1.0 s, and the sender's share from 2.6 to 0.4 CPU-seconds. The
