@@ -109,7 +109,9 @@ a key, 2 ns for a pass of a radix sort, 5 ns to copy a row, and 10 ns for a cach
   column at a time into plain arrays and sorts one word an event.
 - **The collector's barrier.** A profile of real nodes still showed 18 ns for adding an event to a block. The block's array
   of references had grown old, so each store ran G1's fence. A fresh array for each block took ordering from 118 ns to 85.
-  The harness showed this only once its young generation was made small.
+  The harness showed this only once its young generation was made small. But on real nodes the same method still took 3.6%
+  afterwards, so the barrier was not its main cost there. Our next guess was that the engine pushed the unpacked arrays out of the cache between
+  blocks. One block for a whole window saved about 2% of a turn, comparing twins, so that is not all of it either.
 - **Bytes.** Lengths in place of offsets, and flags in a column of their own that is nearly always empty, took an event from
   45.5 bytes to 43.5. No hash crosses the network, and keys are 31 of the rest. Sending a hot key once a batch would save
   about 13%, by arithmetic, but the engine could no longer read rows where they arrive. It was not built.
@@ -118,6 +120,10 @@ a key, 2 ns for a pass of a radix sort, 5 ns to copy a row, and 10 ns for a cach
   so is written one and a half times, which caps the saving at about a third of 0.2 µs. Nearly all the cost of copying
   pages was the VM's page faults, at about 4 ms for a huge page.
 - **Twins' digests** cost nothing here. The engine keeps them as it goes, for about 1% of a node.
+
+A later profile of the same load, in one run with the engine's own gains in it, gave 3.6 µs in all: 50 ns to route, 70 to build
+batches, 230 to order, 100 to write checkpoints, 85 to copy their pages and 115 for splits. So on real nodes routing and
+checkpoints gained, and ordering did not, beyond the noise of a busy machine. Its time is in cache misses that the harness lacks.
 
 ## Longer turns
 

@@ -39,13 +39,10 @@ public final class Inbox {
   /** Bounds the time that one call takes, and keeps a sort inside the processor's cache. */
   private static final int WINDOW_EVENTS = 32_768;
 
-  /**
-   * The engine takes a block rule by rule, so more rules need larger blocks for each to get a good
-   * run of events.
-   */
-  private static final int BLOCK_EVENTS_PER_RULE = 256;
+  /** A window is one block if it can be, since the engine would push the rest out of the cache. */
+  private static final int MOST_BLOCK_EVENTS = 2 * WINDOW_EVENTS;
 
-  private static final int LEAST_BLOCK_EVENTS = 4096;
+  private static final int LEAST_BLOCK_EVENTS = 256;
 
   /** The arrays that a backlog needed are let go of afterwards, unless they are this small. */
   private static final int KEPT_WINDOW_EVENTS = 8192;
@@ -79,7 +76,7 @@ public final class Inbox {
   private final Map<Integer, Input> inputs = new HashMap<>();
   private final List<GapNotice> notices = new ArrayList<>();
   private Consumer<GapNotice> arrivals = _ -> {};
-  private EventBlock block = new EventBlock(BLOCK_EVENTS_PER_RULE);
+  private EventBlock block = new EventBlock(LEAST_BLOCK_EVENTS);
   private Window window;
   private Program program;
   private @Nullable Latecomers latecomers;
@@ -237,13 +234,8 @@ public final class Inbox {
   /** Applies the window from a rank up to a time, and returns the rank after that. */
   private int applyEvents(TraceSink sink, BitSet rules, int from, long untilNs) {
     int end = window.firstAfter(untilNs, from);
-    int most =
-        Math.clamp(
-            (long) BLOCK_EVENTS_PER_RULE * program.rules().size(),
-            LEAST_BLOCK_EVENTS,
-            WINDOW_EVENTS);
-    if (block.capacity() < Math.min(most, end - from)) {
-      block = new EventBlock(Math.min(most, 2 * (end - from)));
+    if (block.capacity() < Math.min(MOST_BLOCK_EVENTS, end - from)) {
+      block = new EventBlock(Math.min(MOST_BLOCK_EVENTS, (end - from) * 3 / 2));
     }
     for (int rank = from; rank < end; rank += block.capacity()) {
       window.fill(block, rank, Math.min(end, rank + block.capacity()));
@@ -282,6 +274,7 @@ public final class Inbox {
     release(leastNs);
     if (window.events.capacity() > Math.max(KEPT_WINDOW_EVENTS, 2 * held.events())) {
       window = new Window(sources);
+      block = new EventBlock(LEAST_BLOCK_EVENTS);
     }
     if (held.memoryBytes() > maxBytes) {
       // A window of its own, since this one may grow far larger than any that is applied.
