@@ -29,7 +29,7 @@ final class BriefRules {
   }
 
   private String file() {
-    boolean hasParent = random.nextInt(3) == 0;
+    boolean hasParent = random.nextBoolean();
     boolean parentHasInstance = hasParent && random.nextInt(3) == 0;
     String whole = hasParent ? "a: key, b: key" : "a: key";
     text.append("event e0(%s, n: int) event e1(%s, n: int)".formatted(whole, whole));

@@ -19,6 +19,7 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,9 @@ class GapsPropertyTest {
   private static final int RULES = 3;
   private static final int EVENTS = 120;
   private static final int IMAGINED_TRACES = 12;
+  private static final int IMAGINED_SLICES = 30;
+  private static final List<Fate> LIKELY_FATES =
+      List.of(Fate.OVERFLOW, Fate.OVERFLOW, Fate.RETIRED, Fate.RETURNS, Fate.KNOWN_DROPS);
   private static final int[] ONCE_FAILED = {
     96, 374, 1077, 1247, 1372, 1568, 1688, 2157, 2366, 5343, 6373, 6838, 11118, 11167, 17251, 18983
   };
@@ -168,6 +172,32 @@ class GapsPropertyTest {
       RandomGaps gaps = someGaps(given);
 
       assertSound(given, gaps, runWithAnyCuts(given, given.program, gaps.inputs()));
+    }
+  }
+
+  /** In a sparse trace one or two hidden events decide, so each binding gets tries of its own. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andDoesWhenFewEventsAreHidden(int seed) {
+    for (int variant = 0; variant < 8; variant++) {
+      RandomCase given = new RandomCase(8 * seed + variant, EVENTS / 4, BriefRules::write);
+      RandomGaps gaps = new RandomGaps(given);
+      if (given.random.nextBoolean()) {
+        gaps.addBeforeTheTrace();
+      }
+      for (int i = given.random.nextInt(4); i > 0; i--) {
+        gaps.add(LIKELY_FATES.get(given.random.nextInt(LIKELY_FATES.size())));
+      }
+
+      runWithAnyCuts(given, given.program, gaps.inputs()).stream()
+          .filter(verdict -> verdict.isViolation() && gaps.isAllToldAt(verdict.decidedNs()))
+          .collect(Collectors.groupingBy(Verdict::binding, LinkedHashMap::new, Collectors.toList()))
+          .forEach((binding, told) -> {
+            for (int i = 0; i < IMAGINED_SLICES; i++) {
+              List<Finding> truth = interpret(given.rules, gaps.imagineFor(binding), given.endNs);
+              assertThat(unfounded(told, truth)).as(given.text).isEmpty();
+            }
+          });
     }
   }
 

@@ -6,6 +6,7 @@ import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -148,22 +149,50 @@ final class RandomGaps {
 
   /** Returns a trace, in order, that agrees with all that the engine has been told. */
   List<TraceEvent> imagine() {
-    List<TraceEvent> trace = new ArrayList<>();
-    events.forEach(e -> trace.add(e.flags() == 0 ? e.event() : withOtherValues(e.event())));
+    List<TraceEvent> trace = known();
     for (Unknown unknown : unknowns) {
       for (TraceEvent event : given.traces.generate(given.rules, 0, 1 << random.nextInt(7))) {
         if (unknown.types.contains(event.type())) {
-          long ticks = random.nextLong((unknown.untilNs - unknown.fromNs) / given.tickNs + 1);
-          long timeNs =
-              random.nextInt(8) == 0 ? unknown.untilNs : unknown.fromNs + ticks * given.tickNs;
-          trace.add(
-              random.nextInt(trace.size() + 1),
-              TraceEvent.of(event.type(), "gone", timeNs, event.fields()));
+          insert(event.type(), event.fields(), unknown, trace);
         }
       }
     }
     trace.sort(Comparator.comparingLong(TraceEvent::timeNs));
     return trace;
+  }
+
+  /** Does the same with a few hidden events, all of one binding, and no event of any other. */
+  List<TraceEvent> imagineFor(Map<String, String> binding) {
+    List<TraceEvent> trace = known();
+    for (int i = unknowns.isEmpty() ? 0 : random.nextInt(1, 5); i > 0; i--) {
+      Unknown unknown = unknowns.get(random.nextInt(unknowns.size()));
+      String type = unknown.types.get(random.nextInt(unknown.types.size()));
+      Map<String, Object> fields = new HashMap<>();
+      for (EventSchema.Field field : given.rules.event(type).fields()) {
+        String key = binding.get(field.name());
+        fields.put(field.name(), key != null ? key : given.traces.value(field.type()));
+      }
+      insert(type, fields, unknown, trace);
+    }
+    trace.removeIf(event ->
+        binding.entrySet().stream()
+            .anyMatch(key ->
+                !event.fields().getOrDefault(key.getKey(), key.getValue()).equals(key.getValue())));
+    trace.sort(Comparator.comparingLong(TraceEvent::timeNs));
+    return trace;
+  }
+
+  private List<TraceEvent> known() {
+    List<TraceEvent> trace = new ArrayList<>();
+    events.forEach(e -> trace.add(e.flags() == 0 ? e.event() : withOtherValues(e.event())));
+    return trace;
+  }
+
+  private void insert(
+      String type, Map<String, Object> fields, Unknown unknown, List<TraceEvent> trace) {
+    long ticks = random.nextLong((unknown.untilNs - unknown.fromNs) / given.tickNs + 1);
+    long timeNs = random.nextInt(8) == 0 ? unknown.untilNs : unknown.fromNs + ticks * given.tickNs;
+    trace.add(random.nextInt(trace.size() + 1), TraceEvent.of(type, "gone", timeNs, fields));
   }
 
   private TraceEvent withOtherValues(TraceEvent event) {
