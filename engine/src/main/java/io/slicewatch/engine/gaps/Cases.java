@@ -220,7 +220,7 @@ final class Cases {
     }
     doubt.touchedNs = timeNs;
     doubt.reviewNs = Value.later(timeNs, Marker.GRACE_NS);
-    if (isExactAndFinished(doubt)) {
+    if (isExactAndFinished(doubt, timeNs)) {
       table.remove(doubt.binding);
     } else {
       // Whether it could be worked out again can be asked only once the rows have caught up.
@@ -228,11 +228,12 @@ final class Cases {
     }
   }
 
-  private boolean isExactAndFinished(Case doubt) {
+  private boolean isExactAndFinished(Case doubt, long timeNs) {
+    Binding binding = doubt.binding;
     return presumption.isExact()
         && doubt.agreesWithRows()
-        && marks.find(doubt.binding, Long.MIN_VALUE) == null
-        && !isUnderCase(doubt.binding);
+        && !isUnderCase(binding)
+        && (!marks.hasAny() || standing(binding, rowOf(binding), timeNs).mark() == null);
   }
 
   private static long dueNs(Case doubt) {

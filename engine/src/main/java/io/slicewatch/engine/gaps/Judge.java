@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +34,8 @@ final class Judge implements Case.TimerListener {
   /** A ruling, and the dropped events behind it. */
   private record Decision(Ruling ruling, List<Stretch> drops, boolean mayBeFrozen) {}
 
-  /** The drops of one gap that reach the rule through one trigger. */
-  private record Dropped(long gapId, int trigger) {}
+  /** One gap, and the trigger of its drops or else {@link Step#TIMER}. */
+  private record Topic(long gapId, int trigger) {}
 
   private record Wording(String message, String reason, List<Verdict.Gap> gaps) {}
 
@@ -43,7 +44,7 @@ final class Judge implements Case.TimerListener {
   private final Instances rows;
   private final VerdictSink sink;
   private final Map<VerdictId, Decision> awaited = new HashMap<>();
-  private final Map<Dropped, Wording> wordings = new HashMap<>();
+  private final Map<Topic, Wording> wordings = new HashMap<>();
 
   Judge(Cases cases, Instances rows, VerdictSink sink, Room room) {
     this.cases = cases;
@@ -107,7 +108,9 @@ final class Judge implements Case.TimerListener {
       List<Evidence> evidence = new ArrayList<>(row == null ? List.of() : row.evidence());
       evidence.add(event.evidence(shown == null ? Move.staying(cases.shape().fresh) : shown));
       long timeNs = drop.gap().fromNs();
-      Wording wording = wordingOf(drop, trigger);
+      Wording wording =
+          wording(
+              new Topic(drop.gapId(), trigger), () -> Drops.wholeSecond(drop, drop.gap().types()));
       sink.accept(
           new Verdict(
               event.id(INCONCLUSIVE, doubt.binding),
@@ -124,16 +127,17 @@ final class Judge implements Case.TimerListener {
   }
 
   /** Reports that share their texts are far cheaper to make and to store. */
-  private Wording wordingOf(Stretch drop, int trigger) {
+  private Wording wording(Topic topic, Supplier<Stretch> gap) {
     if (wordings.size() == REMEMBERED_WORDINGS) {
       wordings.clear();
     }
     return wordings.computeIfAbsent(
-        new Dropped(drop.gapId(), trigger),
+        topic,
         _ -> {
-          List<Stretch> gaps = List.of(Drops.wholeSecond(drop, drop.gap().types()));
+          List<Stretch> gaps = List.of(gap.get());
+          String types = String.join(" or ", gaps.getFirst().gap().types());
           return new Wording(
-              "a dropped " + drop.gap().types().getFirst() + " concerns this binding",
+              "a dropped " + types + " concerns this binding",
               Explanations.reason(gaps),
               Explanations.describe(gaps));
         });
@@ -168,6 +172,15 @@ final class Judge implements Case.TimerListener {
           new Ruling(Ruling.Kind.VIOLATION, Move.staying(World.NONE), violation.message(), null);
       carryOut(
           decision == null ? new Decision(exact, List.of(), false) : decision, binding, violation);
+    }
+  }
+
+  /** Takes a violation from the engine that an overflow may well have prevented. */
+  void saved(Binding binding, Verdict violation, boolean owned, Stretch overflow) {
+    if (owned) {
+      VerdictId id = Verdicts.id(binding, rule(), violation.timeNs(), violation.id().low());
+      Wording wording = wording(new Topic(overflow.gapId(), Step.TIMER), () -> overflow);
+      sink.accept(inconclusive(violation, id, wording.reason, wording.gaps));
     }
   }
 
@@ -233,6 +246,11 @@ final class Judge implements Case.TimerListener {
   }
 
   private static Verdict inconclusive(Verdict v, VerdictId id, List<Stretch> gaps, String note) {
+    return inconclusive(v, id, Explanations.reason(gaps) + note, Explanations.describe(gaps));
+  }
+
+  private static Verdict inconclusive(
+      Verdict v, VerdictId id, String reason, List<Verdict.Gap> gaps) {
     return new Verdict(
         id,
         INCONCLUSIVE,
@@ -242,8 +260,8 @@ final class Judge implements Case.TimerListener {
         v.decidedNs(),
         v.message(),
         v.evidence(),
-        Explanations.reason(gaps) + note,
-        Explanations.describe(gaps));
+        reason,
+        gaps);
   }
 
   private static Verdict reworded(Verdict v, String message) {

@@ -202,6 +202,25 @@ final class RuleShape {
         : World.ABSENT;
   }
 
+  /**
+   * Returns the bits of the types that always end an instance in a state, or put off its deadline.
+   */
+  long typesThatStopTimer(int state) {
+    long types = 0;
+    for (int trigger : writers) {
+      Line[] lines = lines(trigger, state);
+      int target =
+          lines.length == 0 || lines[0].source().guard() != null ? Line.STAY : lines[0].target();
+      boolean stops =
+          target == Line.DONE
+              || (target >= 0
+                  && !version.timer(target).isComputed()
+                  && staysNs[target] > staysNs[state]);
+      types |= stops ? typeBit(trigger) : 0;
+    }
+    return types;
+  }
+
   boolean mayEnd(int trigger) {
     return IntStream.range(0, version.stateCount()).anyMatch(state -> mayEnd(trigger, state));
   }

@@ -139,6 +139,16 @@ final class Timeline {
     return false;
   }
 
+  /** Returns the first overflow that could have held the event that a cause asks for. */
+  @Nullable Stretch overflowAllowing(Cause cause) {
+    for (Entry entry : closed) {
+      if (entry.reach.overlaps(cause) && entry.stretch.gap().reason() == Gap.Reason.OVERFLOW) {
+        return entry.stretch;
+      }
+    }
+    return null;
+  }
+
   /**
    * Whether one open gap could have held every event that a cause describes. A closed one will not
    * do, as it may have been widened after cases were carried across it.
@@ -187,6 +197,18 @@ final class Timeline {
 
   /** Returns the types that may be hidden at a time, and until when that stays so. */
   Cause segmentAt(long timeNs) {
+    Cause segment = betweenEdgesAt(timeNs);
+    while (segment.untilNs() != OPEN) {
+      Cause next = betweenEdgesAt(segment.untilNs() + 1);
+      if (next.types() != segment.types()) {
+        break;
+      }
+      segment = segment.join(next);
+    }
+    return segment;
+  }
+
+  private Cause betweenEdgesAt(long timeNs) {
     long types = 0;
     long untilNs = OPEN;
     for (Cause window : windows) {

@@ -205,10 +205,23 @@ final class Tracker {
         stored.pass(timeline, timeNs, judge);
         cases.put(stored, timeNs);
       } else if (marker.isNeeded()) {
-        reckon(cases.open(binding, cases.rowOf(binding), timeNs), event);
+        Instance row = cases.rowOf(binding);
+        Stretch overflow = event == null && row != null ? overflowThatMayHaveSaved(row) : null;
+        if (overflow != null) {
+          judge.saved(binding, violation, owned, overflow);
+          return;
+        }
+        reckon(cases.open(binding, row, timeNs), event);
       }
     }
     judge.raised(binding, violation, owned);
+  }
+
+  /** An overflow makes deadlines pass by the million, and this spares those a replay. */
+  private @Nullable Stretch overflowThatMayHaveSaved(Instance row) {
+    long types = cases.shape().typesThatStopTimer(row.state());
+    long fromNs = Math.max(row.story().openedNs(), row.story().enteredNs());
+    return timeline.overflowAllowing(new Cause(types, fromNs, row.deadlineNs()));
   }
 
   private void reckon(Case presumed, Occasion.@Nullable Event event) {

@@ -73,7 +73,11 @@ final class RandomGaps {
       case LATE_EVENTS ->
           events.replaceAll(
               e -> isUnlucky(e) ? e.lateUntil(untold(e.placeNs(), newsNs - fromNs)) : e);
-      case OVERFLOW -> hide(gap, untilNs, new Stretch(fromNs, gap, untilNs));
+      case OVERFLOW -> {
+        Gap.Reason reason = gap.id() > 0 ? Gap.Reason.OVERFLOW : Gap.Reason.DIED;
+        Gap lost = new Gap(gap.id(), gap.source(), gap.types(), fromNs, reason);
+        hide(lost, untilNs, new Stretch(fromNs, lost, untilNs));
+      }
       case LATE_NEWS ->
           hide(
               gap,
