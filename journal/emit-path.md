@@ -36,7 +36,7 @@ losers of a race to be told apart. With backward links, the one compare-and-set 
 
 Drops are records in the same ring, so that they keep their place in the order with no second structure.
 
-## Where it stands
+## The first measurements
 
 | | Median | p99 | p99.9 | Maximum |
 |---|---|---|---|---|
@@ -64,7 +64,7 @@ A new JVM was far worse, at 47 µs, because 50 calls a second leave the code int
 
 ## Trying to make the cold path lean
 
-It did not get leaner. What did improve is a new JVM's first call and its tail.
+It got about a tenth faster at the median, which is near the noise. What did improve is a new JVM's first call and its tail.
 
 How cold a call is depends on what else the host is doing: one build gave medians from 2 to 8 µs within minutes. So variants were loaded
 side by side in one JVM, and called in turn, 20 ms apart. Even then, the same code differs by a microsecond or two with where its objects fall.
@@ -88,8 +88,8 @@ code for `event`. Now the caller stays interpreted, and each round has a new thr
 first 180 calls from 65 to 140 µs to 17 to 33. Making odd values rare in the warm-up, to keep their code out of line
 ([patch](emit-path/narrow-warm-up.patch)), lost that gain in the tail and did not help the median.
 
-Three runs on an otherwise idle machine of 32 cores, with the cases running at once on cores of their own. The old code's medians are beside
-them, and are no worse: asleep, they are better, perhaps because the broader warm-up makes larger code, though runs side by side did not show that.
+Three runs on an otherwise idle machine of 32 cores, with the cases running at once on cores of their own. The old code is beside
+them, and asleep it was clearly better.
 
 | ns | Median | Before | p99.9 | Before | Maximum |
 |---|---|---|---|---|---|
@@ -101,6 +101,25 @@ them, and are no worse: asleep, they are better, perhaps because the broader war
 | 50/s, asleep in between | 6,399 to 10,431 | 5,311 to 5,983 | 30,207 to 96,767 | 33,279 to 63,999 | 6.7 ms |
 | 50/s, caches evicted | 5,919 to 6,783 | 5,599 to 5,951 | 35,839 to 60,415 | 20,095 to 69,119 | 0.2 ms |
 | 50/s, a new JVM | 7,455 to 9,087 | 6,623 to 7,647 | 79,871 to 122,367 | 104,959 to 187,391 | 0.2 ms |
+
+The cause was one of the "savings". To spare the collector's tables, an event stored its type only if that had changed. With one type, only
+a thread's first event took the branch, so a new thread threw away the *caller's* compiled code, which at 50 calls a second never came back.
+The compiler's log showed it, and medians of two runs at once confirmed it: 5,727 and 5,887 before, 9,087 and 9,471 with the branch, 4,927 and
+5,407 without. On a cold path, a rare branch costs more than the work that it skips.
+
+The final code, three runs on 8 reserved cores of a busy machine. The host was in a warmer state than above, and the old code was not run then,
+so most of the difference between the two tables is not the code's.
+
+| ns | Median | p99.9 | Maximum |
+|---|---|---|---|
+| One thread, a loop, which drops 15 to 82% | 121 to 140 | 291 to 983 | 0.6 ms |
+| 8 threads, 200,000/s each | 231 to 250 | 1,503 to 3,103 | 6.3 ms |
+| 8 threads, a loop | 371 to 571 | 5,215 to 15,423 | 9.9 ms |
+| Cluster down | 120 to 130 | 643 to 883 | 0.11 ms |
+| Buffer full | 140 | 1,167 to 1,407 | 0.12 ms |
+| 50/s, asleep in between | 2,863 to 3,055 | 9,535 to 23,167 | 0.05 ms |
+| 50/s, caches evicted | 5,087 to 5,375 | 23,679 to 45,823 | 0.09 ms |
+| 50/s, a new JVM | 3,967 to 4,767 | 81,407 to 87,039 | 0.17 ms |
 
 ## Staying full
 

@@ -139,6 +139,21 @@ is left is 45 ms to load the cache, and 30 ms in which the JVM generates classes
 The checkout's launcher takes about 15 ms, most of it the checksum. Comparing times in place of contents would save half, and could run a stale build
 in a copied checkout, so it was left.
 
+### Where it stands
+
+On 4 reserved cores, against the start of the round, whose engine was also slower:
+
+| Events | Before | After |
+|---|---|---|
+| 8 | 190 ms | 119 ms |
+| 100,000 | 368 ms | 275 ms |
+| 1M | 974 ms | 772 ms |
+| 10M | 5.0 s | 3.1 to 3.7 s, and 4.4 s through a pipe |
+| 30M, in 5.2 GB | 14.1 s | 7.6 to 8.5 s, in 680 MB; 7.8 s in 360 MB with `-XX:MaxRAM=500m` |
+
+On 10M, the engines take 45% of the CPU, decoding 22%, routing and piling 11%, and the compilers 15%. Under about 2M events, start-up and
+compiling keep the rate below 2M a second.
+
 ## An outside reading of the rules
 
 A model in Python, written from the specification alone, agreed with `check` on random rules with up to three levels, decimals, overflows,
