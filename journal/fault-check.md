@@ -10,7 +10,7 @@ it was written from the docs, without reading the implementation.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| What is the right answer? | An oracle of about 150 lines that knows six fixed rules | `slicewatch check` or the reference interpreter on the record. They share the product's compiler, and need every event |
+| What is the right answer? | An oracle of about 300 lines that knows eleven fixed rules | `slicewatch check` or the reference interpreter on the record. They share the product's compiler, and need every event |
 | What is recorded? | Probes, and every hold that is not plainly clean. A verdict on anything unlisted is false | Every event. At 200,000 a second for four minutes that is 48 million lines |
 | How does one lost event show? | A rule counts numbered ticks, and a probe makes it fail with the count | Reading instances at the end, which misses a loss and a repeat that cancel |
 | How are links cut? | A network namespace for each node, and a wrong hardware address for the peer | A proxy closes or stalls whole connections, and cannot lose one direction. A blackhole route gives the sender an error at once |
@@ -25,14 +25,50 @@ wrong times and 439 false alerts, all the checker's own: the tag is the clock's 
 history holds a span for each time, and the oracle has three truth values. A capture whose span covers its deadline may
 count either way. The test of "exactly at the deadline is in time" moved to two sources that give their own times.
 
+## Gaps whose keys are unknown
+
+The first version judged only drops with known keys, and one silence that ended. Doubt with unknown keys spreads over a
+whole event type, so each new story has its own types and rule, and the counters stay exact beside them.
+
+| Story | What the client knows | What is required |
+|---|---|---|
+| Posts without times | When each thing happened, and bounds on its stamp | A violation only if the rule was broken by what happened, allowing the documented second. An inconclusive verdict only if it fails as stamped, so a lost post cannot hide in a gap. Some verdict whenever it does |
+| A source lost for good | Its last promise, and when it left the list | Exact before the promise and after retiring. Between them never a violation, and always one after a dismissal |
+| A long overflow | Each drop, and the stretch | Never a violation for a dropped event's key. Exact outside the stretch, rounded down to its second |
+| An edit without `--fresh` | The edit's time | No violation for what came before it. Exact once the rule's memory of 3 s has passed |
+
+The counters that are posted over HTTP now pass `on_arrival=true`. Under the default, one run had 5,938 of 18,609 alerts
+turn inconclusive, as the docs say that they may: one such client puts its whole event type in doubt around each fault,
+also for keys that only emitters send. Allowing that doubt would have blinded the counters exactly when faults happen. With
+the option every count must still be exact, and the default has the story above.
+
+The check cannot tell whether a `delayed` gap was needed. Only the cluster knows when it went a second without a commit,
+and on a busy machine that happens with no fault at all.
+
+The first overflow story never overflowed into unknown keys. `knownDrops(20)` is a lower bound, and all 1,032 drops kept
+their short keys. The run passed, and only a count of the verdicts by cause showed that it tested nothing new. Keys of 100
+bytes made 4,226 of them `overflow`. Moves of sources are counted in the report for the same reason: there were none at
+20,000 events a second, and 39 at 60,000.
+
+## A soak in bounded memory
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How is an hour judged? | In rounds on one cluster, each with its own history. A verdict for an earlier round's key is false | A streaming checker. It needs a rule for when each story is over, which is a second oracle. The price of rounds is that no source outlives one, and the load rests for about 20 s between them |
+| How is a history kept small? | A verdict's text is stored once, and readers give its number | Storing what each reader got. Eight or more readers get the same text. One that differs still gets its own line |
+| Whose memory is watched? | The first node's, which is paused and cut off, but never ended | The sum. A node is restarted about every 15 s, so no leak could show |
+
 ## What it found
 
 | Run | Finding |
 |---|---|
 | `local --partitions --seed 1 --seconds 150` | A cut-off node adopted a dead process's spool, and kept it although it could not deliver, while a healthy emitter beside it could have. The source became silent, and 101 events were refused as late. An adopter now lets go |
 | The same, seed 7 | A rule change lost its answer in a one-way partition. The repeat was answered with the time of the controller's own later change, which retires old versions, 10 s after the edit. The verdicts were right. The answer now names the edit |
+| `--seed 1006 --partitions --nodes 4 --faults KILL_ALL,ISOLATE,KILL_TWO` | A promise over HTTP was answered with 200 and forgotten in a failover 1.3 s later. The source's gap began 5 s early, and five violations became inconclusive. A posted promise is now logged before its answer |
+| The same | After every node had restarted, no alert flowed for seconds while `status` listed no wait. It now names the wait for sources that were born in the outage |
+| `--seed 1009 --partitions --nodes 5 --memory 1g --rate 40000 --sources 200 --faults KILL_ALL,PAUSE` | Two of five nodes ran out of heap, 10 s after an outage of 15 s. Each shard had the whole backlog in arrays of 800,000 entries. The first guess, from the one node that had died in an earlier run, was the verdict log, which that node led |
 
-Neither was a false alert or the loss of an accepted event. Both lay between parts that had each been tested alone.
+None was a false alert or the loss of an accepted event. Most lay between parts that had each been tested alone.
 
-A third failure was the harness's own. Seed 42 drained all three nodes whose addresses new clients were given, so they
+One failure was the harness's own. Seed 42 drained all three nodes whose addresses new clients were given, so they
 could reach nothing. It now gives them three current members after each drain.
