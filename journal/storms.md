@@ -20,6 +20,11 @@ machine. Each figure is one run, and the same build varies by 0.4 s.
 | Other changes that add 0.2 s to every alert, and a busier machine | 1.5 to 2.5 s | 0.9 to 1.5 s | 0.8 s |
 | Reading ahead, and a window counted in verdicts | 1.8, 1.5, 1.5 s | 1.1, 1.0, 1.2 s | 0.6 to 1.0 s |
 
+At `--rate 2000000 --sources 7000 --warmup 15` on 16 cores, with 68M instances, the storm's p99 went from 4.7 s (one run) to
+1.7, 1.5 and 1.5 s, and the other kinds' from 6.2 s to 1.2, 1.1 and 1.1 s. Those are 0.75 s with no storm. This pair includes
+other work on the engine and the lanes. Killing the verdict log's primary in the middle of a storm, at the lower rate, gave
+2.25 s, and each verdict once.
+
 ## A storm is one story about many keys
 
 | Option | |
