@@ -32,6 +32,7 @@ public final class LaneLeveller {
   public record Order(int lane, Shed shed) {}
 
   private final Map<Integer, Double> cores = new TreeMap<>();
+  private final Map<Integer, Integer> connections = new HashMap<>();
   private final Map<Integer, Long> settledAt = new HashMap<>();
   private double lastMean;
   private long second;
@@ -39,6 +40,7 @@ public final class LaneLeveller {
   public void record(LaneLoad report) {
     if (report.lane() != LogChain.VERDICTS) {
       cores.put(report.lane(), report.cpuCores());
+      connections.put(report.lane(), report.connections());
     }
   }
 
@@ -60,6 +62,7 @@ public final class LaneLeveller {
     Map<Integer, Double> room = new HashMap<>();
     quietestFirst.forEach(lane -> room.put(lane, mean - coresOf(lane)));
 
+    Map<Integer, Integer> spare = spareConnections();
     List<Order> orders = new ArrayList<>();
     for (int giver : quietestFirst.reversed()) {
       double excess = coresOf(giver) - mean;
@@ -69,7 +72,11 @@ public final class LaneLeveller {
       for (int taker : quietestFirst) {
         double moved = Math.min(excess, room.getOrDefault(taker, 0.0));
         if (moved > (1 - QUIET) * mean) {
-          orders.add(new Order(giver, new Shed(taker, moved / coresOf(giver))));
+          int sources =
+              Math.max(0, Math.min(spare.getOrDefault(giver, 0), -spare.getOrDefault(taker, 0)));
+          orders.add(new Order(giver, new Shed(taker, moved / coresOf(giver), sources)));
+          spare.merge(giver, -sources, Integer::sum);
+          spare.merge(taker, sources, Integer::sum);
           excess -= moved;
           room.merge(taker, -moved, Double::sum);
           settledAt.put(giver, second + SECONDS_TO_SETTLE);
@@ -78,6 +85,14 @@ public final class LaneLeveller {
       }
     }
     return orders;
+  }
+
+  /** By lane, how many connections it has over the mean. */
+  private Map<Integer, Integer> spareConnections() {
+    int mean = (int) connections.values().stream().mapToInt(n -> n).average().orElse(0);
+    Map<Integer, Integer> spare = new HashMap<>();
+    connections.forEach((lane, count) -> spare.put(lane, count - mean));
+    return spare;
   }
 
   private double coresOf(int lane) {
