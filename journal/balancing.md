@@ -62,11 +62,23 @@ A shard has one thread, so anything over 1.0 cores is a cluster that falls behin
   of a core is moved.
 - **One noisy report split a shard** that sat just under the limit. It now takes four seconds over it.
 
+- **Pacing by the taker only.** When 4 nodes of 8 cores became 8 at 2M events/s, ten splits started at once. The givers'
+  lanes fell 1 to 2 s behind, and deadline alerts had a p99 of 6.0 s (one of five load processes had failed to start). Now a
+  node gives away one large state at a time, and a new copy's catch-up is not urgent while the copy that it replaces is
+  ahead. With both, the p99 was 2.1 s, all of it in the first 5 s of the timer storm; the drain kept 1.2 s. One run each.
+- **Balancing a cluster that has CPU to spare.** 32 one-core nodes at a third of their CPU made 31 moves in 75 s, as their
+  compilers finished at different times. CPU now counts for little under a quarter of a core a node, and nothing moves for
+  8 s after the load jumps. 256 nodes then made one move in 90 s of load.
+- **One split by rows at a time** was too slow for shards that fill in 20 s. It is two, and the limit on rows is twice what
+  it was on small nodes: there, splits took 9% of a cold cluster's CPU.
+
 ## Known limits
+
+[Surges](surges.md) and [large clusters](large-clusters.md) have their own pages.
 
 Scattering has run on real processes once: one shard at 1.2M events/s on a machine that was already overloaded. It was
 cut in four within 10 s and alerts began to catch up, but the cluster fell behind again and had not recovered after 90 s.
 
 
 With 128 one-core nodes and two or three copies on each, noise alone carries nodes over 1.2 times the mean. The
-model then still makes some 15 to 30 decisions in the five minutes after the first two. A hot account that still keeps up is only halved, about every 9 s.
+model then still makes some 15 to 30 decisions in the five minutes after the first two. That figure is from before CPU to spare was discounted.

@@ -12,7 +12,7 @@ simulator cannot show these, since its CPU is free.
 | Each held-back source sends its whole backlog again, seven times a second | About 0.55M/s got through on nodes that were 35% idle | The delay grows with the lane's sources, and the window falls to a quarter of what was sent. Not measured alone |
 | Each lagging copy makes the lane route the log again | Lanes took 61% of a node in routing; p50 0.8 s but p99 20 to 30 s. A node that returned after 8 s caused 40 s of backpressure | One routing pass with a queue for each copy; re-reads get a third of the thread. The same fault then cost 2.6 s |
 | Lagging copies pin the log; the disk fills; checkpoints wait for room; nothing is ever trimmed | Six of eight 8 GB disks at 100%, for good | The log stops while there is still room for checkpoints. Real nodes recover from disks that another file fills and frees. The deadlock itself has not been tried again |
-| A range too hot for one core is too far behind to be split | On 128 × 1, one split in three minutes while 100 machines idled | **Not broken.** An eight-way split now fires, but 40 s after the load began, when emitters had overflowed |
+| A range too hot for one core is too far behind to be split | On 128 × 1, one split in three minutes while 100 machines idled | An eight-way split by the shard's own lag fired 40 s after the load began, when emitters had overflowed. [Cutting by the lanes' samples](surges.md) takes under a second |
 
 A sixth is open too: a dropped event costs several times an accepted one, so once emitters overflow, overload feeds itself.
 
@@ -32,5 +32,5 @@ A sixth is open too: a dropped event costs several times an accepted one, so onc
 ## What to try next
 
 Fuse rules that share a key into one row, as the peer does. Let the second twin apply the first's row changes in place of
-stepping. Split by the lanes' sampled routes, before a shard has fallen behind. Start with one lane frame every 500 ms where
+stepping. Start with one lane frame every 500 ms where
 a lane has thousands of sources.
