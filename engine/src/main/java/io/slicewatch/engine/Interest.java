@@ -2,8 +2,8 @@ package io.slicewatch.engine;
 
 /**
  * Which of one rule's steps the {@link GapHooks} want to see. Unless this is {@link #IDLE}, they
- * also get the rule's verdicts and advances, and its timers fire before any later event. Nobody
- * changes the arrays.
+ * also get the rule's verdicts and advances, and every call comes in order of time. Nobody changes
+ * the arrays.
  *
  * @param events by trigger, for {@link GapHooks#beforeEvent}
  * @param untraced by trigger and then by state plus one, for {@link GapHooks#untraced}

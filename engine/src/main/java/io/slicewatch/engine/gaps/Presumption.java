@@ -114,7 +114,11 @@ final class Presumption {
 
   /** Returns from when a binding that has no row until a time may be in doubt, if it ever may. */
   long doubtFromNs(long rowlessUntilNs) {
-    return isExact() ? NOT_YET : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
+    long fromNs = isExact() ? NOT_YET : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
+    // A lasting state stands in for marks, whose doubt may have begun with any earlier gap.
+    boolean mayLast =
+        fromNs <= rowlessUntilNs && unmarked(lastingAtNs(rowlessUntilNs)).lasting() != 0;
+    return mayLast ? Math.min(sinceNs, fromNs) : fromNs;
   }
 
   /** Does the same as if events of more types could be hidden too. */

@@ -179,7 +179,7 @@ final class Replay {
       long lasting = presumption.unmarked(lastingNs).lasting();
       if (lasting != 0 && standing.mayBeUnseen() && lastingNs >= standing.fromNs()) {
         walk.reach(timeline, lastingNs, Case.TimerListener.NOBODY);
-        add(shape.anything.in(lasting, lastingNs, presumption.causeAt(lastingNs)));
+        add(anything(lasting, lastingNs));
       }
     }
     walk.reach(timeline, timeNs, Case.TimerListener.NOBODY);

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /** How much stays exact after a gap with unknown keys, and when doubt ends. */
 class GapScenariosTest extends Scenarios {
+  private static final Map<String, Object> KEY = Map.of("k", "k");
+
   @Test
   void delayedEventsMayHaveHappenedAnywhereInTheirGap() {
     trace.hold(0, "x", "slow").close(1, "cased").lost();
@@ -189,6 +191,29 @@ class GapScenariosTest extends Scenarios {
 
     assertThat(verdicts("few"))
         .containsExactly("* 5 inconclusive", "u 72 fail_ more than 2 times in 10s");
+  }
+
+  @Test
+  void anInstanceThatOutlivesItsRowInAnEmptyGapStillRestsOnTheEarlierOne() {
+    String rule =
+        """
+        event open(k: key) event drop(k: key) event beat(k: key)
+        event toggle(k: key) event x(k: key)
+        rule r per k {
+          state start { on open or toggle -> live }
+          state live  { on beat or open -> live  on drop or toggle -> done  on x fail "x"
+                        after 10s -> done }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    Gap empty = new Gap(GAP + 2, "pay-4", List.of("open"), at(40), Gap.Reason.SILENT);
+    trace.event(0, "open", KEY).notice(new Stretch(at(1), silent(1, "drop"), at(2)));
+    List.of(9, 18, 27, 36).forEach(second -> trace.event(second, "beat", KEY));
+    trace.notice(new Opened(at(40), empty)).event(41, "toggle", KEY);
+    trace.notice(new Ended(at(42), GAP + 2, at(42), true));
+    trace.event(43, "toggle", KEY).event(44, "x", KEY);
+
+    assertThat(verdicts("r")).contains("k 44 inconclusive").doesNotContain("k 44 x");
   }
 
   @Test

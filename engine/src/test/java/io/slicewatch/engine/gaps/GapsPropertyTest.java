@@ -43,8 +43,12 @@ class GapsPropertyTest {
     18983
   };
 
+  /** The first seeds to find some bugs that were planted. */
+  private static final int[] TELLING = {498, 590, 882, 1126, 1939, 2818};
+
   static IntStream seeds() {
-    return IntStream.concat(RandomCase.seeds(100), IntStream.of(ONCE_FAILED));
+    return IntStream.concat(
+        RandomCase.seeds(100), IntStream.concat(IntStream.of(ONCE_FAILED), IntStream.of(TELLING)));
   }
 
   @ParameterizedTest
