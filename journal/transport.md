@@ -76,7 +76,12 @@ changes do not touch, moved by 5% between runs. The floors are estimates, from t
 | Alert p50 and p99, ms | 457, 520 | 661, 765 | 663, 745 | | |
 
 The TLS disk figure is from the run before, since a checkpoint fell into this one's window. The load's own CPU fell from
-2.6 to 2.1 s per million events. What did it:
+2.6 to 2.1 s per million events, and the servers' from 5.4 to 5.0.
+
+On an idle machine of 32 cores, with three alternating runs of 20 s, the servers' gain was lost in the noise: 8.5, 8.4 and
+8.0 s per million before, and 7.4, 8.2 and 8.3 after. The load's was not: 3.5 to 3.8 before, and 2.9 to 3.3 after. So the
+profile's 300 ns is the best evidence there is, and the 200 ms of latency buys mostly frames, which cost more on a real
+network and with TLS. What changed:
 
 - **A lane of 200 sources asks for a frame every 500 ms.** That is all of the added latency.
 - **A lane writes an entry every 100 ms, 40 ms before its feed's tick.** It wrote every 50 ms, and half of those entries
