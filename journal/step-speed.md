@@ -115,6 +115,21 @@ children set the bit too, so a page that was freed and reused within one run of 
 | Plain steps for changing rows that are in lists of children, with such a rule added | 728 against 737 ns | no |
 | `-XX:-UseFPUForSpilling`, or the JVM's usual limits on inlining in place of a node's | No difference | no |
 
+Other traffic, in ns an event between seconds 20 and 70, old beside new. Single runs on a busy machine.
+
+| Traffic | Old | New |
+|---|---|---|
+| Long keys that are not ASCII | 1,264 and 1,387 | 854 and 1,078 |
+| Captures that name only the hold | 737 | 616 |
+| A text variable as well | 1,159 | 781 |
+| Three levels, with frequent parent events | 545 | 457 |
+| 3,000 rules | 2,112 | 1,577 |
+| One slice | 124 | 64 |
+| 500,000 children: a flip with churn; stepping each; failing each (which also has cheaper verdicts) | 20 µs; 84 ms; 282 ms | 20 µs; 82 ms; 170 ms |
+| Their first move, in a JVM that has compiled none of it | 0.26 ms | 0.37 ms |
+
+In a real node, before the last two changes to fetching, a twin's time fell from 1,050 to 770 ns an event.
+
 ### The budget
 
 ns for an event of the standard workload, which takes 4.5 steps and reaches 1.96 engines. From profiles of the harness on a
