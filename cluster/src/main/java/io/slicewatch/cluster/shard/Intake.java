@@ -18,6 +18,8 @@ final class Intake {
   /** Inboxes may take this part of a node's memory, and windows as much again. */
   private static final int MEMORY_PARTS = 64;
 
+  private static final int BUSY_SHARES = 4;
+
   private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -155,8 +157,9 @@ final class Intake {
     return bytes;
   }
 
+  /** After an outage every copy is busy at once, so this too depends on how many there are. */
   private long mostBusyBytes() {
-    return home.services.memoryBytes() / MEMORY_PARTS * 2;
+    return Math.min(home.services.memoryBytes() / MEMORY_PARTS * 2, BUSY_SHARES * shareBytes);
   }
 
   /**

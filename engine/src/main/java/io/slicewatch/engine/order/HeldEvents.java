@@ -11,8 +11,13 @@ final class HeldEvents {
   /** What a batch costs beside its bytes. */
   private static final int BATCH_OVERHEAD_BYTES = 80;
 
-  /** Sorting an event takes twice the memory that holding it does, so a spill goes in parts. */
-  private static final int RUN_EVENTS = 1 << 18;
+  /**
+   * Sorting an event takes up to 150 bytes, so a spill goes in runs of one event for this much of
+   * the memory allowed.
+   */
+  private static final int BYTES_PER_RUN_EVENT = 512;
+
+  private static final int LEAST_RUN_EVENTS = 1 << 14;
 
   private record Ending(long maxNs, int events) {}
 
@@ -141,6 +146,7 @@ final class HeldEvents {
     }
     long untilNs = behindBytes >= memoryBytes / 4 ? leadNs : Long.MAX_VALUE;
     long[] afterNs = afterNsByType.get();
+    long runEvents = Math.max(LEAST_RUN_EVENTS, maxBytes / BYTES_PER_RUN_EVENT);
     List<Batch> going =
         batches.stream()
             .filter(batch -> batch.maxNs <= untilNs)
@@ -148,7 +154,7 @@ final class HeldEvents {
             .toList();
     for (int i = 0; i < going.size(); i++) {
       scratch.pick(going.get(i), Long.MIN_VALUE, untilNs);
-      if (scratch.events.size() >= RUN_EVENTS || i == going.size() - 1) {
+      if (i == going.size() - 1 || scratch.events.size() + going.get(i + 1).count > runEvents) {
         scratch.sort(afterNs);
         backlog.add(scratch);
         scratch.clear();
