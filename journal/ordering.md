@@ -148,6 +148,15 @@ to that, and doubles them again when it calms down. It drops out of the cohort, 
 behind or waits for the log. The storm's first turn is not cut short, nor is one event that fails 500,000 instances:
 the engine cannot stop inside a step.
 
+## A faster sort that ran out of heap
+
+Unpacked columns take 76 bytes an event, where times and references took 32, and a spill unpacked all that it wrote at once.
+Small nodes then died of a full heap: on separate machines under overload, and with `--memory 1g` after one outage soon
+followed another. Our first fix, runs of 262,144 events and a bound on ordinary windows, passed one run of the fault check
+and failed the next. A heap dump showed three copies sorting at once, beside 99 MB of input, since each busy copy could hold
+a thirty-second of the node's memory whatever their number. Runs are now sized by the memory that the inbox is allowed, and
+busy copies share a sixteenth.
+
 ## What still grows
 
 A feed forgets the names of sources once it has 65,536. The tables from a lane's numbers for sources to a node's, and

@@ -101,6 +101,7 @@ events/s there is the target's load for each core.
 | With one twin first, and the allowances | 750,000 | 1.59 s | 1.77 s | 1.0 s | 5.0 |
 | The same, another seed | 750,000 | 1.74 s | 20.6 s | 0.96 s | 5.0 |
 | The final code, a third seed | 750,000 | 1.74 s | 2.08 s | 1.2 s | 4.5 |
+| On 12 cores, a fourth seed | 1,500,000 | 1.57 s | 2.2 s | 1.0 s | 4.7 |
 | With `hold-only`, over one cut-off | 400,000 | 1.58 s | 1.67 s | 0.67 s | 5.0 |
 
 The engine got faster between the fourth row and the fifth, so CPU compares only within those groups. In the fifth, three
@@ -108,7 +109,8 @@ scouts ran out of memory. We did not find the cause of the fourth row's tail, wh
 so alerts behind the p99.9 of 20.6 s. Those waited a whole cut-off. The benchmark takes a source to be overdue from 250 ms before its stall, and
 that run's frames were further apart, so it may have counted as unaffected some alerts that were not.
 
-At 750,000 events/s one twin worked off 20 s of backlog in 9 s, which is 3.3 times the rate, and both in 18 s.
+At 750,000 events/s one twin worked off 20 s of backlog in 9 s, which is 3.3 times the rate, and both in 18 s. At
+1,500,000 on 12 cores it took 8 s and 15 s. The full 2M events/s with 40,000 sources was not run with this scout.
 
 Starting after 0.3 s scouts every pause of 1 s, and gained 65 ms of the median. We kept 0.7 s, so that a source that is always a
 little late does not cost a third more CPU for ever.
