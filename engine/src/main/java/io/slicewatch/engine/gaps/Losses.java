@@ -59,7 +59,7 @@ final class Losses {
       reportRowsWithoutCases(event, step, drop);
     }
     for (Case doubt : touchedBy(event, !isForRows)) {
-      judge.drifted(doubt, event.timeNs());
+      tellDrift(doubt, event);
       judge.dropped(doubt, cases.rowOf(doubt.binding), doubt.attempt(step), event, drop);
       follow(doubt, step, isForRows, event, drop);
     }
@@ -104,7 +104,7 @@ final class Losses {
       touched.addFirst(cases.pin(event.binding(), timeNs));
     }
     for (Case doubt : touched) {
-      judge.drifted(doubt, timeNs);
+      tellDrift(doubt, event);
       if (shape.isWriter(trigger)) {
         admit(doubt, shape.mask(trigger), wasAllowedFor);
         doubt.blame(drop);
@@ -135,6 +135,13 @@ final class Losses {
     return event.route().isReader()
         ? List.of(cases.peek(event.binding(), event.timeNs()))
         : cases.matching(event.binding(), event.timeNs(), all, judge);
+  }
+
+  /** A reader reaches one engine only, which may not be the one that reports for the binding. */
+  private void tellDrift(Case doubt, Occasion.Event event) {
+    if (!event.route().isReader()) {
+      judge.drifted(doubt, event.timeNs());
+    }
   }
 
   private void keep(Case doubt, Occasion.Event event) {
