@@ -78,7 +78,8 @@ final class Deviations {
       before = closed;
       closed |= drifted(closed, World.ABSENT) & ~States.ABSENT;
     }
-    this.lasting = closed;
+    // What is presumed only for a while cannot stand for a frozen instance, which never times out.
+    this.lasting = keepsSurvivors ? closed : closed & ~States.FROZEN;
     for (int state = 0; state < shape.version.stateCount(); state++) {
       endsWithRow.set(state, findsNoSurvivor(state, hiddenTypes));
       endsWithQuietRow.set(state, findsNoSurvivor(state, 0));

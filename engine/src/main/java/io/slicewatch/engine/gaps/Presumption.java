@@ -216,7 +216,7 @@ final class Presumption {
 
   /** Returns how long after a window an instance that only hidden events made can live. */
   private long memoryNs(long types) {
-    if (!shape.isFlat() || blurredNs != NOT_YET || shape.canFreeze(types)) {
+    if (!shape.isFlat() || blurredNs != NOT_YET || shape.canFreeze(types | shape.partialTypes())) {
       return shape.quietLifetimeNs();
     }
     long unseen = under(types, World.ABSENT, 0, Long.MIN_VALUE).at(World.ABSENT);

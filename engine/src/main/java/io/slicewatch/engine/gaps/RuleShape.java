@@ -175,6 +175,14 @@ final class RuleShape {
     return levels.length == 1;
   }
 
+  /** Returns the bits of the writers that lack a parameter, and so reach instances unseen. */
+  long partialTypes() {
+    return Arrays.stream(writers)
+        .filter(trigger -> !isFull(trigger))
+        .mapToLong(this::typeBit)
+        .reduce(0, (left, right) -> left | right);
+  }
+
   /** Whether a trigger binds every parameter. */
   boolean isFull(int trigger) {
     return mask(trigger) == version.fullMask();

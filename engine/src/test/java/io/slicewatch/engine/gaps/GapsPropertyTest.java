@@ -40,7 +40,7 @@ class GapsPropertyTest {
       List.of(Fate.OVERFLOW, Fate.OVERFLOW, Fate.RETIRED, Fate.RETURNS, Fate.KNOWN_DROPS);
   private static final int[] ONCE_FAILED = {
     96, 374, 1077, 1247, 1372, 1568, 1688, 2157, 2366, 5343, 6373, 6838, 8363, 11118, 11167, 17251,
-    18983, 207526
+    18983, 207526, 231166, 231744, 236738
   };
 
   /** The first seeds to find some bugs that were planted. */
