@@ -1,5 +1,8 @@
 # Doubt: a side table of possible worlds
 
+This was the first design. Its worlds and cases remain, but [a replay at failure](doubt-replay.md) has replaced following
+every binding, and its limits.
+
 ## The problem
 
 A violation may be reported only if it holds whatever the gaps held, and a slice that a gap cannot have touched must stay
