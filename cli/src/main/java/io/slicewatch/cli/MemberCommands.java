@@ -54,6 +54,7 @@ final class MemberCommands {
         status
             .path("waits")
             .valueStream()
+            .filter(wait -> !wait.hasNonNull("source"))
             .map(StatusText::describeWait)
             .filter(told::add)
             .forEach(System.err::println);
