@@ -88,6 +88,9 @@ Bugs in the new code, and what found them:
 Three were older: a dropped reader reported for a binding in some cuts only; dismissing the three drops that a verdict named
 also dismissed those between; and `if n == seen + 1 set seen = n` grew a range by one for ever, which hung the engine.
 
+After the last fix, 40,000 fresh seeds of the two strongest properties passed, and 10,000 of four others. The two batches
+before that had each found a rare bug, so there may be more.
+
 ## Planted bugs
 
 The first seed that failed. The first eight are from random hidden events, and the rest from a few for each binding.
