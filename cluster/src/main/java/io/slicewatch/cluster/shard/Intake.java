@@ -15,10 +15,13 @@ import java.util.function.IntToLongFunction;
 
 /** A copy's input: its subscriptions to all the lanes, and the inbox that they fill. */
 final class Intake {
-  /** Inboxes may take this part of a node's memory, and windows as much again. */
+  /**
+   * The copies' shares add up to this part of a node's memory, of which the heap has 16. When all
+   * are behind at once, inboxes, lanes' windows and sorting take up to 3 parts each, and spills 1.
+   */
   private static final int MEMORY_PARTS = 64;
 
-  private static final int BUSY_SHARES = 4;
+  private static final int BUSY_SHARES = 2;
 
   private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -136,7 +139,7 @@ final class Intake {
     windowSeconds = Math.min(2, (double) mostBusyBytes() / (double) Math.max(1, recentBytes()));
     boolean urgent = false;
     for (LaneInput lane : lanes.values()) {
-      lane.worked(progressNs, waitNs, spill.unwrittenBytes() <= maxBytes, windowBytes(lane));
+      lane.worked(progressNs, waitNs, spill.unwrittenBytes() <= shareBytes, windowBytes(lane));
       urgent |= lane.isUrgent();
     }
     if (urgent || nowNs - followedNs >= FOLLOW_NS) {
@@ -159,7 +162,7 @@ final class Intake {
 
   /** After an outage every copy is busy at once, so this too depends on how many there are. */
   private long mostBusyBytes() {
-    return Math.min(home.services.memoryBytes() / MEMORY_PARTS * 2, BUSY_SHARES * shareBytes);
+    return BUSY_SHARES * shareBytes;
   }
 
   /**

@@ -37,10 +37,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inbox {
   /** Bounds the time that one call takes, and keeps a sort inside the processor's cache. */
-  private static final int WINDOW_EVENTS = 32_768;
+  private static final int MOST_WINDOW_EVENTS = 32_768;
+
+  private static final int LEAST_WINDOW_EVENTS = 2048;
+
+  /** A window's arrays, here and in the engine, for each event that it is meant to hold. */
+  private static final int WINDOW_BYTES_PER_EVENT = 1024;
 
   /** A window is one block if it can be, since the engine would push the rest out of the cache. */
-  private static final int MOST_BLOCK_EVENTS = 2 * WINDOW_EVENTS;
+  private static final int MOST_BLOCK_EVENTS = 2 * MOST_WINDOW_EVENTS;
 
   private static final int LEAST_BLOCK_EVENTS = 256;
 
@@ -78,6 +83,7 @@ public final class Inbox {
   private Consumer<GapNotice> arrivals = _ -> {};
   private EventBlock block = new EventBlock(LEAST_BLOCK_EVENTS);
   private Window window;
+  private int windowEvents = MOST_WINDOW_EVENTS;
   private Program program;
   private @Nullable Latecomers latecomers;
   private boolean noticesSorted = true;
@@ -176,13 +182,13 @@ public final class Inbox {
     for (Map.Entry<Cohort, BitSet> entry : cohorts(sink, frontierNs).entrySet()) {
       long cutNs = entry.getKey().cutNs;
       long limitNs = entry.getKey().frontierNs;
-      long untilNs = held.windowEndNs(cutNs, limitNs, WINDOW_EVENTS);
+      long untilNs = held.windowEndNs(cutNs, limitNs, windowEvents);
       if (!held.load(cutNs, untilNs)) {
         continue;
       }
       if (untilNs < limitNs) {
         more = true;
-        held.load(untilNs, held.windowEndNs(untilNs, limitNs, WINDOW_EVENTS));
+        held.load(untilNs, held.windowEndNs(untilNs, limitNs, windowEvents));
       }
       apply(sink, entry.getValue(), cutNs, untilNs);
     }
@@ -259,7 +265,7 @@ public final class Inbox {
 
   /**
    * Forgets what every rule has passed, and spills some of the rest if it takes over {@code
-   * maxBytes} of memory.
+   * maxBytes} of memory. Later windows are sized to take no more than that again.
    *
    * @param cutNs for each rule, its least cut in any sink that still reads this inbox
    */
@@ -272,6 +278,8 @@ public final class Inbox {
       leadNs = Math.max(leadNs, ruleNs);
     }
     release(leastNs);
+    windowEvents =
+        Math.clamp(maxBytes / WINDOW_BYTES_PER_EVENT, LEAST_WINDOW_EVENTS, MOST_WINDOW_EVENTS);
     if (window.events.capacity() > Math.max(KEPT_WINDOW_EVENTS, 2 * held.events())) {
       window = new Window(sources);
       block = new EventBlock(LEAST_BLOCK_EVENTS);
