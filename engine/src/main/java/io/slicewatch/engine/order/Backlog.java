@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * stretch that fits in memory would cost a pass over all of it.
  */
 final class Backlog {
-  private static final int PAGE_BYTES = 64 << 10;
+  private static final int MOST_PAGE_BYTES = 64 << 10;
+  private static final int LEAST_PAGE_EVENTS = 256;
+
+  /** A page of every run may be in memory at once, so a short run has small pages. */
+  private static final int PAGES_PER_RUN = 64;
 
   /** A batch on disk. */
   static final class Page {
@@ -52,9 +56,11 @@ final class Backlog {
   void add(Window sorted) {
     List<Page> run = new ArrayList<>();
     BatchWriter writer = new BatchWriter();
-    for (int rank = 0; rank < sorted.size(); rank++) {
+    int pageEvents = Math.max(LEAST_PAGE_EVENTS, sorted.size() / PAGES_PER_RUN);
+    for (int rank = 0, end = pageEvents; rank < sorted.size(); rank++) {
       writer.copy(sorted.events, sorted.event(rank));
-      if (writer.sizeBytes() >= PAGE_BYTES || rank == sorted.size() - 1) {
+      if (writer.sizeBytes() >= MOST_PAGE_BYTES || rank + 1 == Math.min(end, sorted.size())) {
+        end = rank + 1 + pageEvents;
         byte[] page = writer.buildAll();
         writer.clear();
         run.add(new Page(new Batch(page, null), spill.write(page)));
@@ -111,13 +117,20 @@ final class Backlog {
     }
   }
 
-  /** Hands over the loaded pages of a stretch, and lets go of those that end in it. */
-  void take(long afterNs, long untilNs, Consumer<Batch> taker) {
+  /** Visits the pages of a stretch that has been loaded. */
+  void forLoaded(long afterNs, long untilNs, Consumer<Batch> visitor) {
     for (Page page : pages(afterNs, untilNs)) {
       if (page.loaded == null) {
-        throw new IllegalStateException("a page was taken before it was loaded");
+        throw new IllegalStateException("a page was read before it was loaded");
       }
-      taker.accept(page.loaded);
+      visitor.accept(page.loaded);
+    }
+  }
+
+  /** Hands over the loaded pages of a stretch, and lets go of those that end in it. */
+  void take(long afterNs, long untilNs, Consumer<Batch> taker) {
+    forLoaded(afterNs, untilNs, taker);
+    for (Page page : pages(afterNs, untilNs)) {
       if (page.maxNs <= untilNs) {
         page.loaded = null;
       }

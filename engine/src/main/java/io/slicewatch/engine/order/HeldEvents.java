@@ -41,22 +41,31 @@ final class HeldEvents {
   }
 
   /**
-   * Returns where a window that starts after {@code afterNs} should end to hold about {@code
-   * events} events. It holds more only if they are at one instant, or in many runs on disk.
+   * Returns where a window that starts after {@code afterNs} should end to hold at least {@code
+   * events} events. Once that stretch is loaded, it may have to be {@linkplain #narrowed narrowed}.
    */
   long windowEndNs(long afterNs, long limitNs, int events) {
-    if (eventsInMemory <= events && (backlog == null || backlog.isEmpty())) {
-      return limitNs;
+    return events() <= events ? limitNs : endOfEnoughBatches(afterNs, limitNs, events);
+  }
+
+  /**
+   * Returns where a loaded stretch should end to hold at most twice {@code events} events. It holds
+   * more only if they are at one instant.
+   */
+  long narrowed(long afterNs, long untilNs, int events) {
+    if (events() <= events) {
+      return untilNs;
     }
-    long endNs = endOfEnoughBatches(afterNs, limitNs, events);
-    long firstNs = endNs;
-    List<Batch> overlapping = new ArrayList<>();
-    for (Batch batch : batches) {
-      if (batch.maxNs > afterNs && batch.minNs <= endNs) {
-        overlapping.add(batch);
-        firstNs = Math.min(firstNs, Math.max(afterNs + 1, batch.minNs));
-      }
+    List<Batch> overlapping = new ArrayList<>(batches);
+    overlapping.removeIf(batch -> batch.maxNs <= afterNs || batch.minNs > untilNs);
+    if (backlog != null) {
+      backlog.forLoaded(afterNs, untilNs, overlapping::add);
     }
+    long firstNs = untilNs;
+    for (Batch batch : overlapping) {
+      firstNs = Math.min(firstNs, Math.max(afterNs + 1, batch.minNs));
+    }
+    long endNs = untilNs;
     // Batches that overlap much in time all end late, long after there are enough events.
     while (endNs > firstNs && count(overlapping, afterNs, endNs) > 2L * events) {
       endNs = firstNs + ((endNs - firstNs) >>> 1);

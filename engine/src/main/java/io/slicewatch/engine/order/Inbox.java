@@ -182,10 +182,11 @@ public final class Inbox {
     for (Map.Entry<Cohort, BitSet> entry : cohorts(sink, frontierNs).entrySet()) {
       long cutNs = entry.getKey().cutNs;
       long limitNs = entry.getKey().frontierNs;
-      long untilNs = held.windowEndNs(cutNs, limitNs, windowEvents);
-      if (!held.load(cutNs, untilNs)) {
+      long loadedNs = held.windowEndNs(cutNs, limitNs, windowEvents);
+      if (!held.load(cutNs, loadedNs)) {
         continue;
       }
+      long untilNs = held.narrowed(cutNs, loadedNs, windowEvents);
       if (untilNs < limitNs) {
         more = true;
         held.load(untilNs, held.windowEndNs(untilNs, limitNs, windowEvents));

@@ -240,6 +240,24 @@ class InboxTest {
   }
 
   @Test
+  void runsOnDiskThatAllSpanALongStretchAreTakenInWindowsThatFitTheMemory() {
+    for (int run = 0; run < 100; run++) {
+      long firstNs = run + 1L;
+      add(LongStream.range(0, 2000).mapToObj(i -> event(0, firstNs + 100 * i)).toList());
+      advance(0, 0, 0);
+    }
+
+    inbox.advance(recorder, _ -> 1_000_000);
+    while (!spill.reads.isEmpty()) {
+      spill.reads.remove().run();
+    }
+    assertThat(inbox.advance(recorder, _ -> 1_000_000)).isTrue();
+    assertThat(recorder.seen.getFirst()).hasSizeBetween(1000, 4096);
+    advance(0, 1_000_000, 1_000_000);
+    assertThat(recorder.seen.getFirst()).hasSize(200_000);
+  }
+
+  @Test
   void noticesTakeTheirPlacesAroundTheEventsOfTheirInstant() {
     Gap gap = new Gap(1, "a", List.of("a"), 20, Gap.Reason.SILENT);
     GapNotice opened = new GapNotice.Opened(20, gap);
