@@ -14,7 +14,8 @@ simulator cannot show these, since its CPU is free.
 | Lagging copies pin the log; the disk fills; checkpoints wait for room; nothing is ever trimmed | Six of eight 8 GB disks at 100%, for good | The log stops while there is still room for checkpoints. Real nodes recover from disks that another file fills and frees. The deadlock itself has not been tried again |
 | A range too hot for one core is too far behind to be split | On 128 × 1, one split in three minutes while 100 machines idled | An eight-way split by the shard's own lag fired 40 s after the load began, when emitters had overflowed. [Cutting by the lanes' samples](surges.md) takes under a second |
 
-A sixth is open too: a dropped event costs several times an accepted one, so once emitters overflow, overload feeds itself.
+A sixth is only weakened: once emitters overflow, the reports of what was lost take CPU that an overloaded cluster lacks.
+[Drops are cheaper now](doubt-replay.md), and a cluster with half of its capacity free recovers. One near capacity does not.
 
 ## Wrong guesses
 
@@ -27,10 +28,9 @@ A sixth is open too: a dropped event costs several times an accepted one, so onc
 - That a late commit had made everything slower. Three full-load runs in a row failed, and an older commit passed on the
   same machines. The change held nothing on the data path. The runs' own logs had the cause: their sources had connected
   in the first six seconds of a cluster that was still growing, and so sat on four to six lanes for good. The older commit
-  had happened to reach eight in time. Sources that can move to another lane would remove this trap.
+  had happened to reach eight in time. [Sources that move](moving-sources.md) have since removed this trap.
 
 ## What to try next
 
 Fuse rules that share a key into one row, as the peer does. Let the second twin apply the first's row changes in place of
-stepping. Start with one lane frame every 500 ms where
-a lane has thousands of sources.
+stepping.

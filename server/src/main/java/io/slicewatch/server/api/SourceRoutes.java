@@ -64,8 +64,11 @@ final class SourceRoutes {
     cluster.askLanes(
         new LaneMessage.Dismiss(gap == null ? Gap.ALL : Gap.parseId(gap)),
         LaneMessage.Dismissed.class);
-    return Answer.json(
-        Map.of(
-            "message", gap == null ? "Dismissed every gap so far." : "Dismissed gap " + gap + "."));
+    // Lanes keep no list of closed gaps, so an ID cannot be looked up here.
+    String message =
+        gap == null
+            ? "Dismissed every gap so far."
+            : "Dismissed gap " + gap + ", if there is one. The ID is not checked.";
+    return Answer.json(Map.of("message", message));
   }
 }
