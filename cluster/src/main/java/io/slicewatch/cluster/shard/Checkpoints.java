@@ -42,6 +42,9 @@ final class Checkpoints {
   private long entryBytesAtStart;
   private long sizeBytes;
 
+  /** The last checkpoint less its verdicts, which the next will not have to write again. */
+  private long lastingBytes;
+
   /** Spreads copies that started together. */
   private double stretch = 1;
 
@@ -85,13 +88,13 @@ final class Checkpoints {
     double ageNs = (home.context.monotonicNs() - startedNs) / stretch;
     double grownBytes = (checker.intake().entryBytes() - entryBytesAtStart) / stretch;
     long stateBytes =
-        (synced == null ? checker.parts().stateBytes() : sizeBytes)
+        (synced == null ? checker.parts().stateBytes() : lastingBytes)
             * home.map().shards().size()
             / 2;
     boolean due =
         (ageNs >= MIN_PERIOD_NS && grownBytes >= LOG_RATIO * stateBytes)
             || (ageNs >= BUSY_PERIOD_NS
-                && (sizeBytes <= CHEAP_BYTES || grownBytes * IDLE_RATIO >= stateBytes))
+                && (lastingBytes <= CHEAP_BYTES || grownBytes * IDLE_RATIO >= stateBytes))
             || ageNs >= IDLE_PERIOD_NS
             || (ageNs >= LOW_DISK_PERIOD_NS && home.services.diskBudget().clusterIsLow());
     if (!due) {
@@ -127,6 +130,7 @@ final class Checkpoints {
     done.file.removeOthers(home);
     home.services.diskBudget().finished(home.copy.id());
     sizeBytes = done.file.sizeBytes();
+    lastingBytes = sizeBytes - done.state.verdictBytes;
     StateHeader header = done.state.header;
     boolean caughtUp = done.caughtUp || (synced != null && synced.caughtUp());
     synced = new CopyCheckpointed(home.copy.id(), header.offsets(), header.leastCutNs(), caughtUp);

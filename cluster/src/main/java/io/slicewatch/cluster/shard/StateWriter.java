@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateWriter {
   final StateHeader header;
+  final long verdictBytes;
   private final ArrayDeque<byte[]> first = new ArrayDeque<>();
   private final Snapshot snapshot;
 
   StateWriter(StateHeader header, List<byte[]> verdictBatches, Snapshot snapshot) {
     this.header = header;
+    this.verdictBytes = verdictBatches.stream().mapToLong(batch -> batch.length).sum();
     this.snapshot = snapshot;
     first.add(Codec.encode(header));
     first.addAll(verdictBatches);
