@@ -26,6 +26,7 @@ final class Upkeep {
   private static final int ROUNDS_BETWEEN_TRIMS = 3;
   private static final int ROUNDS_BEFORE_ADDING_LANES = 10;
   private static final int ROUNDS_BETWEEN_RETIREMENTS = 10;
+  private static final int MOST_ROUNDS_OF_JOINING = 5;
   private static final int NOTES_KEPT = 20;
 
   private final int self;
@@ -36,6 +37,8 @@ final class Upkeep {
   private List<Member> tendedFor = List.of();
   private int tendedLogs;
   private int roundsShortOfLanes;
+  private int membersLastRound;
+  private int roundsOfJoining;
   private long round;
 
   Upkeep(int self, Liveness liveness, Checkpoints checkpoints, LoadHistory history) {
@@ -52,7 +55,7 @@ final class Upkeep {
 
   ClusterMap run(ClusterMap before) {
     round++;
-    ClusterMap map = before.logs().isEmpty() ? Sizing.layOut(before) : before;
+    ClusterMap map = before.logs().isEmpty() ? layOutOnceJoined(before) : before;
     if (!map.logs().isEmpty()) {
       history.advance(map);
       map = placeShards(tendLogs(map));
@@ -61,6 +64,16 @@ final class Upkeep {
       map = round % ROUNDS_BETWEEN_RETIREMENTS == 0 ? retireRules(map) : map;
     }
     return seatVoters(removeDrained(map));
+  }
+
+  /**
+   * Nodes that start together join over a second or two. Laid out on the first two, the lanes would
+   * draw all the early sources there, and those would push all the shards onto the others.
+   */
+  private ClusterMap layOutOnceJoined(ClusterMap map) {
+    boolean joining = map.members().size() > membersLastRound;
+    membersLastRound = map.members().size();
+    return joining && ++roundsOfJoining <= MOST_ROUNDS_OF_JOINING ? map : Sizing.layOut(map);
   }
 
   /** The one decision that cannot wait for the next second. Gives null if there is none. */
