@@ -92,8 +92,9 @@ public final class VerdictsMatchReference {
     return expected.size();
   }
 
-  /** Once gaps that held nothing are dismissed, the violations are the exact ones. */
+  /** Once gaps that held nothing are dismissed, the violations still held are the exact ones. */
   private int checkReleased(List<Finding> expected, List<Verdict> verdicts) {
+    checkSound(expected, verdicts);
     List<Finding> wanted = steps(expected.stream());
     List<Finding> actual = steps(judged(verdicts));
     Invariant.HELD_BACK_IS_RELEASED.require(
