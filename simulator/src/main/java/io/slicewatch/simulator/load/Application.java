@@ -115,11 +115,13 @@ public final class Application {
     EventType declared = Objects.requireNonNull(types.get(type), type);
     byte[] values = TraceEvent.of(type, name, 0, fields).encode(declared.schema(), false);
     Event event = emitter.event(declared).values(values, 0, values.length).after(tag);
-    if ((lag == null ? event : event.at(ownTimeNs(lag))).emit() != EmitStatus.BUFFERED) {
+    long ownNs = lag == null ? 0 : ownTimeNs(lag);
+    if ((lag == null ? event : event.at(ownNs)).emit() != EmitStatus.BUFFERED) {
       dropped++;
     }
-    // No time passes within a turn, so the tag is that event's effective time.
-    emitted.add(TraceEvent.of(type, incarnation, emitter.tag(), fields));
+    // No time passes within a turn, so the tag is that event's effective time, unless the emitter
+    // refused the event's own time as too far ahead.
+    emitted.add(TraceEvent.of(type, incarnation, Math.max(ownNs, emitter.tag()), fields));
   }
 
   /** Promises what it can, if it brings its own times. */
