@@ -82,3 +82,12 @@ cut in four within 10 s and alerts began to catch up, but the cluster fell behin
 
 With 128 one-core nodes and two or three copies on each, noise alone carries nodes over 1.2 times the mean. The
 model then still makes some 15 to 30 decisions in the five minutes after the first two. That figure is from before CPU to spare was discounted.
+
+## The first layout
+
+Four nodes that were started together, with `--init` and `--join`, were laid out on the two that had joined by the leader's first round.
+40,000 sources then connected to those two, whose lanes looked so busy that every shard went to the others. At 2M events/s alerts were
+up to 8 s late for 95 s, and after 140 s the first two still held half as much as the others. The layout now waits for a round in which
+nobody joins, for at most five. The same start then gave each node six or seven copies, and a worst alert of 1.6 s in the first 30 s. One run
+each. `up` was never affected, since it founds a cluster with all its members. A cluster that grows from two nodes during a storm of
+connections could still go this way.

@@ -104,3 +104,17 @@ files end. `LogTest.trimmingSparesWhatAFailoverMustReplay` uses large ones, and 
 The worst failure on real machines was a collapse in which handshakes starved the lanes and set off
 one failover after another (see [log.md](log.md)). No seed can find that, because computing takes no
 virtual time.
+
+## Twenty thousand seeds on the reworked engine
+
+| Seeds | Commit | Failed | |
+|---|---|---|---|
+| 7,000,000 to 7,009,999 | `0ebf7c9` | 7007261 | A checkpoint that happened to hold a burst of verdicts made a tiny shard look large, so an idle lane went untrimmed for 15 minutes. Fixed |
+| 8,000,000 to 8,009,999 | `360b5e5`, with one check tightened | 8000942 | The test was wrong. It recorded at time 0 the events that an emitter with its own times had refused, and so called a true violation false. The refusal itself was needless: after an outage the cluster's clock came back over 1 s behind the lane's floor. That is not fixed |
+| | | 8006673, 8008737, 8009708 | One step is both a violation and inconclusive. **Not fixed** |
+
+With that one check switched off, the last three pass all the others, so their violations are true. In 8006673 both twins publish the
+inconclusive and then the violation with one decision time. That looks like a gap that ends at the very nanosecond of the failure, which
+the check takes for a contradiction. In 8008737 the violation comes first, presumably from the scout, and the engine then doubts the
+step under two overlapping gaps of a dead source. If so, the scout's test of what the engine will know is still too hopeful.
+8009708 was not looked into.
