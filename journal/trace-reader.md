@@ -141,7 +141,7 @@ in a copied checkout, so it was left.
 
 ### Where it stands
 
-On 4 reserved cores, against the start of the round, whose engine was also slower:
+On 4 reserved cores, against commit `5dfef4a`, whose engine was also slower:
 
 | Events | Before | After |
 |---|---|---|
