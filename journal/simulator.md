@@ -111,10 +111,15 @@ virtual time.
 |---|---|---|---|
 | 7,000,000 to 7,009,999 | `0ebf7c9` | 7007261 | A checkpoint that happened to hold a burst of verdicts made a tiny shard look large, so an idle lane went untrimmed for 15 minutes. Fixed |
 | 8,000,000 to 8,009,999 | `360b5e5`, with one check tightened | 8000942 | The test was wrong. It recorded at time 0 the events that an emitter with its own times had refused, and so called a true violation false. The refusal itself was needless: after an outage the cluster's clock came back over 1 s behind the lane's floor. That is not fixed |
-| | | 8006673, 8008737, 8009708 | One step is both a violation and inconclusive. **Not fixed** |
+| | | 8006673, 8008737, 8009708 | One step is both a violation and inconclusive. Fixed |
 
-With that one check switched off, the last three pass all the others, so their violations are true. In 8006673 both twins publish the
-inconclusive and then the violation with one decision time. That looks like a gap that ends at the very nanosecond of the failure, which
-the check takes for a contradiction. In 8008737 the violation comes first, presumably from the scout, and the engine then doubts the
-step under two overlapping gaps of a dead source. If so, the scout's test of what the engine will know is still too hopeful.
-8009708 was not looked into.
+With that one check switched off, the last three passed all the others, so their violations were true. Printing each rule's notices
+showed two causes.
+
+- In 8006673 and 8009708 a silent source's gap ended in the very nanosecond of another source's failing event. That is no chance: both
+  are one past a frontier that the other source's promise had set. The step was held back and released in one instant, so its decision time said
+  that no gap had held it. A released violation is now decided after its step.
+- In 8008737 I had blamed the scout's test of what the engine will know, and was wrong. A host died in mid-move, and the *new* lane began its
+  gap at the source's last promise, 0.1 s before anything that this lane had ever waited for. To the engine that was news of a stretch already judged,
+  which puts every binding in doubt. The old lane's gap covers that time, so a later visit now starts at the lane's floor. Without the scout the
+  only sign would have been needless doubt, which no check could tell from needed doubt.

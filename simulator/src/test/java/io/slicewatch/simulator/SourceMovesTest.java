@@ -204,6 +204,30 @@ class SourceMovesTest {
   }
 
   @Test
+  void aHostThatDiesInMidMoveLeavesNoGapInWhatTheNewLaneHadPassed() {
+    Rig rig = new Rig(1);
+    EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
+    Host machine = rig.world.addHost(100);
+    EmitterHost host = new EmitterHost(rig.world, machine, rig.cluster.endpoints());
+    Emitter laggard = host.start(EmitterHost.small("laggard").ownTimes().declare(tick));
+    rig.world.runUntil(laggard.connected()::isDone, Duration.ofSeconds(10));
+    long startNs = laggard.clusterTimeNs();
+    var _ = laggard.event(tick).set("counter", "c").set("n", 1).at(startNs).emit();
+    int from = rig.laneOfOnlySource();
+    rig.world.runFor(Duration.ofSeconds(3));
+
+    rig.shed(from, 1);
+    rig.world.runFor(Duration.ofSeconds(1));
+    machine.losePower();
+    rig.world.runFor(Duration.ofSeconds(12));
+
+    assertThat(rig.subscriber.verdicts())
+        .map(gap -> Math.round((gap.timeNs() - startNs) / 1e9))
+        .containsExactlyInAnyOrder(0L, 3L);
+    rig.world.shutDown();
+  }
+
+  @Test
   void sourcesThatShareConnectionsMoveBothWaysAtOnce() {
     Rig rig = new Rig(1);
     EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));

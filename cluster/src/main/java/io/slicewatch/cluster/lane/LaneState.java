@@ -198,6 +198,11 @@ final class LaneState implements RecordSink {
     return frontier;
   }
 
+  /** The time after which none of a source's events is late. */
+  long floorNs(Source source) {
+    return frontier.ofAny(source.declarations.names);
+  }
+
   @Override
   public void frontier(LaneFrontier next) {
     frontier = next;

@@ -176,7 +176,7 @@ final class Primary implements ClientListener {
   }
 
   long floorNs(Source source) {
-    return draft.state().frontier().ofAny(source.declarations.names);
+    return draft.state().floorNs(source);
   }
 
   Reply.Directory directory(long stampNs) {

@@ -65,6 +65,10 @@ final class Registry {
           new Note.Opened(
               ref, hello.source().encode(), hello.visit(), hello.firstSequence(), earliestNs));
       source = draft.state().source(ref);
+      if (hello.visit() > 0) {
+        // The lane that it is moving from answers for all that this one has passed.
+        watch.promised(source, draft.state().floorNs(source), nowNs);
+      }
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));
     }

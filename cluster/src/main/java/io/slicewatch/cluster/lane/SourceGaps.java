@@ -73,8 +73,7 @@ final class SourceGaps {
   }
 
   private void endKnown(Source source) {
-    long untilNs =
-        Math.max(source.sinceNs, draft.state().frontier().ofAny(source.declarations.names));
+    long untilNs = Math.max(source.sinceNs, draft.state().floorNs(source));
     draft.gap(new GapNotice.Ended(Math.max(untilNs, commonNs()) + 1, source.gapId, untilNs, true));
   }
 

@@ -55,10 +55,7 @@ final class Watch {
     for (Source source : state.sources()) {
       source.holdsFrontier = source.phase == Note.Phase.WATCHED;
       source.awaitsReconnect = source.holdsFrontier;
-      source.promiseNs =
-          source.holdsFrontier
-              ? state.frontier().ofAny(source.declarations.names)
-              : source.sinceNs - 1;
+      source.promiseNs = source.holdsFrontier ? state.floorNs(source) : source.sinceNs - 1;
       source.promiseNs =
           Math.max(source.promiseNs, Math.max(source.lastNs - 1, source.postedPromiseNs));
     }
@@ -159,8 +156,7 @@ final class Watch {
       if (!source.hasOpenGap()) {
         gaps.open(source);
       }
-    } else if (source.hasOpenGap()
-        && source.promiseNs >= state.frontier().ofAny(source.declarations.names)) {
+    } else if (source.hasOpenGap() && source.promiseNs >= state.floorNs(source)) {
       gaps.caughtUp(source);
     }
     return source.holdsFrontier;

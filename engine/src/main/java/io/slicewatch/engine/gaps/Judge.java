@@ -189,9 +189,12 @@ final class Judge implements Case.TimerListener {
     return !awaited.isEmpty();
   }
 
-  /** Reports the violations that no gap holds back any longer. */
+  /**
+   * Reports the violations that no gap holds back any longer. Each is decided after its step, even
+   * where the gap ends in the same instant.
+   */
   void release(long nowNs) {
-    heldBack.release(violation -> sink.accept(decidedAt(violation, nowNs)));
+    heldBack.release(held -> sink.accept(decidedAt(held, Math.max(nowNs, held.timeNs() + 1))));
   }
 
   private void carryOut(Decision decided, Binding binding, Verdict draft) {
