@@ -6,18 +6,22 @@ import java.util.concurrent.atomic.AtomicLong;
  * The memory that several engines, on any threads, may use together.
  *
  * <p>While all their state fits, none is limited. After that each may keep the same fraction of its
- * own in memory, and sends idle rows to its {@link ColdStore}. Indexes cannot go there. When what
- * must stay no longer fits, nothing is dropped: the budget is {@linkplain #isExhausted exhausted},
- * and the owner should stop taking events.
+ * own in memory, and sends idle rows to its {@link ColdStore}. Their hashes cannot go there. When
+ * what must stay no longer fits, nothing is dropped: the budget is {@linkplain #isExhausted
+ * exhausted}, and the owner should stop taking events.
  */
 public final class MemoryBudget {
   /** Engines report in steps and spill a little at a time, so they may be this far over. */
   private static final long TOLERATED_BYTES = 64 << 20;
 
+  /** A smaller batch of frozen index entries would save less than the blocks that it starts. */
+  private static final int MIN_FROZEN_BATCH = 2048;
+
   private final long bytes;
   private final AtomicLong stateBytes = new AtomicLong();
   private final AtomicLong residentBytes = new AtomicLong();
   private final AtomicLong lentBytes = new AtomicLong();
+  private final AtomicLong thaws = new AtomicLong();
 
   public MemoryBudget(long bytes) {
     this.bytes = bytes;
@@ -40,6 +44,11 @@ public final class MemoryBudget {
     return stateBytes.get() > bytes / 2;
   }
 
+  /** Tells whether idle rows must go to disk, even from an engine that is within its allowance. */
+  public boolean isFull() {
+    return residentBytes.get() > bytes;
+  }
+
   /** Tells whether busy rows must go to disk too. That comes well before exhaustion. */
   public boolean isTight() {
     return residentBytes.get() > bytes + bytes / 16 + TOLERATED_BYTES / 2;
@@ -57,6 +66,24 @@ public final class MemoryBudget {
   public long lend(long change) {
     long freeBytes = Math.max(0, bytes - stateBytes.get());
     return (bytes + TOLERATED_BYTES) / 8 + freeBytes - lentBytes.addAndGet(change);
+  }
+
+  /** Returns how many index entries go to disk together at least: fewer in a tiny budget. */
+  public int minFrozenBatch() {
+    return Math.clamp(bytes / 1024, 1, MIN_FROZEN_BATCH);
+  }
+
+  public void addThaws(int count) {
+    thaws.addAndGet(count);
+  }
+
+  /** Returns how many look-ups have read an index entry from a cold store. */
+  public long thaws() {
+    return thaws.get();
+  }
+
+  public long residentBytes() {
+    return residentBytes.get();
   }
 
   public long lentBytes() {

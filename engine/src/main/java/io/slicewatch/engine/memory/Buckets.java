@@ -131,7 +131,7 @@ public final class Buckets {
     return homeless;
   }
 
-  /** Returns the slot of a value that is present. */
+  /** Returns the slot of a value, or 0. */
   static long locate(long home, int hash, int value) {
     for (long bits = candidates(home, hash); bits != 0; bits &= bits - 1) {
       long slot = slot(home, hash, bits);
@@ -139,7 +139,12 @@ public final class Buckets {
         return slot;
       }
     }
-    throw new IllegalStateException("a row is missing from its index");
+    return 0;
+  }
+
+  /** Returns a hash as {@link #list} gives it back. */
+  static int asStored(int hash) {
+    return hash | (int) tag(hash);
   }
 
   private static long pairIn(long slot) {

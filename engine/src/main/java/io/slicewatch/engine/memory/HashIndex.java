@@ -1,6 +1,9 @@
 package io.slicewatch.engine.memory;
 
 import java.lang.foreign.Arena;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps 32-bit hashes to non-zero 32-bit values. Equal hashes may repeat: the caller compares keys.
@@ -13,6 +16,9 @@ import java.lang.foreign.Arena;
  * This one is rebuilt at 75% full to be 60% full, one block for each change that follows. Hashes
  * keep their order across blocks, so one cursor tells which of the two rows of blocks holds a hash.
  * Shrinking is the same walk.
+ *
+ * <p>Entries can be {@linkplain #freeze frozen}. They are then in no bucket, so a caller that does
+ * not find what it wants there must {@link #thaw} the hash. Replacing and removing need no thaw.
  */
 public final class HashIndex {
   private static final int GROW_AT = Buckets.SLOTS * 3 / 4;
@@ -39,7 +45,10 @@ public final class HashIndex {
   /** How many of {@code blocks} a rebuild has emptied. */
   private int drained;
 
+  /** How many entries are in buckets. */
   private int size;
+
+  private @Nullable FrozenIndex frozen;
 
   /** Outside these sizes there is resizing to do. */
   private long minQuietSize;
@@ -55,7 +64,7 @@ public final class HashIndex {
   }
 
   public int size() {
-    return size;
+    return frozen == null ? size : size + frozen.size();
   }
 
   /** Returns a home bucket that has no candidates. */
@@ -90,21 +99,95 @@ public final class HashIndex {
 
   /** Changes a value that is present. The hint is its {@linkplain #homeForHint slot}, or 0. */
   public void replace(int hash, int value, int newValue, long hint) {
-    Buckets.replace(slot(hash, value, hint), newValue);
+    long slot = slot(hash, value, hint);
+    if (slot != 0) {
+      Buckets.replace(slot, newValue);
+    } else {
+      removeFrozen(hash);
+      add(hash, newValue);
+    }
   }
 
   /** Removes a value that is present. */
   public void remove(int hash, int value, long hint) {
-    Buckets.remove(slot(hash, value, hint));
+    long slot = slot(hash, value, hint);
+    if (slot == 0) {
+      removeFrozen(hash);
+      return;
+    }
+    Buckets.remove(slot);
     if (--size < minQuietSize) {
       resizeSomewhat();
     }
   }
 
+  /**
+   * Freezes the entries whose values are idle, if there are at least so many, but for any whose
+   * hash is frozen already. It takes a pass over the whole index.
+   */
+  public void freeze(IntPredicate isIdle, int minCount, Pages pages) {
+    finishResizing();
+    long[] idle = new long[Math.min(size, 3 * minCount) + Buckets.SLOTS];
+    int count = 0;
+    for (int i = 0; i < blocks.length; i++) {
+      if (count + Buckets.SLOTS > idle.length) {
+        idle = Arrays.copyOf(idle, 2 * idle.length);
+      }
+      count = listInOrder(addresses[i], isIdle, idle, count);
+    }
+    if (count < minCount) {
+      return;
+    }
+    if (frozen == null) {
+      frozen = new FrozenIndex(slabs, pages);
+    }
+    frozen.addAll(idle, count);
+    // These go in order of hash. A rebuild that began midway would be too small for the rest.
+    for (int i = 0; i < count; i++) {
+      if (idle[i] != Buckets.NOTHING) {
+        Buckets.remove(slot((int) (idle[i] >>> 32), (int) idle[i], 0));
+        size--;
+      }
+    }
+    finishResizing();
+  }
+
+  public boolean hasFrozen() {
+    return frozen != null;
+  }
+
+  public boolean isFrozen(int hash) {
+    return frozen != null && frozen.contains(hash);
+  }
+
+  /** Reads the first of the two places in memory that {@link #isFrozen} needs, or both. */
+  public long touchFrozen(int hash, boolean both) {
+    return frozen == null ? 0 : frozen.touch(hash, both);
+  }
+
+  /** Moves the frozen entry with this hash to its bucket and returns its value, or returns 0. */
+  public int thaw(int hash) {
+    int value = frozen == null ? 0 : frozen.take(hash);
+    if (value != 0) {
+      add(hash, value);
+    }
+    return value;
+  }
+
+  /** Moves an entry that is present to its bucket, if it is not there. This reads no disk. */
+  public void thaw(int hash, int value) {
+    replace(hash, value, value, 0);
+  }
+
   /** Does a little of what returns memory, for when the index is not changing. */
   public void tidy() {
+    if (frozen != null && frozen.size() > 0) {
+      frozen.tidy();
+    } else {
+      clearFrozen();
+    }
     if (size == 0) {
-      clear();
+      clearBuckets();
       return;
     }
     for (int i = Math.min(16, blocks.length); i > 0; i--) {
@@ -121,6 +204,18 @@ public final class HashIndex {
   }
 
   public void clear() {
+    clearFrozen();
+    clearBuckets();
+  }
+
+  private void clearFrozen() {
+    if (frozen != null) {
+      frozen.free();
+      frozen = null;
+    }
+  }
+
+  private void clearBuckets() {
     hintsAreStale = true;
     for (; drained < blocks.length; drained++) {
       slabs.free(blocks[drained]);
@@ -134,6 +229,28 @@ public final class HashIndex {
     size = 0;
   }
 
+  private void removeFrozen(int hash) {
+    if (frozen == null || !frozen.remove(hash)) {
+      throw new IllegalStateException("a row is missing from its index");
+    }
+  }
+
+  /** Adds some of a block's pairs to a list, in unsigned order, and returns the list's new end. */
+  private int listInOrder(long block, IntPredicate isWanted, long[] into, int start) {
+    long[] pairs = slabs.scratch();
+    int end = start;
+    for (int i = Buckets.list(block, pairs) - 1; i >= 0; i--) {
+      into[end] = pairs[i] ^ Long.MIN_VALUE;
+      end += isWanted.test((int) pairs[i]) ? 1 : 0;
+    }
+    Arrays.sort(into, start, end);
+    for (int i = start; i < end; i++) {
+      into[i] ^= Long.MIN_VALUE;
+    }
+    return end;
+  }
+
+  /** Returns 0 if the value is in no bucket. */
   private long slot(int hash, int value, long hint) {
     return hint != 0 && !hintsAreStale && Buckets.value(hint, hash) == value
         ? hint
@@ -144,6 +261,12 @@ public final class HashIndex {
     startRebuild(1);
     startBlocks(0);
     finishRebuild();
+  }
+
+  private void finishResizing() {
+    while (size < minQuietSize) {
+      resizeSomewhat();
+    }
   }
 
   private void resizeSomewhat() {

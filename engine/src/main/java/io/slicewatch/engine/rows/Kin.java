@@ -72,11 +72,16 @@ final class Kin {
       }
       if (RowStore.isTag(found)
           ? keys.matches(family(found).binding)
-          : keys.matches(mask, store.address(found) + table.layout.keysOffset, table.mask)) {
+          : table.hasKeys(found, keys, mask)) {
         return found;
       }
     }
-    return NONE;
+    return index.hasFrozen() ? table.findFrozen(index, keys, mask) : NONE;
+  }
+
+  /** Tells whether the index names this row. */
+  boolean startsPlainList(long address) {
+    return previous(address) == NONE && mark(address) >= 0;
   }
 
   Family family(int tagged) {

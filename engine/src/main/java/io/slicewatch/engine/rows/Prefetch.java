@@ -1,12 +1,14 @@
 package io.slicewatch.engine.rows;
 
 import static io.slicewatch.engine.rows.RowStore.NONE;
+import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings into the cache what some steps are about to need.
@@ -47,6 +49,12 @@ final class Prefetch {
   /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
   long touched;
 
+  /** Whether any of the engine's indexes has ever frozen entries. */
+  boolean mayMeetFrozen;
+
+  /** The steps that found nothing in the buckets of an index with frozen entries. */
+  private final int[] unsureSteps = new int[STEPS];
+
   Prefetch(Pages pages, Hints hints) {
     this.pages = pages;
     this.hints = hints;
@@ -73,6 +81,43 @@ final class Prefetch {
     }
     hints.forgetAdded();
     fetchLookups(steps);
+    if (mayMeetFrozen) {
+      doubtFrozen(matched, from, steps);
+    }
+  }
+
+  /** A hint of NONE says nothing of frozen entries, so this has the steps that meet one look. */
+  private void doubtFrozen(MatchedBlock matched, int from, int steps) {
+    int count = 0;
+    for (int step = 0; step < steps; step++) {
+      Table table = tableOf(matched, from + step);
+      if (table != null && table.index.hasFrozen()) {
+        unsureSteps[count] = step;
+        count += 1 - RowStore.oneIfRow(hints.ref(step));
+      }
+    }
+    touchFrozen(matched, from, count, false);
+    touchFrozen(matched, from, count, true);
+    for (int i = 0; i < count; i++) {
+      Table table = requireNonNull(tableOf(matched, from + unsureSteps[i]));
+      int hash = hints.hash(unsureSteps[i]);
+      if (table.index.isFrozen(hash)) {
+        hints.noteAdded(table, hash);
+      }
+    }
+  }
+
+  private void touchFrozen(MatchedBlock matched, int from, int count, boolean both) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      Table table = requireNonNull(tableOf(matched, from + unsureSteps[i]));
+      sum += table.index.touchFrozen(hints.hash(unsureSteps[i]), both);
+    }
+    touched += sum;
+  }
+
+  private static @Nullable Table tableOf(MatchedBlock matched, int match) {
+    return matched.plans[Matches.plan(matched.matches.byRule[match])].table;
   }
 
   private void addOthers(Plan.Lookup first, long[] cells, int record) {

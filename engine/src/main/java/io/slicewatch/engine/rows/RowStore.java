@@ -43,6 +43,12 @@ final class RowStore implements AutoCloseable {
   /** How many blocks of events there have been. Little stays in the cache from one to the next. */
   int blocks;
 
+  /** Look-ups that read a frozen index entry from disk, since the budget was last told. */
+  int thaws;
+
+  /** A page that was back in memory when one of its rows' entries was thawed, or 0. */
+  int wokenPage;
+
   /** What families and groups take on the heap. */
   long kinBytes;
 
@@ -114,13 +120,30 @@ final class RowStore implements AutoCloseable {
     return base == 0 ? page.openedNs : RowLayout.openedNs(page.liveRow(base, 0));
   }
 
-  /** Sends a page to the cold store, and tells whether there was room. */
-  boolean spill(int id) {
+  /**
+   * Sends a page to the cold store, and tells whether there was room. Its rows' index entries
+   * follow, in a batch of at least this many.
+   */
+  boolean spill(int id, int minBatch) {
     RowPage page = pageIfLive(id);
-    if (page != null) {
-      page.openedNs = openedNs(page);
+    if (page == null) {
+      return pages.spill(id);
     }
-    return pages.spill(id);
+    page.openedNs = openedNs(page);
+    boolean hadRoom = pages.spill(id);
+    if (hadRoom) {
+      page.table.freezer.afterSpill(pages.count(id), minBatch);
+    }
+    return hadRoom;
+  }
+
+  /** Call between steps, if there is a {@link #wokenPage}. */
+  void thawWokenPage() {
+    RowPage page = pageIfLive(wokenPage);
+    if (page != null && !pages.isCold(wokenPage)) {
+      page.table.freezer.thawPage(page);
+    }
+    wokenPage = 0;
   }
 
   RowPage newPage(Table table, int shelf, int rowBytes) {

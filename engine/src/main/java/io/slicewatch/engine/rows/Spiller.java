@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Every few seconds of event time it notes which pages nobody has asked for, and it spills
  * those, the longer idle first. The textbook clock, whose hand turns as fast as pages are needed,
  * collapses here: each page that comes back turns the hand, until it laps the busy pages too. So
- * with no idle page the engine stays over its part, and busy pages go only when the whole budget is
- * tight.
+ * with no idle page the engine stays over its part, and the others make up for it with their idle
+ * pages. Busy pages go only when the whole budget is tight.
  *
- * <p>Indexes stay in memory, which is what lets a new key cost no read unless its 32-bit hash is
- * taken. Call this only while no address of a row is held; refs stay good.
+ * <p>A {@link Freezer} sends the rows' index entries after them. Their hashes stay in memory, so a
+ * new key costs no read unless its 32-bit hash is taken. Call this only while no address of a row
+ * is held; refs stay good.
  */
 final class Spiller {
   private static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(3);
@@ -81,14 +82,19 @@ final class Spiller {
     if (budget != null) {
       report(budget);
       long allowance = budget.allowance(reportedStateBytes);
-      for (int left = maxPages; left > 0 && residentBytes() > allowance; left--) {
+      for (int left = maxPages; left > 0; left--) {
+        boolean isOverItsPart = residentBytes() > allowance;
+        if (!isOverItsPart && !budget.isFull()) {
+          break;
+        }
         int page = takeIdle(longIdle);
         page = page > 0 ? page : takeIdle(idle);
-        if (page <= 0 && (anyPage || budget.isTight()) && store.pages.residentPages() > 0) {
+        boolean mayTakeBusy = isOverItsPart && (anyPage || budget.isTight());
+        if (page <= 0 && mayTakeBusy && store.pages.residentPages() > 0) {
           hand = store.pages.nextResident(hand);
           page = hand;
         }
-        if (page <= 0 || !store.spill(page)) {
+        if (page <= 0 || !store.spill(page, budget.minFrozenBatch())) {
           break;
         }
         report(budget);
@@ -114,6 +120,10 @@ final class Spiller {
     shared.add(stateBytes - reportedStateBytes, residentBytes - reportedResidentBytes);
     reportedStateBytes = stateBytes;
     reportedResidentBytes = residentBytes;
+    if (store.thaws > 0) {
+      shared.addThaws(store.thaws);
+      store.thaws = 0;
+    }
   }
 
   private long residentBytes() {

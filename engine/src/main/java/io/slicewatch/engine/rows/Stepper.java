@@ -64,6 +64,9 @@ final class Stepper {
    * row: then this does nothing, and returns false, if that row's own timer is overdue.
    */
   boolean applyEvent(Plan plan, DecodedEvents events, long match) {
+    if (store.wokenPage != 0) {
+      store.thawWokenPage();
+    }
     int record = Matches.record(match);
     timeNs = events.timeNs(record);
     cause = Cause.of(events.source(record), plan.trigger, 0);

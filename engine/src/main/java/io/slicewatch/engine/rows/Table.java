@@ -32,6 +32,7 @@ final class Table {
   final Shelves shelves;
   final Kin[] kins;
   final RowStore store;
+  final Freezer freezer;
 
   /**
    * The kins again, as a list: most tables have none or one, and a loop over an array costs more.
@@ -62,6 +63,7 @@ final class Table {
     this.store = store;
     this.layout = new RowLayout(rule, mask, kinMasks.length);
     this.index = new HashIndex(store.slabs);
+    this.freezer = new Freezer(this, store);
     this.shelves = new Shelves(this, store, run.timers, rule.stateCount());
     this.countByState = new long[rule.stateCount()];
     this.kins = new Kin[kinMasks.length];
@@ -89,12 +91,21 @@ final class Table {
     long home = index.home(hash);
     for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
       int ref = Buckets.value(Buckets.slot(home, hash, bits), hash);
-      if (ref != RowStore.NONE
-          && keys.matches(mask, store.address(ref) + layout.keysOffset, mask)) {
+      if (ref != RowStore.NONE && hasKeys(ref, keys, mask)) {
         return ref;
       }
     }
-    return RowStore.NONE;
+    return index.hasFrozen() ? findFrozen(index, keys, mask) : RowStore.NONE;
+  }
+
+  /** Ends a look-up of some keys that the buckets of this table's index, or a kin's, lacked. */
+  int findFrozen(HashIndex searched, BoundKeys keys, int keysMask) {
+    int ref = freezer.thaw(searched, keys.hash(keysMask));
+    return ref != RowStore.NONE && hasKeys(ref, keys, keysMask) ? ref : RowStore.NONE;
+  }
+
+  boolean hasKeys(int ref, BoundKeys keys, int keysMask) {
+    return keys.matches(keysMask, store.address(ref) + layout.keysOffset, mask);
   }
 
   /** Returns the group that overrules a row, if one does. */

@@ -3,10 +3,16 @@ package io.slicewatch.engine.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.HeapColdStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HashIndexTest {
   private final Slabs slabs = new Slabs();
@@ -54,6 +60,76 @@ class HashIndexTest {
     IntStream.rangeClosed(1, 16).forEach(value -> index.add(0, value));
     assertThat(IntStream.rangeClosed(1, 16)).allMatch(value -> contains(0, value));
     assertThatThrownBy(() -> index.add(0, 17)).hasMessageContaining("same hash");
+  }
+
+  /** Hashes repeat often here, and there are several times more batches than labels for runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void frozenEntriesCanBeThawedReplacedAndRemoved(boolean storeHasRoom) {
+    Pages pages = new Pages(slabs);
+    pages.useStore(storeHasRoom ? HeapColdStore::new : FullStore::new);
+    SplittableRandom random = new SplittableRandom(3);
+    int[] hashes = random.ints(50_000).toArray();
+    System.arraycopy(new int[] {0, 1, -1, Integer.MIN_VALUE, Integer.MAX_VALUE}, 0, hashes, 0, 5);
+    List<int[]> entries = new ArrayList<>();
+    int thaws = 0;
+    for (int value = 1; value <= 120_000; value++) {
+      int hash = hashes[value <= 10 ? value % 5 : random.nextInt(hashes.length)];
+      index.add(hash, value);
+      entries.add(new int[] {hash, value});
+      int[] some = entries.get(random.nextInt(entries.size()));
+      switch (value % 8) {
+        case 0 -> {
+          index.replace(some[0], some[1], -value, 0);
+          some[1] = -value;
+        }
+        case 1 -> {
+          int[] last = entries.getLast().clone();
+          index.remove(some[0], some[1], 0);
+          System.arraycopy(last, 0, some, 0, 2);
+          entries.removeLast();
+        }
+        case 2 -> {
+          if (!contains(some[0], some[1])) {
+            assertThat(index.thaw(some[0])).isEqualTo(some[1]);
+            thaws++;
+          }
+        }
+        default -> index.tidy();
+      }
+      if (value % 2000 == 0) {
+        index.freeze(each -> each % 7 != 0, 1, pages);
+      }
+    }
+    assertThat(thaws).isGreaterThan(3000);
+    assertThat(index.size()).isEqualTo(entries.size());
+    for (int[] entry : entries) {
+      assertThat(contains(entry[0], entry[1]) || index.thaw(entry[0]) == entry[1]).isTrue();
+      index.remove(entry[0], entry[1], 0);
+      index.tidy();
+    }
+    assertThat(slabs.usedBytes()).isZero();
+    assertThat(pages.coldBytes()).isZero();
+  }
+
+  private static final class FullStore implements ColdStore {
+    @Override
+    public boolean put(int page, byte[] bytes) {
+      return false;
+    }
+
+    @Override
+    public void get(int page, byte[] bytes) {
+      throw new AssertionError("nothing was put");
+    }
+
+    @Override
+    public void delete(int page) {
+      throw new AssertionError("nothing was put");
+    }
+
+    @Override
+    public void close() {}
   }
 
   private boolean contains(int hash, int value) {

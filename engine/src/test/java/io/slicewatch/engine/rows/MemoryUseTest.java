@@ -113,8 +113,7 @@ class MemoryUseTest {
       for (int from = 0; from < 300_000; from += 5000) {
         see(rig, from, from + 5000);
       }
-      // Among this many keys, about ten pairs have the same 32-bit hash.
-      assertThat(reads).as("reads for new keys").isLessThan(30);
+      assertThat(reads).as("reads to merge frozen runs").isLessThan(300);
       assertThat(rig.engine.bytes()).isLessThan(9 * MIB);
       assertThat(budget.coldBytes()).isGreaterThan(12 * MIB);
 
@@ -134,6 +133,59 @@ class MemoryUseTest {
               "[" + uuid(1) + "] 3600 expired");
     }
     assertThat(budget.coldBytes()).isZero();
+  }
+
+  @Test
+  void aNewKeyReadsOnlyIfItsHashIsTaken() {
+    MemoryBudget budget = Rig.exhaustedBudget();
+    try (Rig rig = counted(REMEMBERED, budget)) {
+      see(rig, 0, 200_000);
+      budget.add(-1L << 41, -1L << 41);
+      reads = 0;
+      see(rig, 200_000, 400_000);
+
+      // About ten of these keys have an old one's 32-bit hash. Each reads its entry and its row.
+      assertThat(budget.thaws()).isBetween(1L, 29L);
+      assertThat(reads).isLessThan(30);
+    }
+  }
+
+  @Test
+  void anIdleInstanceKeepsUnderFiveBytesAndComesBackForAFewReadsAPage() {
+    String rules =
+        """
+        event seen(id: key)
+        rule twice per id { state start { on seen -> known }  state known { on seen -> done } }
+        """;
+    int count = 500_000;
+    MemoryBudget budget = new MemoryBudget(2 * MIB);
+    try (Rig rig = counted(rules, budget)) {
+      for (int from = 0; from < count; from += 2000) {
+        see(rig, from, from + 2000);
+      }
+      IntStream.range(500, 510).forEach(second -> rig.advance(second * SECOND));
+      assertThat(budget.residentBytes() * 10 / count).isLessThan(50);
+
+      reads = 0;
+      IntStream.range(0, count).forEach(i -> rig.emit(HOUR, "seen", "id", uuid(i)));
+      rig.advance(HOUR);
+      assertThat(rig.engine.rows()).isZero();
+      assertThat(reads).isBetween(count / 100, count / 25);
+      assertThat(rig.engine.coldBytes()).isZero();
+    }
+  }
+
+  @Test
+  void timersEndIdleRowsWithoutReadingTheirIndexEntries() {
+    MemoryBudget budget = Rig.exhaustedBudget();
+    try (Rig rig = counted(REMEMBERED.replace("fail \"expired\"", ""), budget)) {
+      see(rig, 0, 50_000);
+      rig.advance(2 * HOUR);
+
+      assertThat(rig.engine.rows()).isZero();
+      assertThat(budget.thaws()).isLessThan(3);
+      assertThat(rig.engine.coldBytes()).isZero();
+    }
   }
 
   @Test
@@ -199,13 +251,14 @@ class MemoryUseTest {
 
   /** Plays 500 events of every kind, each of which finds all of the account's rows on disk. */
   private int readsOfHotEvents(int holds) {
-    MemoryBudget budget = new MemoryBudget(1L << 40);
+    MemoryBudget budget = new MemoryBudget(0);
+    budget.add(-1L << 40, -1L << 40);
     try (Rig rig = counted(HOT_ACCOUNT, budget)) {
       IntStream.range(0, holds)
           .forEach(i -> rig.emit(0, "hold", "account", "hot", "hold", uuid(i)));
       rig.advance(0);
       budget.add(1L << 50, 1L << 50);
-      rig.advance(SECOND);
+      IntStream.rangeClosed(1, 20).forEach(i -> rig.advance(i * SECOND / 20));
       reads = 0;
       for (int i = 0; i < 500; i++) {
         String type = List.of("hold", "capture", "release", "freeze", "thaw").get(i % 5);

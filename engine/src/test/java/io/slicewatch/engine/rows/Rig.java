@@ -41,7 +41,11 @@ final class Rig implements AutoCloseable {
 
   /** Gives the engine a store on the heap, and a limit. */
   Rig limitMemory(long bytes) {
-    engine.limitMemory(new MemoryBudget(bytes), HeapColdStore::new);
+    return limitMemory(new MemoryBudget(bytes));
+  }
+
+  Rig limitMemory(MemoryBudget budget) {
+    engine.limitMemory(budget, HeapColdStore::new);
     return this;
   }
 
@@ -49,10 +53,13 @@ final class Rig implements AutoCloseable {
    * Makes the engine spill every page at every chance, as if other engines had used up the budget.
    */
   Rig exhaustMemory() {
+    return limitMemory(exhaustedBudget());
+  }
+
+  static MemoryBudget exhaustedBudget() {
     MemoryBudget budget = new MemoryBudget(0);
     budget.add(1L << 40, 1L << 40);
-    engine.limitMemory(budget, HeapColdStore::new);
-    return this;
+    return budget;
   }
 
   /** Queues an event from the source "app". The fields are names and values in turn. */

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Verdict;
@@ -17,17 +18,25 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Groups, evacuation, cold pages and snapshots must change nothing that can be seen. A plain engine
- * that never groups is compared with the reference interpreter, and then, down to evidence, counts
- * and digests, with one that does all of those things as often as it can.
+ * Groups, evacuation, cold pages, frozen index entries and snapshots must change nothing that can
+ * be seen. A plain engine that never groups is compared with the reference interpreter, and then,
+ * down to evidence, counts and digests, with one that does all of those things as often as it can.
  */
 class StorageIsInvisibleTest {
   private static final long TICK_NS = 1_000_000;
   private static final int NEVER_GROUP = Integer.MAX_VALUE / 16;
+
+  private static final MemoryBudget EXHAUSTED = Rig.exhaustedBudget();
+
+  @AfterAll
+  static void someLookUpsFoundTheirIndexEntriesOnDisk() {
+    assertThat(EXHAUSTED.thaws()).isPositive();
+  }
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 120));
@@ -85,7 +94,7 @@ class StorageIsInvisibleTest {
   }
 
   private static Rig busyRig(Program program, SplittableRandom random) {
-    return new Rig(program, PositionRange.ALL, 1 + random.nextInt(3)).exhaustMemory();
+    return new Rig(program, PositionRange.ALL, 1 + random.nextInt(3)).limitMemory(EXHAUSTED);
   }
 
   private static Rig splitAndMerge(Rig whole, Program program, SplittableRandom random) {
