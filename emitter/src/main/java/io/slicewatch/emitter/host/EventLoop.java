@@ -19,6 +19,9 @@ final class EventLoop {
   /** Sockets are looked at after this many tasks or timers, so that a burst cannot starve them. */
   private static final int BATCH = 256;
 
+  /** Tasks stop sooner if they have taken this long, as opening connections can. */
+  private static final long TASKS_NS = 5_000_000;
+
   private record Timer(long dueNs, Runnable task) {}
 
   private record Signal(AtomicBoolean raised, Runnable task) {}
@@ -27,6 +30,7 @@ final class EventLoop {
   final ByteBuffer readBuffer = ByteBuffer.allocate(64 << 10);
 
   final HandshakeGate handshakes = new HandshakeGate();
+  final LocalPorts ports = new LocalPorts();
   final Selector selector;
   private final long startNs = System.nanoTime();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -103,7 +107,8 @@ final class EventLoop {
         perform(signal.task());
       }
     }
-    for (int i = 0; i < BATCH && !tasks.isEmpty(); i++) {
+    long untilNs = elapsedNs() + TASKS_NS;
+    for (int i = 0; i < BATCH && !tasks.isEmpty() && (i == 0 || elapsedNs() < untilNs); i++) {
       perform(tasks.remove());
     }
     long nowNs = elapsedNs();

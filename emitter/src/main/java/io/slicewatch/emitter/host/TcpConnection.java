@@ -6,6 +6,7 @@ import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.wire.Protocol;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -18,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** A non-blocking connection to a node, which frames payloads and encrypts them if asked. */
 final class TcpConnection implements Platform.Connection {
   private static final int CONGESTED_BYTES = 1 << 20;
+
+  /**
+   * A node whose queue of new connections is full drops the request, and the kernel repeats it only
+   * after a second. So it is made afresh after this long, and after twice as long once more.
+   */
+  private static final long REDIAL_NS = 250_000_000;
+
+  private static final int REDIALS = 2;
   private static final Pattern NEEDS_NO_LOOKUP = Pattern.compile("[0-9.]+|.*:.*|localhost");
 
   private static final Executor LOOKUPS = Helpers.pool("slicewatch-dns", 4);
@@ -56,8 +65,9 @@ final class TcpConnection implements Platform.Connection {
     }
   }
 
+  /** Each connection opens in a task of its own, so that thousands do not hold up the others. */
   void connect(String address) {
-    Runnable start = () -> loop.afterTask(() -> guarded(() -> lookUp(Destination.parse(address))));
+    Runnable start = () -> loop.execute(() -> guarded(() -> lookUp(Destination.parse(address))));
     if (takesTurns) {
       leaveGate = () -> loop.handshakes.leave(address, start);
       loop.handshakes.enter(address, start);
@@ -105,13 +115,52 @@ final class TcpConnection implements Platform.Connection {
               loop::execute,
               () -> guarded(this::resumeHandshake));
     }
+    dial(address, 0);
+  }
+
+  private void dial(InetSocketAddress address, int redials) throws IOException {
     SocketChannel channel = SocketChannel.open();
     Runnable onReady = () -> guarded(this::ready);
     key =
         channel.configureBlocking(false).register(loop.selector, SelectionKey.OP_CONNECT, onReady);
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-    if (channel.connect(address)) {
+    if (startConnecting(channel, address)) {
       write();
+    } else if (redials < REDIALS) {
+      loop.schedule(REDIAL_NS << redials, () -> guarded(() -> redial(channel, address, redials)));
+    }
+  }
+
+  private void redial(SocketChannel channel, InetSocketAddress address, int redials)
+      throws IOException {
+    if (channel.isConnected()) {
+      return;
+    }
+    if (channel.finishConnect()) {
+      write();
+    } else {
+      channel.close();
+      dial(address, redials + 1);
+    }
+  }
+
+  private boolean startConnecting(SocketChannel channel, InetSocketAddress address)
+      throws IOException {
+    if (loop.ports.takeBind(address) && tryToBind(channel)) {
+      return channel.connect(address);
+    }
+    long startNs = System.nanoTime();
+    boolean connected = channel.connect(address);
+    loop.ports.searched(address, System.nanoTime() - startNs);
+    return connected;
+  }
+
+  private static boolean tryToBind(SocketChannel channel) throws IOException {
+    try {
+      channel.bind(null);
+      return true;
+    } catch (BindException noneIsFree) {
+      return false;
     }
   }
 
