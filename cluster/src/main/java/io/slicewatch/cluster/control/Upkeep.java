@@ -1,8 +1,10 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.control.balance.Balancer;
+import io.slicewatch.cluster.control.balance.Heirs;
 import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.balance.Plan;
+import io.slicewatch.cluster.control.balance.Relief;
 import io.slicewatch.cluster.control.balance.Repair;
 import io.slicewatch.cluster.control.balance.Sizing;
 import io.slicewatch.cluster.control.balance.Surges;
@@ -143,6 +145,10 @@ final class Upkeep {
   private ClusterMap placeShards(ClusterMap map) {
     Plan plan = new Plan(map, history.loads());
     Repair.finishMoves(plan, checkpoints::isProven);
+    Heirs.tend(plan);
+    if (history.lowDisks().isEmpty()) {
+      Relief.relieve(plan);
+    }
     boolean repairsLeft = Repair.replaceCopies(plan, node -> liveness.isLost(map, node));
     // A new copy pins the log and needs a checkpoint of its own, so low disks allow only repairs.
     if (!repairsLeft && history.lowDisks().isEmpty() && knowsLoads()) {

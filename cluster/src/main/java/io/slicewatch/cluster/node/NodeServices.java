@@ -19,7 +19,8 @@ public record NodeServices(
     Programs programs,
     SourceTables sources,
     MemoryBudget rowBudget,
-    DiskBudget diskBudget) {
+    DiskBudget diskBudget,
+    RightOfWay rightOfWay) {
   /** What a node needs whatever its size: the JVM itself, network buffers and the cold store. */
   private static final long FIXED_BYTES = 512 << 20;
 
@@ -33,7 +34,8 @@ public record NodeServices(
         programs,
         new SourceTables(memoryBytes),
         rowBudget(memoryBytes),
-        new DiskBudget());
+        new DiskBudget(),
+        new RightOfWay());
   }
 
   /**

@@ -44,6 +44,7 @@ final class Checker {
   private final TwinDigests digests;
   private final LoadSample sample;
   private final Scouting scouting;
+  private final Pace pace;
   private Context.@Nullable Timer turn;
   private long lagNs;
   private boolean turnedAtEnd;
@@ -54,6 +55,7 @@ final class Checker {
     this.digests = digests;
     this.sample = sample;
     this.scouting = new Scouting(home);
+    this.pace = new Pace(home);
     this.parts = new Parts(home, state.stream().map(Part::engine).toList());
     Map<Integer, Long> offsets = new TreeMap<>(state.getFirst().offsets());
     for (Part part : state) {
@@ -75,16 +77,19 @@ final class Checker {
     parts.setProgram(home.program());
     intake.mapChanged();
     scouting.mapChanged();
+    pace.mapChanged();
   }
 
   private void turnAfter(long delayNs) {
     if (turn == null && !closed) {
-      turn = home.context.schedule(delayNs, () -> home.measured(this::turn));
+      turn =
+          home.context.schedule(Math.max(delayNs, pace.restNs()), () -> home.measured(this::turn));
     }
   }
 
   private void turn() {
     turn = null;
+    long startNs = home.context.monotonicNs();
     Frontiers frontiers = intake.frontiers();
     long[] beforeNs = new long[home.program().rules().size()];
     Arrays.setAll(beforeNs, parts::cutNs);
@@ -115,6 +120,7 @@ final class Checker {
     }
     scouting.turned(leastCutNs(), frontiers.commonNs(), lagNs > STEP_NS && !full);
     intake.worked(parts::cutNs, frontiers.commonNs(), isOutOfMemory() ? 0 : progressNs);
+    pace.turned(startNs, more ? lagNs : 0);
     if (more) {
       turnAfter(0);
     } else if (isOutOfMemory()) {

@@ -217,8 +217,14 @@ final class Recovery {
             current.range.first(),
             current.range.last(),
             current.page,
-            !fallback.isEmpty()));
+            !fallback.isEmpty() || hasAnotherChoice(current.donor)));
     after(RETRY_NS, () -> ask(current));
+  }
+
+  /** One of two twins may be far behind, so each is first asked for a state that is fresh. */
+  private boolean hasAnotherChoice(ShardCopy donor) {
+    return !failuresByDonor.containsKey(donor.id())
+        && home.twins().stream().filter(twin -> twin.live() && isUp(twin)).count() > 1;
   }
 
   void receive(Message message) {

@@ -33,7 +33,7 @@ public final class Balancer {
   private static final int CORES_FOR_A_PIECE = 2;
 
   /** Sockets, the compiler and the collector take CPU that no shard or lane reports. */
-  private static final double USABLE_SHARE = 0.75;
+  static final double USABLE_SHARE = 0.75;
 
   private static final int LEAST_HALVES_AT_ONCE = 4;
   private static final int NODES_FOR_A_HALF = 4;

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the ranges that have more work than a thread can do. Their CPU does not show it, since a
@@ -41,6 +42,12 @@ final class Laggards {
       losing = old.losingReports + 1;
     }
     trends.put(report.copy(), new Trend(report, losing));
+  }
+
+  /** The latest report of a copy, live or not. */
+  @Nullable ShardLoad latest(long copy) {
+    Trend trend = trends.get(copy);
+    return trend == null ? null : trend.latest;
   }
 
   /** The overwhelmed ranges, each with the cuts that would share its work out. */

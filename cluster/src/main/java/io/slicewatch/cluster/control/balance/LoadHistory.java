@@ -43,6 +43,7 @@ public final class LoadHistory {
   private final Set<Integer> lowDisks = new TreeSet<>();
   private final Laggards laggards = new Laggards();
   private Map<PositionRange, List<Long>> overwhelmed = Map.of();
+  private final Stranded stranded = new Stranded();
   private final Demand demand = new Demand();
   private final Speeds speeds = new Speeds();
   private Map<PositionRange, RangeLoad> ranges = Map.of();
@@ -101,6 +102,7 @@ public final class LoadHistory {
     unusualSpeeds = speeds.unusual();
     long lagging = reports.values().stream().filter(Laggards::lags).count();
     overwhelmed = laggards.overwhelmed(map, current);
+    stranded.advance(map, current, laggards::latest);
     secondsToRecover =
         lagging * BEHIND_ONE_IN > reports.size()
             ? SECONDS_TO_RECOVER
@@ -124,6 +126,12 @@ public final class LoadHistory {
     ranges = next;
 
     List<Long> epochs = map.logs().stream().map(log -> log.open().epoch()).toList();
+    if (epochs.size() == lastEpochs.size()
+        && !epochs.equals(lastEpochs)
+        && loads().isInUse(LogChain.VERDICTS)) {
+      // A node that logs have left may be dead and not yet known to be, and would look idle.
+      demand.shifted();
+    }
     boolean calm =
         epochs.equals(lastEpochs)
             && map.members().equals(lastMembers)
@@ -134,11 +142,16 @@ public final class LoadHistory {
   }
 
   public Loads loads() {
+    Map<Integer, Double> worth = new TreeMap<>(unusualSpeeds);
+    stranded
+        .worth()
+        .forEach((node, share) -> worth.merge(node, share, (one, other) -> one * other));
     return new Loads(
         ranges,
         lanes,
         overwhelmed,
-        unusualSpeeds,
+        stranded.copies(),
+        worth,
         calmSeconds,
         secondsToRecover > 0,
         demand.isShifting());

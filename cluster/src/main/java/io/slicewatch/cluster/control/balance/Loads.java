@@ -6,12 +6,14 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.engine.PositionRange;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What shards and lanes cost, as far as it has been measured.
  *
  * @param overwhelmed the ranges whose copies all fall behind, each with cuts that share its work
  *     out
+ * @param stranded the copies that stay behind while their twins keep up
  * @param speeds by node, what one of its cores is worth beside a usual one
  * @param behind whether more than a few copies lag or just did, so that nothing should be started
  *     that can wait
@@ -22,12 +24,13 @@ public record Loads(
     Map<PositionRange, RangeLoad> ranges,
     Map<Integer, LaneLoad> lanes,
     Map<PositionRange, List<Long>> overwhelmed,
+    Set<Long> stranded,
     Map<Integer, Double> speeds,
     int calmSeconds,
     boolean behind,
     boolean shifting) {
   public static final Loads NONE =
-      new Loads(Map.of(), Map.of(), Map.of(), Map.of(), 0, false, false);
+      new Loads(Map.of(), Map.of(), Map.of(), Set.of(), Map.of(), 0, false, false);
 
   /**
    * What one copy of a range costs.

@@ -9,6 +9,7 @@ import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -284,6 +285,6 @@ class BalancerTest {
   private static Loads lanesWith(int connections) {
     LaneLoad each = new LaneLoad(0, 0.1, 0, connections);
     return new Loads(
-        Map.of(), Map.of(0, each, 1, each, 2, each), Map.of(), Map.of(), 0, false, false);
+        Map.of(), Map.of(0, each, 1, each, 2, each), Map.of(), Set.of(), Map.of(), 0, false, false);
   }
 }

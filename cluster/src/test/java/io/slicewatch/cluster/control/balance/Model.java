@@ -51,6 +51,16 @@ final class Model {
   final List<String> notes = new ArrayList<>();
   final Map<Integer, Double> laneCores = new HashMap<>();
   final Map<Integer, Double> slowness = new HashMap<>();
+  final Map<Integer, Integer> laneConnections = new HashMap<>();
+
+  /**
+   * The cores that other programs leave to some nodes. The largest copy of such a node falls behind
+   * while the node has more work than that, and catches up while it has less.
+   */
+  final Map<Integer, Double> coresLeft = new HashMap<>();
+
+  /** By copy, the seconds that it is behind for want of those cores. */
+  final Map<Long, Double> secondsBehind = new HashMap<>();
 
   /**
    * Whether a copy with more than a core of work falls ever further behind, and so never goes live.
@@ -129,6 +139,7 @@ final class Model {
   }
 
   private void step() {
+    starve();
     for (ShardCopy copy : map.shards()) {
       if (map.isUp(copy.node()) && ages.merge(copy.id(), 1, Integer::sum) >= SECONDS_TO_LOAD) {
         ShardLoad report = report(copy);
@@ -142,7 +153,8 @@ final class Model {
         map = map.with(log.continuedBy(new Segment(log.open().epoch() + 1, 0, wanted, List.of())));
       }
       double cores = laneCores.getOrDefault(log.id(), 0.0);
-      history.record(new LaneLoad(log.id(), noisy(cores), 0, cores > 0 ? 100 : 0));
+      int connections = laneConnections.getOrDefault(log.id(), cores > 0 ? 100 : 0);
+      history.record(new LaneLoad(log.id(), noisy(cores), 0, connections));
     }
     if (lanesSample) {
       cutSurges();
@@ -150,10 +162,26 @@ final class Model {
     history.advance(map);
     Plan plan = new Plan(map, history.loads());
     Repair.finishMoves(plan, _ -> true);
+    Heirs.tend(plan);
+    Relief.relieve(plan);
     if (!Repair.replaceCopies(plan, node -> !map.isUp(node))) {
       Balancer.balance(plan);
     }
     accept(plan);
+  }
+
+  private void starve() {
+    secondsBehind.replaceAll((_, seconds) -> seconds - 0.5);
+    coresLeft.forEach((node, left) -> {
+      if (coresOn(node) > left) {
+        copiesOn(node).stream()
+            .max(Comparator.comparingDouble(copy -> cores(Range.positionsOf(copy))))
+            .ifPresent(copy -> secondsBehind.merge(copy.id(), 1.0, Double::sum));
+      }
+    });
+    secondsBehind
+        .entrySet()
+        .removeIf(each -> each.getValue() <= 0 || map.shard(each.getKey()) == null);
   }
 
   private void cutSurges() {
@@ -203,7 +231,9 @@ final class Model {
         0,
         truth.rows,
         truth.rows * BYTES_A_ROW,
-        threadsSaturate && truth.cores >= 1 ? ages.getOrDefault(copy.id(), 0) * 1_000_000_000L : 0,
+        threadsSaturate && truth.cores >= 1
+            ? ages.getOrDefault(copy.id(), 0) * 1_000_000_000L
+            : (long) (1e9 * secondsBehind.getOrDefault(copy.id(), 0.0)),
         truth.loadSplit,
         truth.cuts,
         truth.rowSplit,

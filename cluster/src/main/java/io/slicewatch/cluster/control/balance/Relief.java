@@ -1,0 +1,59 @@
+package io.slicewatch.cluster.control.balance;
+
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Moves {@linkplain Stranded stranded} copies to nodes with cores to spare. The new copy starts
+ * from the twin's state, so the backlog is never worked off. A node gives up one live copy at a
+ * time, since that may be all that its others need.
+ */
+public final class Relief {
+  private Relief() {}
+
+  /** Adds to a plan what can be started now, however far behind the cluster is. */
+  public static void relieve(Plan plan) {
+    Set<Integer> pressed = new HashSet<>();
+    Set<Integer> giving = new HashSet<>();
+    for (ShardCopy copy : plan.map().shards()) {
+      if (copy.leaving()) {
+        giving.add(copy.node());
+      } else if (plan.loads.stranded().contains(copy.id())) {
+        pressed.add(copy.node());
+      }
+    }
+    if (pressed.isEmpty()) {
+      return;
+    }
+    for (Range range : Range.of(plan.map())) {
+      int behind = plan.loads.stranded().contains(range.copies().get(0).id()) ? 0 : 1;
+      ShardCopy copy = range.copies().get(behind);
+      if (!plan.loads.stranded().contains(copy.id())
+          || (copy.live() && giving.contains(copy.node()))) {
+        continue;
+      }
+      Weight weight = plan.weightOf(range);
+      Member home =
+          plan.cheapest(
+              weight,
+              range.copies().get(1 - behind).node(),
+              node ->
+                  !pressed.contains(node.id()) && plan.hasRoom(node) && fits(plan, node, weight));
+      if (home != null) {
+        giving.add(copy.node());
+        plan.move(range, copy, home.id());
+        plan.note(
+            "move shard %s from node %d to node %d, because it stays behind its twin"
+                .formatted(range.name(), copy.node(), home.id()));
+      }
+    }
+  }
+
+  private static boolean fits(Plan plan, Member node, Weight weight) {
+    Weight after = plan.pressure.on(node).plus(weight);
+    return after.cores() <= Balancer.USABLE_SHARE * plan.loads.capacity(node)
+        && after.bytes() <= (double) node.memoryBytes() / 2;
+  }
+}

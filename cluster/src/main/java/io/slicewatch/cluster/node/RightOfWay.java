@@ -1,0 +1,35 @@
+package io.slicewatch.cluster.node;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets the copies that alerts depend on have a node's cores before those that are being rebuilt. A
+ * thread's priority cannot do this, since it could not be raised again when the copy becomes live.
+ * Any of the node's threads may call this.
+ */
+public final class RightOfWay {
+  /** A live copy with less than this to work off is keeping up. */
+  private static final long BEHIND_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  private static final long CLAIM_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** A copy that gives way still works an eighth of the time, so nothing stops it for good. */
+  private static final int RESTS_A_TURN = 7;
+
+  private volatile boolean everClaimed;
+  private volatile long claimedNs;
+
+  /** Takes the event time that a live copy could not get through in its last turn. */
+  public void leftOver(long backlogNs, long nowNs) {
+    if (backlogNs > BEHIND_NS) {
+      claimedNs = nowNs;
+      everClaimed = true;
+    }
+  }
+
+  /** How long a copy that can wait should rest, after a turn that took so long. */
+  public long restNs(long turnNs, long nowNs) {
+    boolean claimed = everClaimed && nowNs - claimedNs < CLAIM_NS;
+    return claimed ? Math.min(RESTS_A_TURN * turnNs, 2 * CLAIM_NS) : 0;
+  }
+}

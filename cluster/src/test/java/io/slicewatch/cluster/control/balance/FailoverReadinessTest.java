@@ -1,0 +1,109 @@
+package io.slicewatch.cluster.control.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.engine.PositionRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the balancer does so that the loss of a node finds the others ready. */
+class FailoverReadinessTest {
+  @Test
+  void theLanesOfOneNodeGetTheirBackupsOnDifferentNodes() {
+    Model model = twoCouples();
+    model.run(12);
+
+    assertThat(model.map.lanes()).allMatch(lane -> lane.primary().node() == lane.id() / 2);
+    assertThat(model.map.lanes().stream().map(lane -> lane.open().holders()))
+        .doesNotHaveDuplicates();
+    assertThat(model.decisionsIn(200)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatInheritsTooManySourcesHandsALaneOnAtOnce() {
+    Model model = twoCouples();
+    model.run(1);
+    failOver(model, 4, 2, 0);
+    failOver(model, 5, 2, 1);
+    failOver(model, 6, 2, 0);
+    failOver(model, 7, 2, 1);
+    model.run(2);
+
+    for (int node = 0; node < 3; node++) {
+      assertThat(lanesOn(model, node)).hasSizeBetween(2, 3);
+    }
+    assertThat(lanesOn(model, 3)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatLogsHaveJustLeftIsGivenNoShards() {
+    Model model = new Model(1, 4, 4, 4);
+    model.spread(PositionRange.ALL, 2, 1e6);
+    model.map.lanes().forEach(lane -> model.laneCores.put(lane.id(), 0.4));
+    model.run(60);
+    List<ShardCopy> before = model.copiesOn(3);
+    lanesOn(model, 3).forEach(lane -> failOver(model, lane.id(), lane.id() % 2, 2));
+    model.run(5);
+
+    assertThat(model.copiesOn(3)).isEqualTo(before);
+  }
+
+  @Test
+  void aTwinThatStaysBehindIsMovedAndItsNodeIsNotGivenTheWorkBack() {
+    Model model = new Model(1, 6, 6, 4);
+    model.spread(PositionRange.ALL, 4, 2e6);
+    model.run(30);
+    model.coresLeft.put(2, 0.85 * model.coresOn(2));
+
+    assertThat(model.decisionsIn(25)).anyMatch(note -> note.contains("stays behind"));
+    assertThat(model.secondsBehind).isEmpty();
+    assertThat(model.decisionsIn(200)).noneMatch(note -> note.contains("to node 2"));
+    assertThat(model.secondsBehind).isEmpty();
+  }
+
+  @Test
+  void aTwinThatIsCatchingUpIsLeftToIt() {
+    Model model = new Model(1, 6, 6, 4);
+    model.spread(PositionRange.ALL, 4, 2e6);
+    model.run(30);
+    model.copiesOn(2).forEach(copy -> model.secondsBehind.put(copy.id(), 20.0));
+
+    assertThat(model.decisionsIn(60)).isEmpty();
+  }
+
+  @Test
+  void aTwinIsNotMovedToANodeWithNoCoresToSpare() {
+    Model model = new Model(1, 4, 4, 1);
+    model.spread(PositionRange.ALL, 1.4, 1e6);
+    model.run(30);
+    model.coresLeft.put(2, 0.5);
+
+    assertThat(model.decisionsIn(60)).noneMatch(note -> note.contains("stays behind"));
+    assertThat(model.secondsBehind).isNotEmpty();
+  }
+
+  /** Four nodes with 10,000 sources each, where 0 and 1 back each other up, as do 2 and 3. */
+  private static Model twoCouples() {
+    Model model = new Model(1, 4, 4, 4);
+    assertThat(model.map.lanes()).hasSize(8);
+    for (LogChain lane : model.map.lanes()) {
+      int primary = lane.id() / 2;
+      failOver(model, lane.id(), primary, primary ^ 1);
+      model.laneConnections.put(lane.id(), 5_000);
+    }
+    return model;
+  }
+
+  private static void failOver(Model model, int lane, int primary, int backup) {
+    LogChain log = model.map.log(lane);
+    Segment next = new Segment(log.open().epoch() + 1, 0, List.of(primary, backup), List.of());
+    model.map = model.map.with(log.continuedBy(next));
+  }
+
+  private static List<LogChain> lanesOn(Model model, int node) {
+    return model.map.lanes().stream().filter(lane -> lane.primary().node() == node).toList();
+  }
+}
