@@ -75,18 +75,8 @@ final class MapFeed {
     long bootId = heartbeat.node().bootId();
     List<MapDelta> missed =
         recent.stream().dropWhile(d -> d.fromVersion() != theirVersion).toList();
-    if (theirVersion >= map.version() || !missed.isEmpty()) {
-      return new Pulse(
-          leadership,
-          bootId,
-          heartbeat.sentNs(),
-          context.monotonicNs(),
-          clusterNs,
-          disksAreLow,
-          missed,
-          null);
-    }
-    if (packed == null) {
+    boolean needsWholeMap = theirVersion < map.version() && missed.isEmpty();
+    if (needsWholeMap && packed == null) {
       packed = PackedMap.of(map);
     }
     return new Pulse(
@@ -96,7 +86,7 @@ final class MapFeed {
         context.monotonicNs(),
         clusterNs,
         disksAreLow,
-        List.of(),
-        packed);
+        missed,
+        needsWholeMap ? packed : null);
   }
 }
