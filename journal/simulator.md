@@ -123,3 +123,8 @@ showed two causes.
   gap at the source's last promise, 0.1 s before anything that this lane had ever waited for. To the engine that was news of a stretch already judged,
   which puts every binding in doubt. The old lane's gap covers that time, so a later visit now starts at the lane's floor. Without the scout the
   only sign would have been needless doubt, which no check could tell from needed doubt.
+
+Seed 9200991 then showed that this was one of a kind. A bridge that had connected, and died before its first event or promise, left a gap from 1970.
+Its gap now also starts at the floor. What remains is real news: a newcomer that does hold events older than the floor. While another source
+straggles, those are placed where the rule waits, behind what the scout has read. Placing them after the scout would keep the two in step, but only by
+ignoring what we know, so that step may be a violation first and inconclusive later. No seed has shown it.

@@ -65,8 +65,7 @@ final class Registry {
           new Note.Opened(
               ref, hello.source().encode(), hello.visit(), hello.firstSequence(), earliestNs));
       source = draft.state().source(ref);
-      if (hello.visit() > 0) {
-        // The lane that it is moving from answers for all that this one has passed.
+      if (bringsNothingOld(hello)) {
         watch.promised(source, draft.state().floorNs(source), nowNs);
       }
     } else if (source.phase == Note.Phase.RETIRED) {
@@ -79,6 +78,14 @@ final class Registry {
     watch.heard(source);
     watch.promised(source, earliestNs - 1, nowNs);
     return source;
+  }
+
+  /**
+   * Whether a gap of a new source can start after the lane's floor. If it is moving, its old lane
+   * answers for what is earlier. If it has had no event and no promise, it knows no time yet.
+   */
+  private static boolean bringsNothingOld(Request.Hello hello) {
+    return hello.visit() > 0 || hello.earliestNs() <= 1;
   }
 
   void close(Source source, Request.Ending ending) {

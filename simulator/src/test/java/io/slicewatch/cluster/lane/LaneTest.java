@@ -79,6 +79,21 @@ class LaneTest {
   }
 
   @Test
+  void gapOfASourceThatNeverNamedATimeStartsAtItsFirstContact() {
+    payments.keepUp(0, 1000);
+    long floorNs = rig.frontier.commonNs();
+    rig.sender("bridge", "release", 1);
+    payments.keepUp(0, 32_000);
+
+    assertThat(rig.notices)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            GapNotice.Opened.class,
+            opened ->
+                assertThat(opened.gap().fromNs()).isEqualTo(opened.atNs()).isGreaterThan(floorNs));
+  }
+
+  @Test
   void outageMakesNoGapAndWaitsForSourcesBornInIt() {
     payments.keepUp(0, 1000);
     long downNs = rig.nowNs();
