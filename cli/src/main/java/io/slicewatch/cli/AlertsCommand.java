@@ -59,7 +59,7 @@ final class AlertsCommand implements Callable<Integer> {
       throw CommandFailure.badInput("--from takes a cursor, which is a whole number, or 'end'");
     }
     long cursor = from.equals("end") ? ClusterClient.END : Long.parseLong(from);
-    VerdictFeed feed = new VerdictFeed(cluster.client(), cursor, rule);
+    VerdictFeed feed = new VerdictFeed(cluster.client(), cursor, rule, !follow || showCursor);
     if (follow) {
       feed.follow(this::print);
     } else {

@@ -26,7 +26,7 @@ final class BenchTarget implements Target {
     this.endpoints = endpoints;
     this.credentials = credentials;
     this.control = new ClusterClient(endpoints, credentials);
-    this.following = new VerdictPages(new ClusterClient(endpoints, credentials), null);
+    this.following = new VerdictPages(new ClusterClient(endpoints, credentials), null, false);
   }
 
   @Override

@@ -54,10 +54,11 @@ final class ClusterClient {
    * Some verdicts.
    *
    * @param next the cursor of the next page
+   * @param ahead what to give with that cursor, if other alerts may pass a storm
    * @param end the cursor after the newest verdict stored so far
    * @param cluster the ID of the cluster that these cursors belong to
    */
-  record VerdictPage(CompactPage verdicts, long next, long end, String cluster) {
+  record VerdictPage(CompactPage verdicts, long next, long ahead, long end, String cluster) {
     /** The verdicts in JSON, one a line. */
     byte[] lines() {
       return verdicts.toLines();
@@ -130,13 +131,14 @@ final class ClusterClient {
 
   /** The verdicts from a cursor on. With none stored yet, waits up to {@code waitMs} for one. */
   VerdictPage verdicts(long from, int waitMs) {
-    return verdicts(from, waitMs, null);
+    return verdicts(from, waitMs, null, null);
   }
 
-  /** The same, for one rule if it is given. */
-  VerdictPage verdicts(long from, int waitMs, @Nullable String rule) {
+  /** The same, for one rule if it is given. With {@code ahead}, other alerts may pass a storm. */
+  VerdictPage verdicts(long from, int waitMs, @Nullable String rule, @Nullable Long ahead) {
     String path = VERDICTS + "?from=" + (from == END ? "end" : from) + "&wait_ms=" + waitMs;
     path += rule == null ? "" : "&rule=" + URLEncoder.encode(rule, UTF_8);
+    path += ahead == null ? "" : "&ahead=" + ahead;
     Answer answer = exchange("GET", path, null, waitMs + PROMPT_MS);
     String cluster = answer.headers().getHeaderField("Slicewatch-Cluster");
     if (cluster == null || !CompactPage.MEDIA_TYPE.equals(answer.headers().getContentType())) {
@@ -145,6 +147,7 @@ final class ClusterClient {
     return new VerdictPage(
         CompactPage.of(answer.body()),
         answer.headers().getHeaderFieldLong("Slicewatch-Next", 0),
+        answer.headers().getHeaderFieldLong("Slicewatch-Ahead", ahead == null ? 0 : ahead),
         answer.headers().getHeaderFieldLong("Slicewatch-End", 0),
         cluster);
   }

@@ -12,7 +12,14 @@ final class VerdictFeed {
   private @Nullable String clusterId;
 
   VerdictFeed(ClusterClient client, long cursor, @Nullable String rule) {
-    this.pages = new VerdictPages(client, rule);
+    this(client, cursor, rule, true);
+  }
+
+  /**
+   * Unless it is {@code inOrder}, other alerts pass a storm, and a page's cursor says too little.
+   */
+  VerdictFeed(ClusterClient client, long cursor, @Nullable String rule, boolean inOrder) {
+    this.pages = new VerdictPages(client, rule, inOrder);
     this.cursor = cursor;
   }
 
@@ -52,6 +59,7 @@ final class VerdictFeed {
     if (clusterId != null && !clusterId.equals(page.cluster())) {
       System.err.println(
           "slicewatch: another cluster now answers at this address. Reading it from its start.");
+      pages.forget();
       page = pages.at(0, 0);
     }
     clusterId = page.cluster();

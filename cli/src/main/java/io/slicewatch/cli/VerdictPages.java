@@ -9,26 +9,44 @@ import org.jspecify.annotations.Nullable;
 final class VerdictPages {
   private final ClusterClient client;
   private final @Nullable String rule;
-  private @Nullable CompletableFuture<VerdictPage> ahead;
-  private long aheadCursor;
+  private final boolean inOrder;
+  private @Nullable CompletableFuture<VerdictPage> coming;
+  private long nextCursor;
+  private long ahead;
 
-  VerdictPages(ClusterClient client, @Nullable String rule) {
+  /** Unless they are {@code inOrder}, other alerts pass a storm, and are left out later. */
+  VerdictPages(ClusterClient client, @Nullable String rule, boolean inOrder) {
     this.client = client;
     this.rule = rule;
+    this.inOrder = inOrder;
   }
 
-  /** See {@link ClusterClient#verdicts}. */
+  /** See {@link ClusterClient#verdicts}. Any cursor but the last page's next starts afresh. */
   VerdictPage at(long cursor, int waitMs) {
-    CompletableFuture<VerdictPage> coming = cursor == aheadCursor ? ahead : null;
-    ahead = null;
-    VerdictPage page = coming == null ? client.verdicts(cursor, waitMs, rule) : await(coming);
+    if (cursor != nextCursor) {
+      forget();
+    }
+    CompletableFuture<VerdictPage> asked = coming;
+    coming = null;
+    VerdictPage page = asked == null ? fetch(cursor, ahead, waitMs) : await(asked);
+    nextCursor = page.next();
+    ahead = page.ahead();
     if (page.next() < page.end()) {
-      aheadCursor = page.next();
-      ahead =
+      coming =
           CompletableFuture.supplyAsync(
-              () -> client.verdicts(page.next(), 1, rule), Thread.ofPlatform().daemon()::start);
+              () -> fetch(page.next(), page.ahead(), 1), Thread.ofPlatform().daemon()::start);
     }
     return page;
+  }
+
+  /** Makes the next page owe nothing to those before it. */
+  void forget() {
+    coming = null;
+    ahead = 0;
+  }
+
+  private VerdictPage fetch(long cursor, long passed, int waitMs) {
+    return client.verdicts(cursor, waitMs, rule, inOrder ? null : passed);
   }
 
   private static VerdictPage await(CompletableFuture<VerdictPage> page) {

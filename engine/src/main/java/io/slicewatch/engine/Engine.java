@@ -5,6 +5,7 @@ import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -42,6 +43,25 @@ public interface Engine extends Instances, AutoCloseable {
 
   long cutNs(int rule);
 
+  /**
+   * Starts a turn, in which a rule that has a storm of work is <em>interrupted</em>. The engine
+   * then keeps the rest of what that rule is given, the arrays of its events included, and its cut
+   * stays where it was though its rows have gone past it. No rule is interrupted before this is
+   * first called.
+   *
+   * @param steps how many timers and children a rule may step. A verdict counts as several
+   * @param rules those that may be interrupted
+   */
+  void startTurn(int steps, IntPredicate rules);
+
+  boolean isInterrupted(int rule);
+
+  /** Returns the rules that are interrupted now. */
+  BitSet interrupted();
+
+  /** Goes on with what an interrupted rule was given, for the rest of its steps in this turn. */
+  void resume(int rule);
+
   /** Reads the instance with exactly this binding, or its absence, and allocates nothing. */
   void glimpse(int rule, Binding binding, Glimpse into);
 
@@ -51,12 +71,16 @@ public interface Engine extends Instances, AutoCloseable {
   /** Returns the engine's reasoning about gaps. */
   GapHooks gaps();
 
-  /** Moves to the program for a longer history, or for the same one with its last time fixed. */
+  /**
+   * Moves to the program for a longer history, or for the same one with its last time fixed.
+   * Interrupted rules are finished first.
+   */
   void setProgram(Program program);
 
   /**
    * Starts a snapshot of the rows in part of the range, as they are now. Call it only when every
-   * event given so far is at or before its rule's cut. Several snapshots may be open at once.
+   * event given so far is at or before its rule's cut, so with no rule interrupted. Several
+   * snapshots may be open at once.
    */
   Snapshot snapshot(PositionRange part);
 

@@ -89,6 +89,25 @@ public final class EventBlock {
     traceOffsets[event] = offset;
   }
 
+  /** Returns a block with the events from one on, which are views of the same arrays. */
+  public EventBlock copyFrom(int first) {
+    EventBlock rest = new EventBlock(size - first);
+    for (int event = first; event < size; event++) {
+      int copy =
+          rest.add(
+              types[event],
+              timesNs[event],
+              sources[event],
+              sequences[event],
+              bytes[event],
+              offsets[event]);
+      rest.flags[copy] = flags[event];
+      rest.traceOffsets[copy] = traceOffsets[event];
+      rest.originalTimesNs[copy] = originalTimesNs[event];
+    }
+    return rest;
+  }
+
   /** Empties the block and lets go of the arrays. */
   public void clear() {
     if (size * RENEWAL_SHARE >= bytes.length) {

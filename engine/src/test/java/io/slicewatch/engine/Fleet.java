@@ -13,13 +13,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Engines that share the positions between them, and are all given the same inputs. With a source
- * of randomness they are split, merged and restarted as they go, and get blocks and memory of any
- * size.
+ * of randomness they are split, merged and restarted as they go, their rules are interrupted, and
+ * they get blocks and memory of any size.
  */
 public final class Fleet {
 
@@ -31,6 +32,10 @@ public final class Fleet {
   private final BitSet allRules = new BitSet();
   private final EventBlock block;
   private final MemoryBudget budget;
+
+  /** Apart from the other dice, so that a seed that once failed still makes the same shapes. */
+  private SplittableRandom turns = new SplittableRandom(0);
+
   private long doubtBytesAtEnd;
   private long budgetedBytesAtEnd;
 
@@ -54,6 +59,7 @@ public final class Fleet {
   /** Returns one verdict for each ID, by time. Any that is repeated must be the same each time. */
   public List<Verdict> run(Collection<? extends Input> inputs, long untilNs) {
     engines.add(engine(PositionRange.ALL));
+    turns = new SplittableRandom(program.seed());
     long lastNs = Long.MIN_VALUE;
     for (Input input : inputs.stream().sorted(Input.ORDER).toList()) {
       if (random != null && input.placeNs() > lastNs && random.nextInt(6) == 0) {
@@ -117,6 +123,7 @@ public final class Fleet {
   }
 
   private void flush() {
+    engines.forEach(this::startTurn);
     engines.forEach(engine -> engine.apply(block, allRules));
     block.clear();
   }
@@ -124,6 +131,18 @@ public final class Fleet {
   private void advance(long timeNs) {
     flush();
     engines.forEach(engine -> engine.advance(allRules, timeNs));
+    for (Engine engine : engines) {
+      while (!engine.interrupted().isEmpty()) {
+        startTurn(engine);
+      }
+    }
+  }
+
+  private void startTurn(Engine engine) {
+    if (random != null) {
+      engine.startTurn(1 << turns.nextInt(6), _ -> true);
+      engine.interrupted().stream().filter(_ -> turns.nextBoolean()).forEach(engine::resume);
+    }
   }
 
   private void reshape(RandomGenerator dice) {

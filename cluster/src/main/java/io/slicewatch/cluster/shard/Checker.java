@@ -45,6 +45,7 @@ final class Checker {
   private final LoadSample sample;
   private final Scouting scouting;
   private final Pace pace;
+  private final StormTurns stormTurns;
   private Context.@Nullable Timer turn;
   private long lagNs;
   private boolean turnedAtEnd;
@@ -57,6 +58,7 @@ final class Checker {
     this.scouting = new Scouting(home);
     this.pace = new Pace(home);
     this.parts = new Parts(home, state.stream().map(Part::engine).toList());
+    this.stormTurns = new StormTurns(home, parts, scouting, digests);
     Map<Integer, Long> offsets = new TreeMap<>(state.getFirst().offsets());
     for (Part part : state) {
       offsets.replaceAll((lane, offset) -> Math.min(offset, part.offsets().getOrDefault(lane, 0L)));
@@ -95,17 +97,20 @@ final class Checker {
     Arrays.setAll(beforeNs, parts::cutNs);
     boolean merging = false;
     boolean scouts = false;
+    boolean storms = false;
     boolean full = home.publisher.isFull();
     if (home.storms.startTurn(full)) {
       boolean few = parts.rows() < FEW_ROWS;
+      stormTurns.start();
       for (Engine engine : parts.engines()) {
         intake.inbox().advance(new Watched(engine), rule -> stopNs(engine, rule, frontiers, few));
       }
       merging = parts.merge();
       scouts = !full && scouting.turn(parts, intake.inbox(), frontiers);
+      storms = !full && stormTurns.resume();
       home.publisher.flush();
     }
-    boolean more = merging || scouts;
+    boolean more = merging || scouts || storms;
     long progressNs = Long.MAX_VALUE;
     lagNs = 0;
     turnedAtEnd = intake.isAtEnd();
@@ -116,6 +121,8 @@ final class Checker {
         progressNs = Math.min(progressNs, cutNs - Math.max(0, beforeNs[rule]));
         // A rule that did not move waits for the disk, whose reply brings another turn.
         more |= parts.cutNs(rule) > beforeNs[rule];
+      } else if (stormTurns.isOverwhelmed(rule, frontiers.ofRule(rule) - cutNs)) {
+        progressNs = Math.min(progressNs, cutNs - Math.max(0, beforeNs[rule]));
       }
     }
     scouting.turned(leastCutNs(), frontiers.commonNs(), lagNs > STEP_NS && !full);
@@ -134,7 +141,7 @@ final class Checker {
 
   /** How far a rule may go for now. */
   private long limitNs(int rule, Frontiers frontiers) {
-    return scouting.defers(rule)
+    return scouting.defers(rule) || stormTurns.holds(rule)
         ? parts.cutNs(rule)
         : Math.min(frontiers.ofRule(rule), parts.limitNs(rule));
   }
@@ -191,9 +198,16 @@ final class Checker {
     public void advance(BitSet rules, long timeNs) {
       engine.advance(rules, timeNs);
       if (parts.isWhole()) {
-        digests.advanced(engine, rules, timeNs);
+        BitSet arrived = (BitSet) rules.clone();
+        arrived.andNot(engine.interrupted());
+        digests.advanced(engine, arrived, timeNs);
       }
     }
+  }
+
+  /** See {@link StormTurns#makeWayForSave}, which must agree before each {@link #save}. */
+  boolean makeWayForSave() {
+    return stormTurns.makeWayForSave();
   }
 
   /**

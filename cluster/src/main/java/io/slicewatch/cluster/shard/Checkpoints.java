@@ -61,7 +61,11 @@ final class Checkpoints {
 
   /** Starts a checkpoint if one is due. */
   void poll() {
-    if (writing == null && checker.parts().isWhole() && isDue() && hasRoom()) {
+    if (writing == null
+        && checker.parts().isWhole()
+        && isDue()
+        && checker.makeWayForSave()
+        && hasRoom()) {
       startedNs = home.context.monotonicNs();
       entryBytesAtStart = checker.intake().entryBytes();
       stretch = home.context.random().nextDouble(0.8, 1.2);

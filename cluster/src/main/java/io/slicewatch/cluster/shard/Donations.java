@@ -53,7 +53,8 @@ final class Donations {
           || (request.onlyIfCaughtUp() && !checker.isCaughtUp())
           || byTransfer.values().stream().filter(Donation::isOpen).count() >= MAX_OPEN
           || !checker.parts().isWhole()
-          || !home.range.contains(range)) {
+          || !home.range.contains(range)
+          || !checker.makeWayForSave()) {
         return new StateRefused(request.transfer());
       }
       donation = new Donation(checker.save(range));

@@ -86,7 +86,11 @@ final class Scouting {
 
   /** Whether a rule should leave its backlog for later, since the twin is working it off. */
   boolean defers(int rule) {
-    return isWaiting && scout != null && scout.isOutFor(rule);
+    return isWaiting && isOutFor(rule);
+  }
+
+  boolean isOutFor(int rule) {
+    return scout != null && scout.isOutFor(rule);
   }
 
   private boolean borrow(long changeBytes) {

@@ -2,6 +2,11 @@ package io.slicewatch.cluster.verdicts;
 
 /** A set of 128-bit verdict IDs. They are hashes already, so their low bits pick the slot. */
 final class IdSet {
+  /** Takes the two halves of an ID. */
+  interface Visitor {
+    void visit(long high, long low);
+  }
+
   private long[] slots = new long[2 * 16];
   private int size;
   private boolean holdsZero;
@@ -34,6 +39,21 @@ final class IdSet {
     }
     put(high, low);
     return true;
+  }
+
+  int size() {
+    return size + (holdsZero ? 1 : 0);
+  }
+
+  void forEach(Visitor visitor) {
+    if (holdsZero) {
+      visitor.visit(0, 0);
+    }
+    for (int at = 0; at < slots.length; at += 2) {
+      if ((slots[at] | slots[at + 1]) != 0) {
+        visitor.visit(slots[at], slots[at + 1]);
+      }
+    }
   }
 
   long sizeBytes() {

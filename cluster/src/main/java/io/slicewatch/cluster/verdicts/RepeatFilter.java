@@ -3,7 +3,12 @@ package io.slicewatch.cluster.verdicts;
 import io.slicewatch.cluster.log.Log;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the verdicts that the log already has, however long ago it stored them.
@@ -12,12 +17,16 @@ import java.util.NavigableMap;
  * times. A repeat has the time of its original, so only the runs that span that time need be
  * searched. Their IDs are read back from the log into a cache of fixed size. Twins publish within
  * moments of each other, so in the usual case that is the newest run alone, and nothing is read.
+ * When many runs span one time, a {@link StormIndex} says which to search.
  *
  * <p>A window of recent IDs would be simpler, but nothing bounds how far back a shard may replay.
  */
 final class RepeatFilter {
   private static final int RUN_VERDICTS = 1 << 16;
   private static final int LOAD_BYTES = 2 << 20;
+
+  /** With fewer runs of one time than this, searching them all costs less than an index. */
+  private static final int STORM_RUNS = 5;
 
   /** A batch on its way through the runs, oldest first. */
   static final class Sieve {
@@ -46,6 +55,7 @@ final class RepeatFilter {
   private final Runnable onLoaded;
   private final LinkedHashMap<Long, IdSet> cache = new LinkedHashMap<>(16, 0.75f, true);
   private IdSet openIds = new IdSet();
+  private @Nullable StormIndex storm;
   private long end;
   private boolean loading;
 
@@ -66,8 +76,9 @@ final class RepeatFilter {
    * after the listener has run, or a little later.
    */
   boolean store(Sieve sieve, long nowNs) {
+    LongPredicate mayHold = storm == null ? _ -> true : storm.runsToSearch(sieve.batch);
     for (Run run : runs.subMap(sieve.nextRun, open().firstOffset()).values()) {
-      if (run.overlaps(sieve.span) && !sieve.isSpent()) {
+      if (run.overlaps(sieve.span) && mayHold.test(run.firstOffset()) && !sieve.isSpent()) {
         IdSet ids = cache.get(run.firstOffset());
         if (ids == null) {
           sieve.nextRun = run.firstOffset();
@@ -89,9 +100,26 @@ final class RepeatFilter {
   void closeRun() {
     if (open().verdicts() > 0) {
       remember(open().firstOffset(), openIds);
+      indexIfStorm(open());
       openIds = new IdSet();
       runs.put(end, Run.startingAt(end));
     }
+  }
+
+  private void indexIfStorm(Run closed) {
+    List<Run> alike = runs.values().stream().filter(closed::overlaps).toList();
+    if (alike.size() < STORM_RUNS) {
+      storm = null;
+      return;
+    }
+    StormIndex index = storm == null ? new StormIndex(cacheBytes / 2) : storm;
+    storm = index;
+    Set<Long> wanted = alike.stream().map(Run::firstOffset).collect(Collectors.toSet());
+    cache.forEach((firstOffset, ids) -> {
+      if (wanted.contains(firstOffset)) {
+        index.add(firstOffset, ids);
+      }
+    });
   }
 
   private Run open() {
@@ -166,6 +194,7 @@ final class RepeatFilter {
   private void remember(long firstOffset, IdSet ids) {
     cache.keySet().retainAll(runs.keySet());
     long bytes = ids.sizeBytes() + cache.values().stream().mapToLong(IdSet::sizeBytes).sum();
+    bytes += storm == null ? 0 : storm.sizeBytes();
     while (bytes > cacheBytes && !cache.isEmpty()) {
       bytes -= cache.pollFirstEntry().getValue().sizeBytes();
     }

@@ -26,18 +26,28 @@ public interface VerdictMessage extends Message {
   /**
    * Asks for a {@link Page} of about {@code maxBytes}. A cursor older than what is kept reads from
    * the oldest. At the end of the log the reply waits up to {@code waitNs} for a new verdict.
+   *
+   * @param ahead null to read in log order. Otherwise small batches may pass a storm, and this is
+   *     the last {@link Page#ahead}, or at first 0: the reader has had all small ones before it
    */
-  record Read(long cursor, int maxBytes, long waitNs) implements VerdictMessage {}
+  record Read(long cursor, int maxBytes, long waitNs, @Nullable Long ahead)
+      implements VerdictMessage {
+    public static Read inOrder(long cursor, int maxBytes, long waitNs) {
+      return new Read(cursor, maxBytes, waitNs, null);
+    }
+  }
 
   /**
-   * Stored verdicts in log order.
+   * Stored verdicts in log order, and then any that were let pass.
    *
    * @param from where the page starts: later than the request's cursor if verdicts have expired
    * @param next the cursor to go on from
    * @param end the end of the log as this primary knows it. Only {@link End} is never stale
    * @param batches each to be read with {@link VerdictBatch}
+   * @param ahead for the next {@link Read#ahead}
    */
-  record Page(long from, long next, long end, List<byte[]> batches) implements VerdictMessage {}
+  record Page(long from, long next, long end, List<byte[]> batches, long ahead)
+      implements VerdictMessage {}
 
   /** Stores a small value, or removes it. Answered with {@link Value} once it is on two disks. */
   record Put(String key, byte @Nullable [] value) implements VerdictMessage {}

@@ -16,8 +16,16 @@ final class EventLoop {
   private final PlainSteps plain;
   private final Stepper stepper;
   private final Timers timers;
+  private final Interruptions interruptions;
 
-  EventLoop(RowEngine engine, RowStore store, Watchers watchers, Stepper stepper, Timers timers) {
+  EventLoop(
+      RowEngine engine,
+      RowStore store,
+      Watchers watchers,
+      Stepper stepper,
+      Timers timers,
+      Interruptions interruptions) {
+    this.interruptions = interruptions;
     this.engine = engine;
     this.prefetch = store.prefetch;
     this.matched = new MatchedBlock(engine, engine.range());
@@ -28,9 +36,10 @@ final class EventLoop {
     this.timers = timers;
   }
 
-  void apply(EventBlock block, BitSet rules) {
+  /** Applies a block from one event on. A rule that is or becomes interrupted is passed over. */
+  void apply(EventBlock block, int firstEvent, BitSet rules) {
     stepper.startBlock(block);
-    for (int event = 0; event < block.size(); ) {
+    for (int event = firstEvent; event < block.size() && !interruptions.hasAll(rules); ) {
       long firstNs = block.timeNs(event);
       event = matched.fill(block, event, rules);
       for (int from = 0; from < matched.size; from += Prefetch.STEPS) {
@@ -66,12 +75,7 @@ final class EventLoop {
     return steps;
   }
 
-  /**
-   * Takes the fetched steps from one on, as long as they are its rule's, and returns the next.
-   *
-   * <p>A timer that cannot affect an event need not fire before it. So where an event touches one
-   * row, only the timers from before the block fire first, together in one tight loop.
-   */
+  /** Takes the fetched steps from one on, as long as they are its rule's, and returns the next. */
   private int applyToOneRule(EventBlock block, int from, int first, int steps, long firstNs) {
     long[] matches = matched.matches.byRule;
     Plan[] plans = matched.plans;
@@ -80,37 +84,66 @@ final class EventLoop {
       throw new IllegalArgumentException("an event is not after the cut of " + run.rule);
     }
     int end = Math.min(steps, matched.matches.endOf(run.index) - from);
-    run.matches += end - first;
-    fireBefore(run, firstNs);
+    if (interruptions.has(run.index)) {
+      return end;
+    } else if (run.stoppedAtRoute != null) {
+      if (!run.stoppedAtRoute.equals(plans[Matches.plan(matches[from + first])].route)) {
+        return first + 1;
+      }
+      run.stoppedAtRoute = null;
+    }
+    int stop = fireBefore(run, firstNs) ? takeSteps(block, run, from, first, end) : first;
+    run.matches += stop - first;
+    if (stop < end) {
+      run.stoppedAtEvent = events.event(Matches.record(matches[from + stop]));
+      run.stoppedAtRoute = plans[Matches.plan(matches[from + stop])].route;
+      interruptions.begin(run.index);
+    }
+    return end;
+  }
+
+  /**
+   * Takes some of a rule's fetched steps, and returns the first that it has not finished.
+   *
+   * <p>A timer that cannot affect an event need not fire before it. So where an event touches one
+   * row, only the timers from before the block have fired, together in one tight loop.
+   */
+  private int takeSteps(EventBlock block, RuleRun run, int from, int first, int end) {
+    long[] matches = matched.matches.byRule;
+    Plan[] plans = matched.plans;
     for (int step = first; ; step++) {
       Interest interest = watchers.interest(run.index);
       step = plain.take(from, step, end, interest);
-      if (step == end) {
-        return end;
+      if (step == end || interruptions.isDue(run)) {
+        return step;
       }
       long match = matches[from + step];
       Plan plan = plans[Matches.plan(match)];
       int record = Matches.record(match);
-      if (!interest.isIdle() || events.isFlagged(record)) {
+      boolean watched = !interest.isIdle() || events.isFlagged(record);
+      if (!watched && plan.touchesOneRow && stepper.applyEvent(plan, events, match)) {
+        continue;
+      } else if (!fireBefore(run, events.timeNs(record))) {
+        return step;
+      } else if (watched && run.unfinished == null) {
         applyWatched(block, plan, match);
-      } else if (!plan.touchesOneRow || !stepper.applyEvent(plan, events, match)) {
-        fireBefore(run, events.timeNs(record));
+      } else {
         stepper.applyEvent(plan, events, match);
+      }
+      if (run.unfinished != null) {
+        return step;
       }
     }
   }
 
-  private void fireBefore(RuleRun run, long timeNs) {
-    if (run.timers.firstDueNs() < timeNs) {
-      timers.fire(run, timeNs - 1);
-    }
+  private boolean fireBefore(RuleRun run, long timeNs) {
+    return run.timers.firstDueNs() >= timeNs || timers.fire(run, timeNs - 1);
   }
 
   /** Shows an event to the gap hooks, and applies it unless it was lost and has no stand-in. */
   private void applyWatched(EventBlock block, Plan plan, long match) {
     int rule = plan.run.index;
     int event = events.event(Matches.record(match));
-    fireBefore(plan.run, block.timeNs(event));
     byte[] standIn = null;
     if (block.flags(event) != 0) {
       standIn = watchers.hooks.lost(plan.route, block, event);

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * line treats all members alike, and has the {@link Stepper} step the others one by one.
  */
 final class ParentSteps {
+  /** Where a parent's event was interrupted: at a place in the listed members of a kin. */
+  record Unfinished(int kin, IntStack members, int next) {}
+
   private final Stepper stepper;
+  private final Interruptions interruptions;
   private final RowStore store;
   private final Spiller spiller;
 
@@ -25,30 +29,65 @@ final class ParentSteps {
 
   private final Row row = new Row();
   private final BoundKeys rowKeys = new BoundKeys();
-  private final IntStack members = new IntStack();
   private final IntConsumer addMember = this::addMember;
   private final List<Group> moving = new ArrayList<>();
   private final IntStack targets = new IntStack();
 
+  private IntStack members = new IntStack();
   private long timeNs;
   private long cause;
 
-  ParentSteps(Stepper stepper, RowStore store, Spiller spiller, Frame frame) {
+  ParentSteps(
+      Stepper stepper, RowStore store, Spiller spiller, Interruptions interruptions, Frame frame) {
+    this.interruptions = interruptions;
     this.stepper = stepper;
     this.store = store;
     this.spiller = spiller;
     this.frame = frame;
   }
 
-  void applyEvent(Kin[] kins, Route route, BoundKeys keys, long eventNs, long eventCause) {
+  /** Steps an event's children, or goes on with them if it is {@link RuleRun#unfinished}. */
+  void applyEvent(
+      Kin[] kins, Route route, BoundKeys keys, long eventNs, long eventCause, boolean mayStop) {
     timeNs = eventNs;
     cause = eventCause;
-    for (Kin kin : kins) {
-      stepKin(kin, keys, route);
+    RuleRun run = kins[0].table.run;
+    Unfinished before = run.unfinished;
+    int first = 0;
+    if (before != null) {
+      run.unfinished = null;
+      members = before.members;
+      stepChildren(kins, before.kin, before.next, route, mayStop);
+      first = before.kin + 1;
+    }
+    for (int kin = first; kin < kins.length && run.unfinished == null; kin++) {
+      stepKin(kins[kin], keys, route);
+      if (members.size() > 0) {
+        stepChildren(kins, kin, 0, route, mayStop);
+      }
     }
   }
 
-  /** The gap hooks may want to have {@code watched} each member's timer. */
+  private void stepChildren(Kin[] kins, int kin, int from, Route route, boolean mayStop) {
+    Table table = kins[kin].table;
+    IntConsumer step = ref -> stepMember(table, ref, route);
+    for (int next = from; next < members.size(); ) {
+      if (mayStop && interruptions.isDue(table.run)) {
+        table.run.unfinished = new Unfinished(kin, members, next);
+        members = new IntStack();
+        return;
+      }
+      int end = Math.min(members.size(), next + interruptions.sliceRows());
+      visitMembers(table, next, end, step);
+      next = end;
+    }
+    members.clear();
+  }
+
+  /**
+   * The gap hooks may want to have {@code watched} each member's timer. A member that is stepped
+   * leaves the group, which stays due for the rest.
+   */
   void fireGroup(Group group, boolean watched, long timerCause) {
     Kin kin = group.family.kin;
     long dueNs = group.dueNs;
@@ -58,12 +97,17 @@ final class ParentSteps {
       kin.groups.withdraw(group);
       kin.groups.move(group, line.target(), frame.deadlineNs(), dueNs, timerCause);
     } else {
-      kin.forEachFrom(group.head, addMember);
-      stepMembers(kin.table, null);
+      int most = interruptions.sliceRows();
+      for (int ref = group.head;
+          ref != NONE && members.size() < most;
+          ref = kin.next(store.address(ref))) {
+        addMember(ref);
+      }
+      forEachMember(kin.table, ref -> stepMember(kin.table, ref, null));
     }
   }
 
-  /** Steps every row of one table that contains the event's binding. */
+  /** Steps or moves the rows of one table that contain the event's binding, or lists them. */
   private void stepKin(Kin kin, BoundKeys keys, Route route) {
     int found = kin.find(keys);
     if (found != NONE && !RowStore.isTag(found)) {
@@ -90,7 +134,6 @@ final class ParentSteps {
     } else {
       kin.forEachRow(found, addMember);
     }
-    stepMembers(kin.table, route);
   }
 
   /** Moves the groups that the event treats alike, and lists the members that it does not. */
@@ -146,21 +189,24 @@ final class ParentSteps {
     spiller.relieve();
   }
 
-  private void stepMembers(Table table, @Nullable Route route) {
-    if (members.size() > 0) {
-      forEachMember(table, ref -> stepper.stepRow(table, ref, route));
-    }
+  private void stepMember(Table table, int ref, @Nullable Route route) {
+    table.run.stepsInTurn++;
+    stepper.stepRow(table, ref, route);
   }
 
   private void forEachMember(Table table, IntConsumer action) {
-    for (int i = 0, fetched = 0; i < members.size(); i++) {
+    visitMembers(table, 0, members.size(), action);
+    members.clear();
+  }
+
+  private void visitMembers(Table table, int from, int to, IntConsumer action) {
+    for (int i = from, fetched = from; i < to; i++) {
       if (i == fetched) {
         fetched = store.prefetch.fetchListed(table, members, i);
       }
       action.accept(members.get(i));
       spiller.relieve();
     }
-    members.clear();
   }
 
   private static boolean treatAllAlike(Line[] lines) {

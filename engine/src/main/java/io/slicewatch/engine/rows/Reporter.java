@@ -86,6 +86,7 @@ final class Reporter {
     if (!owned && !watched) {
       return;
     }
+    table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
     Binding binding = keys.toBinding(table.mask);
     List<Evidence> evidence = inspector.evidence(table, row);
     if (last == null || !last.rule.equals(rule)) {

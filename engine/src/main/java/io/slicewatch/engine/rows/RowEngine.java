@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ public final class RowEngine implements Engine {
   private final RowStore store = new RowStore();
   private final Spiller spiller = new Spiller(store);
   private final Tidier tidier = new Tidier(store);
+  private final Interruptions interruptions = new Interruptions();
   private final List<RuleRun> started = new ArrayList<>();
   private final Inspector inspector;
   private final Watchers watchers;
@@ -64,9 +66,10 @@ public final class RowEngine implements Engine {
     this.inspector = new Inspector(store, sources);
     this.watchers = new Watchers(new Doubts(this, range, sink));
     store.doubtBytes = watchers.hooks::bytes;
-    Stepper stepper = new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller);
-    this.timers = new Timers(store, stepper, spiller);
-    this.loop = new EventLoop(this, store, watchers, stepper, timers);
+    Stepper stepper =
+        new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller, interruptions);
+    this.timers = new Timers(store, stepper, spiller, interruptions);
+    this.loop = new EventLoop(this, store, watchers, stepper, timers, interruptions);
     setProgram(program);
   }
 
@@ -75,7 +78,68 @@ public final class RowEngine implements Engine {
     requireOpen();
     try {
       store.blocks++;
-      loop.apply(block, rules);
+      loop.apply(block, 0, rules);
+      if (!interruptions.isEmpty()) {
+        interruptions.rules().stream().filter(rules::get).forEach(rule -> postpone(block, rule));
+      }
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  private void postpone(EventBlock block, int rule) {
+    RuleRun run = run(rule);
+    interruptions.postpone(rule, new RestOfBlock(run, block.copyFrom(takeStop(run))));
+  }
+
+  private static int takeStop(RuleRun run) {
+    int event = run.stoppedAtEvent;
+    run.stoppedAtEvent = 0;
+    return event;
+  }
+
+  /** The events of a block that one rule has yet to finish. */
+  private final class RestOfBlock implements BooleanSupplier {
+    private final RuleRun run;
+    private final EventBlock block;
+    private final BitSet only = new BitSet();
+    private int next;
+
+    RestOfBlock(RuleRun run, EventBlock block) {
+      this.run = run;
+      this.block = block;
+      only.set(run.index);
+    }
+
+    @Override
+    public boolean getAsBoolean() {
+      store.blocks++;
+      loop.apply(block, next, only);
+      next = takeStop(run);
+      return !interruptions.has(run.index);
+    }
+  }
+
+  @Override
+  public void startTurn(int steps, IntPredicate rules) {
+    interruptions.startTurn(steps, rules);
+  }
+
+  @Override
+  public boolean isInterrupted(int rule) {
+    return interruptions.has(rule);
+  }
+
+  @Override
+  public BitSet interrupted() {
+    return interruptions.rules();
+  }
+
+  @Override
+  public void resume(int rule) {
+    requireOpen();
+    try {
+      interruptions.resume(rule);
     } finally {
       Reference.reachabilityFence(this);
     }
@@ -93,11 +157,18 @@ public final class RowEngine implements Engine {
     watchers.hooks.foresee(notice);
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       int index = rule;
-      if (notice.atNs() > BEGINNING) {
-        fireTimers(rule, notice.atNs() - 1);
+      if (interruptions.has(rule) || !notify(rule, notice)) {
+        interruptions.postpone(rule, () -> notify(index, notice));
       }
-      watchers.tell(rule, hooks -> hooks.notice(index, notice));
     }
+  }
+
+  private boolean notify(int rule, GapNotice notice) {
+    if (notice.atNs() > BEGINNING && !fireTimers(rule, notice.atNs() - 1)) {
+      return false;
+    }
+    watchers.tell(rule, hooks -> hooks.notice(rule, notice));
+    return true;
   }
 
   @Override
@@ -105,13 +176,9 @@ public final class RowEngine implements Engine {
     requireOpen();
     try {
       for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
-        if (timeNs > cutsNs[rule]) {
-          int index = rule;
-          fireTimers(rule, timeNs);
-          cutsNs[rule] = timeNs;
-          if (!watchers.interest(rule).isIdle()) {
-            watchers.tell(rule, hooks -> hooks.advanced(index, timeNs));
-          }
+        int index = rule;
+        if (interruptions.has(rule) || !reach(rule, timeNs)) {
+          interruptions.postpone(rule, () -> reach(index, timeNs));
         }
       }
       tidier.afterAdvance(started);
@@ -121,14 +188,32 @@ public final class RowEngine implements Engine {
     }
   }
 
-  /** Fires a rule's timers up to a time, and forgets its rows if it is removed by then. */
-  private void fireTimers(int rule, long timeNs) {
+  private boolean reach(int rule, long timeNs) {
+    if (timeNs <= cutsNs[rule]) {
+      return true;
+    } else if (!fireTimers(rule, timeNs)) {
+      return false;
+    }
+    cutsNs[rule] = timeNs;
+    if (!watchers.interest(rule).isIdle()) {
+      watchers.tell(rule, hooks -> hooks.advanced(rule, timeNs));
+    }
+    return true;
+  }
+
+  /**
+   * Fires a rule's timers up to a time, and forgets its rows if it is removed by then. Returns
+   * false if the rule is to stop first.
+   */
+  private boolean fireTimers(int rule, long timeNs) {
     RuleRun run = runs[rule];
     if (run == null) {
-      return;
+      return true;
     }
     long removedNs = run.untilNs;
-    timers.fire(run, Math.min(timeNs, removedNs - 1));
+    if (!timers.fire(run, Math.min(timeNs, removedNs - 1))) {
+      return false;
+    }
     if (timeNs >= removedNs && removedNs != Timer.NEVER) {
       for (Table table : run.tables) {
         table.clear();
@@ -137,6 +222,7 @@ public final class RowEngine implements Engine {
       runs[rule] = null;
       loop.forgetPlans();
     }
+    return true;
   }
 
   @Override
@@ -146,6 +232,7 @@ public final class RowEngine implements Engine {
 
   @Override
   public void setProgram(Program next) {
+    interruptions.finish();
     int rules = next.rules().size();
     for (RuleRun run : started) {
       if (run.index >= rules || next.rule(run.index).key() != run.rule.key()) {
@@ -165,6 +252,8 @@ public final class RowEngine implements Engine {
     requireOpen();
     if (!range.contains(part)) {
       throw new IllegalArgumentException(part + " is not inside " + range);
+    } else if (!interruptions.isEmpty()) {
+      throw new IllegalStateException("a rule is interrupted");
     }
     ByteWriter head = new ByteWriter(256);
     head.writeVarint(cutsNs.length);

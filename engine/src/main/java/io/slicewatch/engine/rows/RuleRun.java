@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,20 @@ final class RuleRun {
   long drainFromNs;
 
   long untilNs;
+
+  /** The work of the turn with this number. See {@link Interruptions}. */
+  long turn;
+
+  long stepsInTurn;
+
+  /** The event of a block at which the rule was interrupted. It is 0 between blocks. */
+  int stoppedAtEvent;
+
+  /** The route at which that event goes on. It may have several, and have finished some. */
+  @Nullable Route stoppedAtRoute;
+
+  /** The children that a parent's event has yet to step. Until it has, no row may be moved. */
+  ParentSteps.@Nullable Unfinished unfinished;
 
   RuleRun(Program program, int index, RowStore store, int familySize) {
     this.index = index;

@@ -38,10 +38,10 @@ final class Stepper {
   private long timeNs;
   private long cause;
 
-  Stepper(RowStore store, Reporter reporter, Spiller spiller) {
+  Stepper(RowStore store, Reporter reporter, Spiller spiller, Interruptions interruptions) {
     this.store = store;
     this.reporter = reporter;
-    this.parents = new ParentSteps(this, store, spiller, frame);
+    this.parents = new ParentSteps(this, store, spiller, interruptions, frame);
   }
 
   void startBlock(EventBlock events) {
@@ -61,7 +61,8 @@ final class Stepper {
 
   /**
    * Applies an event through one route. Earlier timers must have fired, unless the plan touches one
-   * row: then this does nothing, and returns false, if that row's own timer is overdue.
+   * row: then this does nothing, and returns false, if that row's own timer is overdue. A parent's
+   * event that is left {@link RuleRun#unfinished} goes on when it is applied again.
    */
   boolean applyEvent(Plan plan, DecodedEvents events, long match) {
     if (store.wokenPage != 0) {
@@ -79,7 +80,7 @@ final class Stepper {
       frame.event(plan.route.type(), standIn, 0, timeNs);
     }
     Table table = plan.table;
-    if (table != null) {
+    if (table != null && plan.run.unfinished == null) {
       int ref = table.find(eventKeys);
       long address = ref == NONE ? 0 : store.address(ref);
       if (ref != NONE && readLive(table, ref, address)) {
@@ -93,7 +94,7 @@ final class Stepper {
     }
     if (plan.kins != null) {
       isWatched = false;
-      parents.applyEvent(plan.kins, plan.route, eventKeys, timeNs, cause);
+      parents.applyEvent(plan.kins, plan.route, eventKeys, timeNs, cause, standIn == null);
     }
     return true;
   }
@@ -101,10 +102,11 @@ final class Stepper {
   /** Fires the timer of one row. */
   void fireRow(Table table, int ref, long deadlineNs) {
     startTimer(deadlineNs);
+    table.run.stepsInTurn++;
     stepRow(table, ref, null);
   }
 
-  /** Fires the timer that a moved group holds for all of its members. */
+  /** Fires the timer that a moved group holds, for all of its members or the first few. */
   void fireGroup(Group group) {
     startTimer(group.dueNs);
     boolean watched = reporter.watchesTimer(group.family.kin.table.run, group.slot);

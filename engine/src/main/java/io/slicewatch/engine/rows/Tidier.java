@@ -50,7 +50,9 @@ final class Tidier {
   private void removeEndedGroups(int rows) {
     for (int left = rows; left > 0 && !store.endedGroups.isEmpty(); left--) {
       Group group = store.endedGroups.getLast();
-      if (group.size > 0) {
+      if (group.family.kin.table.run.unfinished != null) {
+        return;
+      } else if (group.size > 0) {
         group.family.kin.table.evacuate(group.head, keys, row);
       } else {
         store.endedGroups.removeLast();
@@ -65,7 +67,7 @@ final class Tidier {
         return;
       }
       RowPage page = store.pageIfLive(pageHand);
-      if (page == null || store.pages.isCold(pageHand)) {
+      if (page == null || store.pages.isCold(pageHand) || page.table.run.unfinished != null) {
         continue;
       }
       boolean eager = store.holes > 2 * store.liveRows || page.table.shelves.isRefilled(pageHand);

@@ -13,22 +13,28 @@ final class Timers {
   private final BoundKeys keys = new BoundKeys();
   private final Row row = new Row();
   private final Expiry expiry;
+  private final Interruptions interruptions;
 
-  Timers(RowStore store, Stepper stepper, Spiller spiller) {
+  Timers(RowStore store, Stepper stepper, Spiller spiller, Interruptions interruptions) {
+    this.interruptions = interruptions;
     this.store = store;
     this.stepper = stepper;
     this.spiller = spiller;
     this.expiry = new Expiry(store);
   }
 
-  /** Fires a rule's timers up to and including a time. */
-  void fire(RuleRun run, long untilNs) {
+  /** Fires a rule's timers up to and including a time, or returns false if it is to stop first. */
+  boolean fire(RuleRun run, long untilNs) {
     while (run.timers.firstDueNs() <= untilNs) {
+      if (interruptions.isDue(run)) {
+        return false;
+      }
       switch (run.timers.first()) {
         case RowPage page -> fireRows(run, page, untilNs);
         case Group group -> stepper.fireGroup(group);
       }
     }
+    return true;
   }
 
   /**

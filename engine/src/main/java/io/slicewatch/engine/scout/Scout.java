@@ -25,7 +25,9 @@ import java.util.function.LongPredicate;
  * rows would go stale as soon as a source returned and the engine moved. A list of events does not:
  * the returned events join it, and each replay starts from wherever the engine is.
  *
- * <p>It only reads the engine, and it may skip anything, so giving up is always safe.
+ * <p>It only reads the engine, and it may skip anything, so giving up is always safe. It takes a
+ * rule's rows to be as they were at the cut, so a rule that it {@link #isOutFor} must not be
+ * interrupted.
  */
 public final class Scout implements Inbox.Latecomers, AutoCloseable {
   /** Waiting this long leaves an alert well inside two seconds, and makes short pauses free. */
@@ -98,7 +100,8 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
           int rule = route.rule().index();
           if (frontierNs >= gaveUpNs
               && frontierNs < route.untilNs()
-              && engine.cutNs(rule) == frontierNs) {
+              && engine.cutNs(rule) == frontierNs
+              && !engine.isInterrupted(rule)) {
             rules.set(rule);
           }
         }

@@ -21,6 +21,9 @@ final class VerdictRoutes {
   /** Each page is a round trip through several threads, so a storm needs large ones. */
   private static final int PAGE_BYTES = 4 << 20;
 
+  /** An alert that passes a storm still waits for the pages that are on their way. */
+  private static final int FOLLOWED_PAGE_BYTES = 1 << 20;
+
   /** A storm's verdicts are eight times as large in JSON. */
   private static final int JSON_PAGE_BYTES = 600 << 10;
 
@@ -54,6 +57,8 @@ final class VerdictRoutes {
     long untilNs = startNs + waitNs;
     boolean fromEnd = "end".equals(call.parameter("from"));
     long from = fromEnd ? 0 : call.number("from", 0, Long.MAX_VALUE);
+    boolean inOrder = call.parameter("ahead") == null;
+    long ahead = call.number("ahead", 0, Long.MAX_VALUE);
     long end = 0;
     if (fromEnd || waitNs == 0) {
       end =
@@ -67,12 +72,14 @@ final class VerdictRoutes {
       LockSupport.parkNanos(endSeenNs + GATHER_NS - startNs);
     }
     boolean compact = CompactPage.MEDIA_TYPE.equals(call.headers().get("Accept"));
+    int pageBytes = compact ? (inOrder ? PAGE_BYTES : FOLLOWED_PAGE_BYTES) : JSON_PAGE_BYTES;
     VerdictMessage.Page page;
     do {
       long holdNs = Math.clamp(untilNs - System.nanoTime(), 0, MAX_HOLD_NS);
-      Message read = new VerdictMessage.Read(from, compact ? PAGE_BYTES : JSON_PAGE_BYTES, holdNs);
+      Message read = new VerdictMessage.Read(from, pageBytes, holdNs, inOrder ? null : ahead);
       page = cluster.askPrimary(LogChain.VERDICTS, read, holdNs, VerdictMessage.Page.class);
       from = Math.max(from, page.next());
+      ahead = Math.max(ahead, page.ahead());
     } while (page.batches().isEmpty() && untilNs - System.nanoTime() > 0);
 
     if (!page.batches().isEmpty() && page.next() >= page.end()) {
@@ -98,6 +105,7 @@ final class VerdictRoutes {
             : Answer.ok("application/x-ndjson", verdicts.toLines());
     return answer
         .with("Slicewatch-Next", from)
+        .with("Slicewatch-Ahead", ahead)
         .with("Slicewatch-End", Math.max(end, page.end()))
         .with("Slicewatch-Cluster", HexFormat.of().toHexDigits(map.settings().clusterId()))
         .with("Slicewatch-Nodes", nodes);

@@ -91,7 +91,7 @@ final class Courier implements Runnable {
         page =
             cluster.askPrimary(
                 LogChain.VERDICTS,
-                new VerdictMessage.Read(digest.next(), PAGE_BYTES, waitNs),
+                VerdictMessage.Read.inOrder(digest.next(), PAGE_BYTES, waitNs),
                 waitNs,
                 VerdictMessage.Page.class);
       } catch (HttpFailure unavailable) {

@@ -75,7 +75,7 @@ public final class Subscriber {
   private void read() {
     LogChain log = cluster.map().findLog(LogChain.VERDICTS);
     if (log != null) {
-      context.send(log.primary(), new Read(cursor, 1 << 20, WAIT_NS));
+      context.send(log.primary(), Read.inOrder(cursor, 1 << 20, WAIT_NS));
     }
     readAfter(RETRY_NS);
   }

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,7 +93,17 @@ class VerdictLogTest {
     long end = ask(new FindEnd(), End.class).end();
     publish(twin, "r", 0, 800_000);
     awaitPublished();
-    assertThat(ask(new Read(end, 1 << 20, 0), Page.class).batches()).isEmpty();
+    assertThat(ask(Read.inOrder(end, 1 << 20, 0), Page.class).batches()).isEmpty();
+  }
+
+  @Test
+  void aStormAtOneInstantIsStoredOnceThoughItsTwinComesLateAndInAnotherOrder() {
+    publish(shard, "r", 0, 700_000, _ -> 7);
+    awaitPublished();
+    publish(twin, "r", 350_000, 400_000, _ -> 7);
+    publish(twin, "r", 0, 350_000, _ -> 7);
+    awaitPublished();
+    assertThat(list()).isEqualTo(LongStream.range(0, 750_000).boxed().toList());
   }
 
   @Test
@@ -116,9 +127,34 @@ class VerdictLogTest {
   }
 
   @Test
+  void aReaderThatAsksGetsOtherAlertsBeforeAStoredStormAndEachOnceAcrossAFailover() {
+    publish(shard, "storm", 0, 300_000);
+    awaitPublished();
+    List<Long> ids = new ArrayList<>();
+    long quiet = 300_000;
+    Page page = new Page(0, 0, 1, List.of(), 0);
+    while (page.next() < page.end()) {
+      if (quiet == 300_005) {
+        rig.primary().losePower();
+      }
+      publish(shard, "quiet", quiet, 1);
+      awaitPublished();
+      page = ask(new Read(page.next(), 1 << 20, 0, page.ahead()), Page.class);
+      ids.addAll(idsIn(page));
+      if (quiet < 300_005) {
+        assertThat(ids.getLast()).isEqualTo(quiet);
+      }
+      quiet++;
+    }
+    assertThat(quiet).isGreaterThan(300_007);
+    assertThat(ids.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, quiet).boxed().toList());
+  }
+
+  @Test
   void aReaderAtTheEndIsWokenByTheNextVerdict() {
     long end = ask(new FindEnd(), End.class).end();
-    caller.send(rig.chain().primary(), new Read(end, 1_000, PATIENCE.toNanos()));
+    caller.send(rig.chain().primary(), Read.inOrder(end, 1_000, PATIENCE.toNanos()));
     rig.run(3_000);
     assertThat(replies).isEmpty();
     publish(shard, "r", 7, 1);
@@ -181,6 +217,11 @@ class VerdictLogTest {
 
   /** A verdict's number is its time, and the upper half of its ID. */
   private static void publish(VerdictPublisher publisher, String rule, long first, int count) {
+    publish(publisher, rule, first, count, number -> number);
+  }
+
+  private static void publish(
+      VerdictPublisher publisher, String rule, long first, int count, LongUnaryOperator timeNs) {
     Verdict.Rule broken = new Verdict.Rule(rule, 0, "", "", "", false);
     for (long number = first; number < first + count; number++) {
       VerdictId id = new VerdictId(number, new SplittableRandom(number).nextLong());
@@ -190,8 +231,8 @@ class VerdictLogTest {
               Verdict.Kind.VIOLATION,
               broken,
               Map.of(),
-              number,
-              number,
+              timeNs.applyAsLong(number),
+              timeNs.applyAsLong(number),
               "",
               List.of(),
               "",
@@ -212,7 +253,7 @@ class VerdictLogTest {
     List<Long> ids = new ArrayList<>();
     long end = ask(new FindEnd(), End.class).end();
     for (long cursor = 0; cursor < end; ) {
-      Page page = ask(new Read(cursor, 1 << 20, 0), Page.class);
+      Page page = ask(Read.inOrder(cursor, 1 << 20, 0), Page.class);
       ids.addAll(idsIn(page));
       cursor = page.next();
     }

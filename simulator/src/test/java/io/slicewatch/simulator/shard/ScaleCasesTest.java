@@ -7,6 +7,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.rules.program.Program;
@@ -183,6 +184,29 @@ class ScaleCasesTest {
       assertThat(source.dropped()).isZero();
       assertThat(rig.violated("ends", "hold"))
           .containsExactlyInAnyOrderElementsOf(keys(IntStream.range(0, 7)));
+      assertThat(rig.inconclusive()).isEmpty();
+    }
+  }
+
+  @Test
+  void aStormAtOneInstantThatOutlastsAnOutageOfTheVerdictLogIsDeliveredWhole() {
+    int holds = 200_000;
+    try (ShardRig rig = new ShardRig(CLOSED)) {
+      Application source = rig.source("auth", "hold", "release", "close");
+      // Long keys fill the publisher, so the storm stays interrupted while the log is away.
+      String prefix = "k".repeat(450);
+      rig.play(holds, 20, i -> source.emit("hold", Map.of("account", "big", "hold", prefix + i)));
+      source.emit("close", Map.of("account", "big"));
+      rig.run(5);
+      rig.world.network().setFilter((_, _, message) -> message instanceof VerdictMessage.Publish);
+      rig.run(25);
+      assertThat(rig.copies().stream().mapToLong(copy -> rig.status(copy).rows()).sum())
+          .as("rows that the storm has not reached")
+          .isPositive();
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.await(() -> rig.subscriber.deliveries().size() == holds);
+
+      assertThat(rig.violated("ends", "hold").stream().distinct().count()).isEqualTo(holds);
       assertThat(rig.inconclusive()).isEmpty();
     }
   }

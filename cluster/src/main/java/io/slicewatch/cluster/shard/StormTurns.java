@@ -1,0 +1,81 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.engine.Engine;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Spreads a storm over many turns, even one at a single instant, while the other rules go on.
+ *
+ * <p>A state cannot be saved while a rule is interrupted. So while a save is wanted, a rule that
+ * has finished its storm starts no other.
+ */
+final class StormTurns {
+  /** Some 7,000 verdicts, and about 10 ms. */
+  private static final int STEPS_PER_TURN = 1 << 16;
+
+  /** A save that is not asked for again in this time is no longer wanted. */
+  private static final long WANTED_NS = TimeUnit.MILLISECONDS.toNanos(1200);
+
+  /** Until a storm has put its rule this far behind, the rule's input waits and intake goes on. */
+  private static final long EXCUSED_LAG_NS = TimeUnit.SECONDS.toNanos(30);
+
+  private final Home home;
+  private final Parts parts;
+  private final Scouting scouting;
+  private final TwinDigests digests;
+  private final BitSet heldForSave = new BitSet();
+  private long wantedUntilNs = Long.MIN_VALUE;
+
+  StormTurns(Home home, Parts parts, Scouting scouting, TwinDigests digests) {
+    this.home = home;
+    this.parts = parts;
+    this.scouting = scouting;
+    this.digests = digests;
+  }
+
+  void start() {
+    if (parts.isWhole()) {
+      parts.whole().startTurn(STEPS_PER_TURN, rule -> !scouting.isOutFor(rule));
+    }
+    if (!heldForSave.isEmpty() && home.context.monotonicNs() > wantedUntilNs) {
+      heldForSave.clear();
+    }
+  }
+
+  /** Gives each interrupted rule its part of the turn, and tells whether there was any. */
+  boolean resume() {
+    if (!parts.isWhole()) {
+      return false;
+    }
+    Engine engine = parts.whole();
+    BitSet rules = engine.interrupted();
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      engine.resume(rule);
+      if (!engine.isInterrupted(rule)) {
+        BitSet finished = new BitSet();
+        finished.set(rule);
+        digests.advanced(engine, finished, engine.cutNs(rule));
+        heldForSave.set(rule, home.context.monotonicNs() <= wantedUntilNs);
+      }
+    }
+    return !rules.isEmpty();
+  }
+
+  /** Whether a rule should be given no more input for now. */
+  boolean holds(int rule) {
+    return heldForSave.get(rule) || (parts.isWhole() && parts.whole().isInterrupted(rule));
+  }
+
+  /** Whether a rule is held so far behind its frontier that the lanes should slow down. */
+  boolean isOverwhelmed(int rule, long lagNs) {
+    return lagNs > EXCUSED_LAG_NS && holds(rule);
+  }
+
+  /** Whether a whole state can be saved now. If not, it can be once the present storms are over. */
+  boolean makeWayForSave() {
+    boolean isClear = parts.whole().interrupted().isEmpty();
+    wantedUntilNs = isClear ? Long.MIN_VALUE : home.context.monotonicNs() + WANTED_NS;
+    return isClear;
+  }
+}
