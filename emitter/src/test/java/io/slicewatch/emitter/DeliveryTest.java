@@ -4,11 +4,13 @@ import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.emitter.spool.RingReader;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.Request.Ending;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -162,6 +164,7 @@ class DeliveryTest {
     if (!killed) {
       assertThat(emitter.closeAsync()).isNotCompletedExceptionally();
     }
+    boolean endedBlind = new RingReader(Spool.open(rig.spools.get(0)), true).isBlind();
     for (int kills = killed ? 1 + random.nextInt(3) : 0; kills > 0; kills--) {
       rig.killAndAdopt();
       rig.run(random.nextInt(4));
@@ -170,7 +173,7 @@ class DeliveryTest {
     rig.lane.overloaded = false;
     rig.run(20_000);
     assertThat(rig.spools).isEmpty();
-    return compare(emitted, rig.lane.only(), killed);
+    return compare(emitted, rig.lane.only(), killed, endedBlind);
   }
 
   private static void disturb(VirtualHost rig, Random random) {
@@ -188,26 +191,31 @@ class DeliveryTest {
     }
   }
 
+  /** A resting source sends several blind stretches in a row, and may die blind after them. */
+  private static List<FakeLane.Taken> takeStretches(Deque<FakeLane.Taken> records) {
+    List<FakeLane.Taken> stretches = new ArrayList<>();
+    while (!records.isEmpty() && records.element().text().contains(" x")) {
+      stretches.add(records.remove());
+    }
+    return stretches;
+  }
+
   /** Returns the number of blind stretches. */
-  private static int compare(List<Emitted> emitted, FakeLane.Source source, boolean killed) {
-    Iterator<FakeLane.Taken> records = source.records.iterator();
-    FakeLane.Taken record = records.hasNext() ? records.next() : null;
+  private static int compare(List<Emitted> emitted, FakeLane.Source source, boolean killed, boolean endedBlind) {
+    Deque<FakeLane.Taken> records = new ArrayDeque<>(source.records);
+    List<FakeLane.Taken> blind = takeStretches(records);
     int stretches = 0;
     boolean unknownTail = false;
     for (Emitted event : emitted) {
       String text =
           event.status() == EmitStatus.BUFFERED ? event.id() + " 1" : "OVERFLOW " + event.id();
-      if (record != null && record.text().contains(" x")) {
-        int next = source.records.indexOf(record) + 1;
-        boolean over = next < source.records.size() && source.records.get(next).text().equals(text);
-        if (!over) {
-          assertThat(event.status()).isEqualTo(EmitStatus.DROPPED);
-          assertThat(record.timeNs()).isLessThanOrEqualTo(event.untilNs());
-          assertThat(record.untilNs()).isGreaterThanOrEqualTo(event.fromNs());
-          continue;
-        }
-        stretches++;
-        record = records.next();
+      FakeLane.Taken record = records.peek();
+      boolean isCovered =
+          blind.stream()
+              .anyMatch(one -> one.timeNs() <= event.untilNs() && one.untilNs() >= event.fromNs());
+      if (isCovered && !unknownTail && (record == null || !record.text().equals(text))) {
+        assertThat(event.status()).isEqualTo(EmitStatus.DROPPED);
+        continue;
       }
       if (record == null) {
         assertThat(event.status()).isEqualTo(EmitStatus.DROPPED);
@@ -217,10 +225,13 @@ class DeliveryTest {
       }
       assertThat(record.text()).isEqualTo(text);
       assertThat(record.timeNs()).isBetween(event.fromNs(), event.untilNs());
-      record = records.hasNext() ? records.next() : null;
+      records.remove();
+      stretches += blind.size();
+      blind = takeStretches(records);
     }
-    assertThat(records).isExhausted();
-    if (unknownTail) {
+    assertThat(records).isEmpty();
+    // After a tag that is ahead, a stretch also covers the time of drops that came after it.
+    if (unknownTail || (endedBlind && !blind.isEmpty())) {
       assertThat(source.ending).isEqualTo(Ending.UNKNOWN_TAIL);
     } else {
       assertThat(source.ending).isEqualTo(killed ? Ending.ADOPTED : Ending.CLEAN);

@@ -51,6 +51,10 @@ final class FakeLane {
   String primary;
   long version;
   boolean overloaded;
+
+  /** Records that began more recently than this are held back. */
+  long lagNs;
+
   int dataFrames;
   int acks;
 
@@ -138,6 +142,10 @@ final class FakeLane {
           assertThat(taken)
               .as("a record that is sent again")
               .isEqualTo(source.records.get(sequence));
+        } else if (lagNs > 0 && taken.timeNs() > clock.getAsLong() - lagNs) {
+          return List.of(
+              new Reply.Ack(frame.handle(), sequence, source.refused, reading),
+              new Reply.Backpressure(frame.handle(), sequence, 100_000_000));
         } else {
           take(source, taken);
         }

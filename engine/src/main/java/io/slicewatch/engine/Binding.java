@@ -70,6 +70,21 @@ public final class Binding implements Comparable<Binding> {
     return new Binding(mask, keys.toArray());
   }
 
+  /** Adds a key's hash to that of the keys before it, which is 0 if there are none. */
+  public static long combine(long hash, long keyHash) {
+    return Long.rotateLeft(hash * 0x9E37_79B9_7F4A_7C15L, 32) + keyHash;
+  }
+
+  /** Returns the hash by which rows are indexed. */
+  public int hash(Program program) {
+    long hash = 0;
+    for (int offset = 0, length; offset < keys.length; offset += length) {
+      length = Keys.length(keys, offset);
+      hash = combine(hash, program.hashKey(keys, offset, length));
+    }
+    return (int) hash;
+  }
+
   public int mask() {
     return mask;
   }

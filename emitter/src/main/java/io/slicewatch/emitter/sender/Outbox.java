@@ -27,6 +27,7 @@ final class Outbox {
   private final Spool spool;
   private final SourceClock clock;
   private final @Nullable Ring ring;
+  private final @Nullable Respite respite;
   private final RingReader reader;
   private final RingReader.Cursor next;
   private final BlockWriter block = new BlockWriter();
@@ -40,6 +41,7 @@ final class Outbox {
     this.spool = spool;
     this.clock = clock;
     this.ring = ring;
+    this.respite = ring == null || spool.source().ownTimes() ? null : new Respite(ring, clock);
     this.reader = new RingReader(spool, ring == null);
     this.next = reader.cursor();
   }
@@ -189,8 +191,8 @@ final class Outbox {
     // The clock is read before the tail: whatever is claimed after that look is sealed above it.
     long candidateNs = clock.promiseNs();
     if (next.hasRecord()) {
-      long timeNs = seal(next);
-      return (next.kind() == Records.BLIND ? next.causeNs() : timeNs) - 1;
+      seal(next);
+      return beganNs(next) - 1;
     }
     if (ring != null && next.isAtTail()) {
       if (spool.source().ownTimes()) {
@@ -199,6 +201,21 @@ final class Outbox {
       spool.raiseFloor(candidateNs + 1);
     }
     return Math.max(0, spool.floorNs() - 1);
+  }
+
+  /** Call this every tick. */
+  void tend() {
+    if (respite != null) {
+      respite.watch();
+    }
+  }
+
+  /** Takes the lane's backpressure from a sequence number on. */
+  void heldBack(long sequence) {
+    rewind(sequence);
+    if (respite != null) {
+      respite.heldBack();
+    }
   }
 
   /** Sends again from a sequence number, or from the first unacknowledged one if that is later. */
@@ -211,10 +228,12 @@ final class Outbox {
   /**
    * Frees every record below a sequence number.
    *
+   * @param isFlushing whether a caller waits for acknowledgements
    * @throws WireException if there never were that many
    */
-  void acknowledge(long sequence) {
+  void acknowledge(long sequence, boolean isFlushing) {
     RingReader.Cursor record = reader.acknowledged();
+    long beganNs = 0;
     while (record.sequence() < sequence) {
       if (!record.hasRecord() || !record.isSealed()) {
         throw new WireException("the lane acknowledged events that were never sent");
@@ -224,7 +243,11 @@ final class Outbox {
       } else if (record.kind() != Records.BLIND) {
         acknowledgedDrops++;
       }
+      beganNs = beganNs(record);
       record.advance();
+    }
+    if (respite != null) {
+      respite.acknowledged(beganNs, record.hasRecord(), reader.isBlind(), isFlushing);
     }
     reader.free(ring == null ? chunk -> {} : ring::release);
     if (next.sequence() <= record.sequence()) {
@@ -233,5 +256,9 @@ final class Outbox {
     if (ring != null) {
       ring.endBlindStretch();
     }
+  }
+
+  private static long beganNs(RingReader.Cursor sealed) {
+    return sealed.kind() == Records.BLIND ? sealed.causeNs() : sealed.timeNs();
   }
 }

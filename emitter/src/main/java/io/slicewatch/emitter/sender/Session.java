@@ -201,6 +201,7 @@ public final class Session extends Party {
     if (ring != null) {
       ring.touchAhead();
     }
+    outbox.tend();
   }
 
   void hurry() {
@@ -271,7 +272,7 @@ public final class Session extends Party {
     return wantsToClose
         || !flushes.isEmpty()
         || (other != null && other.isArriving())
-        || (ring != null && ring.isFilling());
+        || (ring != null && (ring.isFilling() || ring.isResting()));
   }
 
   private void startFlush(CompletableFuture<Totals> done) {
@@ -348,7 +349,7 @@ public final class Session extends Party {
 
   private void acknowledge(long nextSequence, long refusedCount) {
     answeredNs = sender.nowNs();
-    outbox.acknowledge(nextSequence);
+    outbox.acknowledge(nextSequence, !flushes.isEmpty());
     long refused = Math.max(refusedByEarlierLanes + refusedCount, totals.refused());
     long accepted = Math.max(0, outbox.acknowledgedEvents() - refused);
     totals = new Totals(accepted, outbox.drops(), refused);
@@ -358,7 +359,7 @@ public final class Session extends Party {
   private void onBackpressure(Reply.Backpressure backpressure) {
     problem = "the cluster is applying backpressure";
     window.shrink(outbox.bytesInFlight());
-    outbox.rewind(backpressure.fromSequence());
+    outbox.heldBack(backpressure.fromSequence());
     ackRequests.rewind();
     long delayNs = Math.min(backpressure.delayNs(), MAX_PAUSE_NS);
     pausedUntilNs = sender.nowNs() + delayNs;

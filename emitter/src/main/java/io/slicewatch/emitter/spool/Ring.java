@@ -49,6 +49,11 @@ public final class Ring {
   private final AtomicLong dropsInARow = new AtomicLong();
   private final AtomicLong blindDrops = new AtomicLong();
   private volatile int eventChunks;
+  private volatile boolean resting;
+
+  /** Whether a resting ring is to give its blind stretch so far a record. */
+  private volatile boolean owesRecord;
+
   private int usableChunks;
   private int touchedChunks;
   private int chunksAtLastTouch;
@@ -79,10 +84,38 @@ public final class Ring {
    * <p>After an overflow there is none until three quarters of the buffer are free. A drop with
    * keys costs the cluster more than an event, so a source that alternated between them would keep
    * it overloaded. One long run of drops ends in a blind stretch, which costs next to nothing.
+   * The sender may {@linkplain #setResting prolong} that.
    */
   public boolean hasRoom() {
     int chunks = eventChunks;
-    return pool.inUse() <= (dropsInARow.get() == 0 ? chunks : Math.max(1, chunks / 4));
+    return isOverflowing()
+        ? !resting && pool.inUse() <= Math.max(1, chunks / 4)
+        : pool.inUse() <= chunks;
+  }
+
+  /** Returns whether events have been turned away since there last was room. */
+  public boolean isOverflowing() {
+    return dropsInARow.get() != 0;
+  }
+
+  /** Returns whether this overflow is past the drops that are sure to keep their keys. */
+  public boolean hasDroppedBlindly() {
+    return dropsInARow.get() > layout.knownDrops();
+  }
+
+  /**
+   * For the sender: makes an overflow go on however much is free, or lets it end.
+   *
+   * @param wantsRecord whether the blind stretch so far is to get a record even so
+   */
+  public void setResting(boolean rests, boolean wantsRecord) {
+    resting = rests;
+    owesRecord = rests && wantsRecord;
+    endOverflow();
+  }
+
+  public boolean isResting() {
+    return resting;
   }
 
   /** Returns whether so much is unacknowledged that the sender should not be lazy. */
@@ -151,8 +184,8 @@ public final class Ring {
 
   /** Tries to move on from a full chunk. Returns false only if there is none to move to. */
   private boolean tryNextChunk(long tail) {
-    boolean allowed = hasRoom() || dropsInARow.get() <= layout.knownDrops();
-    int chunk = allowed ? pool.take() : -1;
+    boolean isForRecordAlone = owesRecord && Tail.has(tail, Tail.BLIND);
+    int chunk = hasRoom() || !hasDroppedBlindly() || isForRecordAlone ? pool.take() : -1;
     if (chunk < 0) {
       return false;
     }
@@ -166,11 +199,17 @@ public final class Ring {
       buffer.putInt(address + offset, BLIND_RECORD_BYTES);
       offset += BLIND_RECORD_BYTES;
     }
-    if (!Words.compareAndSet(buffer, Spool.TAIL, tail, Tail.movedTo(tail, chunk, offset))) {
-      for (int i = 0; i < offset; i += Long.BYTES) {
+    if (isForRecordAlone) {
+      buffer.putInt(address + offset, Records.END_OF_CHUNK);
+    }
+    long moved = Tail.movedTo(tail, chunk, isForRecordAlone ? layout.chunkBytes() : offset);
+    if (!Words.compareAndSet(buffer, Spool.TAIL, tail, moved)) {
+      for (int i = 0; i <= offset; i += Long.BYTES) {
         buffer.putLong(address + i, 0);
       }
       pool.release(chunk);
+    } else if (isForRecordAlone) {
+      owesRecord = false;
     } else if (pool.inUse() % hurryChunks == 0 && hasRoom()) {
       hurry.run();
     }
@@ -179,6 +218,10 @@ public final class Ring {
 
   /** Refuses all records from now on. Those already claimed will still be finished. */
   public void close() {
+    if (resting) {
+      owesRecord = true;
+      endBlindStretch();
+    }
     long tail;
     long closed;
     do {
@@ -207,7 +250,7 @@ public final class Ring {
   }
 
   private void endOverflow() {
-    if (dropsInARow.get() != 0 && hasRoom()) {
+    if (isOverflowing() && hasRoom()) {
       dropsInARow.set(0);
     }
   }

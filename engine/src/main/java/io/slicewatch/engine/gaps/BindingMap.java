@@ -1,7 +1,6 @@
 package io.slicewatch.engine.gaps;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.engine.Binding;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +22,9 @@ final class BindingMap {
   }
 
   private final Room room;
-  private final Hasher64 hasher;
+
+  /** For its hashes, which stay the same when rules change. */
+  private final Program program;
 
   /** Index 0 is by the whole binding, and index i + 1 by the part of it in the i-th of these. */
   private final int[] partMasks;
@@ -32,9 +33,9 @@ final class BindingMap {
   private @Nullable Slots slots;
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
-  BindingMap(Room room, long seed, int[] partMasks) {
+  BindingMap(Room room, Program program, int[] partMasks) {
     this.room = room;
-    this.hasher = Hashing.komihash5_0(seed);
+    this.program = program;
     this.partMasks = partMasks;
     this.countByPartMask = new int[partMasks.length];
   }
@@ -45,11 +46,20 @@ final class BindingMap {
 
   /** Whether any binding has none of the parts' masks. */
   boolean hasWhole() {
-    int whole = size();
+    return size() > partCount();
+  }
+
+  /** Returns false only if neither a binding with this hash nor any partial binding is here. */
+  boolean mayConcern(int mask, int keysHash) {
+    return slots != null && (partCount() > 0 || slots.mayHave(hash(mask, keysHash)));
+  }
+
+  private int partCount() {
+    int parts = 0;
     for (int count : countByPartMask) {
-      whole -= count;
+      parts += count;
     }
-    return whole > 0;
+    return parts;
   }
 
   boolean has(Binding binding) {
@@ -76,7 +86,7 @@ final class BindingMap {
       hashes[i + 1] = isPart(partMasks[i], binding) ? hash(binding.project(partMasks[i])) : 0;
     }
     int bytes = binding.keys().length + value.length;
-    (slots != null && slots.hasRoomFor(bytes) ? slots : resize(bytes))
+    (slots != null && slots.makeRoomFor(bytes) ? slots : resize(bytes))
         .add(binding, hashes, value, dueNs);
   }
 
@@ -214,9 +224,13 @@ final class BindingMap {
     return part;
   }
 
-  /** Is never 0. */
   private int hash(Binding binding) {
-    return ((int) hasher.hashBytesToLong(binding.keys()) + binding.mask() * 0x9E37_79B9) | 1;
+    return hash(binding.mask(), binding.hash(program));
+  }
+
+  /** Is never 0. */
+  private static int hash(int mask, int keysHash) {
+    return (keysHash + mask * 0x9E37_79B9) | 1;
   }
 
   private static boolean isPart(int mask, Binding binding) {

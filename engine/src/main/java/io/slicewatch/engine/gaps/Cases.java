@@ -40,10 +40,10 @@ final class Cases {
     this.shape = shape;
     this.rows = rows;
     this.presumption = new Presumption(shape, timeline);
-    this.table = new BindingMap(room, rows.program().seed(), shape.partMasks);
+    this.table = new BindingMap(room, rows.program(), shape.partMasks);
     this.marks = new Marks(shape, timeline, rows, room);
     this.marker = new Marker(this, rows);
-    this.abandoned = new Abandoned(new BindingMap(room, rows.program().seed(), new int[0]));
+    this.abandoned = new Abandoned(new BindingMap(room, rows.program(), new int[0]));
   }
 
   RuleShape shape() {

@@ -268,7 +268,7 @@ public final class Doubts implements GapHooks {
   private static Interest everyEvent() {
     boolean[] events = new boolean[Rule.MAX_TRIGGERS];
     Arrays.fill(events, true);
-    return new Interest(events, new boolean[0][], new boolean[0]);
+    return new Interest(events, new boolean[0][], new boolean[0], Interest.Sieve.ALL, false);
   }
 
   private Tracker tracker(RuleVersion rule) {

@@ -52,7 +52,7 @@ final class Judge implements Case.TimerListener {
     this.sink = sink;
     this.heldBack =
         new HeldBack(
-            new BindingMap(room, rows.program().seed(), cases.shape().masks), cases.timeline);
+            new BindingMap(room, rows.program(), cases.shape().masks), cases.timeline);
   }
 
   @Override
@@ -124,6 +124,11 @@ final class Judge implements Case.TimerListener {
               wording.reason,
               wording.gaps));
     }
+  }
+
+  /** Call this when a gap may have changed, and kept its ID. */
+  void forgetWordings() {
+    wordings.clear();
   }
 
   /** Reports that share their texts are far cheaper to make and to store. */

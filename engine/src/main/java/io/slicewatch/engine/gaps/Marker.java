@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * accepted event costs under a gap with unknown keys, and {@link Deviations} rules out most steps
  * in advance: a hold that is captured and later forgotten is never shown here.
  *
+ * <p>An overflow would leave marks by the million, as it parts most events from their partners. But
+ * an event that no row remembers needs none if an overflow could have held it. The engine is then
+ * just as it would be had the event been lost, and a replay imagines every such event anyway.
+ *
  * <p>Some steps are shown only because another binding has a mark, so each method must do nothing
  * where it might not have been called.
  */
@@ -91,6 +95,9 @@ final class Marker {
   /** Takes an event of a whole binding that leaves no trace in its row. */
   void untraced(Occasion.Event event, int state, boolean ends) {
     int trigger = event.route().trigger();
+    if (!ends && mightHaveBeenLost(trigger, event.timeNs())) {
+      return;
+    }
     if (marks.hasAny() || mattersUnmarked(state, trigger, ends, event.timeNs())) {
       note(event.binding(), null, state, trigger, ends, event.timeNs(), false);
     }
@@ -98,11 +105,29 @@ final class Marker {
 
   /** Takes a whole binding's deadline. */
   void beforeTimer(Instance row) {
-    if (isNeeded() && ends(row, Step.deadline(cases.shape(), row.deadlineNs()))) {
+    if (isNeeded()
+        && !mightHaveBeenUnseen(row)
+        && ends(row, Step.deadline(cases.shape(), row.deadlineNs()))) {
       deferredRoute = null;
       deferredNs = row.deadlineNs();
       note(row.binding(), row, row.state(), TIMER, true, deferredNs, true);
     }
+  }
+
+  private boolean mightHaveBeenLost(int trigger, long timeNs) {
+    return cases.timeline.overflowHides(cases.shape().typeBit(trigger), timeNs);
+  }
+
+  /** Whether a row that is due has had one event only, which an overflow could have held. */
+  private boolean mightHaveBeenUnseen(Instance row) {
+    RuleShape shape = cases.shape();
+    Instance.Story story = row.story();
+    return shape.hasOnlyOpened(story)
+        && row.deadlineNs() - story.openedNs() <= shape.longestStayNs()
+        && !cases.timeline.hasOpenGap()
+        && mightHaveBeenLost(story.openedTrigger(), story.openedNs())
+        && !narrows(row.deadlineNs())
+        && marks.find(row.binding(), story.openedNs()) == null;
   }
 
   /** Takes an event of a flat rule that lacks a key, and that rows may be about to take. */

@@ -50,7 +50,7 @@ final class Marks {
   private final int fullMask;
 
   Marks(RuleShape shape, Timeline timeline, Instances rows, Room room) {
-    this.map = new BindingMap(room, rows.program().seed(), shape.partMasks);
+    this.map = new BindingMap(room, rows.program(), shape.partMasks);
     this.timeline = timeline;
     this.rows = rows;
     this.extensionNs = Math.max(LEAST_RESPITE_NS, shape.quietLifetimeNs());

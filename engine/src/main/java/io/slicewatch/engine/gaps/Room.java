@@ -1,9 +1,11 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.memory.HugePages;
 import io.slicewatch.engine.memory.Memory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,23 +27,86 @@ final class Room {
     return usedBytes;
   }
 
+  /** Memory of the system's, which can grow where it is. Running this gives it back. */
+  private static final class Mapping implements Runnable {
+    private volatile long address;
+    private volatile long bytes;
+
+    Mapping(long bytes) {
+      this.bytes = Math.ceilDiv(bytes, HugePages.BYTES) * HugePages.BYTES;
+      this.address = HugePages.mapZeros(this.bytes);
+    }
+
+    void grow(long leastBytes) {
+      long newBytes = Math.ceilDiv(leastBytes, HugePages.BYTES) * HugePages.BYTES;
+      address = HugePages.remap(address, bytes, newBytes);
+      bytes = newBytes;
+    }
+
+    @Override
+    public void run() {
+      HugePages.unmap(address, bytes);
+    }
+  }
+
   /** A stretch of memory that starts as zeros. Offsets are not checked. */
   final class Area {
-    private final MemorySegment memory;
-    private final long base;
-    private final Cleaner.@Nullable Cleanable cleanable;
+    private long base;
+    private long size;
+
+    /** Keeps what is not a mapping alive. */
+    private MemorySegment segment = MemorySegment.NULL;
+
+    private @Nullable Mapping mapping;
+    private Cleaner.@Nullable Cleanable cleanable;
+
+    Area(long bytes) {
+      allocate(bytes);
+    }
 
     @SuppressWarnings("MustBeClosedChecker") // The cleanable closes the arena.
-    Area(long bytes) {
-      Arena arena = bytes <= MAX_COLLECTED_BYTES ? Arena.ofAuto() : Arena.ofShared();
-      memory = arena.allocate(bytes, Long.BYTES);
-      base = memory.address();
-      cleanable = bytes <= MAX_COLLECTED_BYTES ? null : Freer.CLEANER.register(this, arena::close);
-      usedBytes += bytes;
+    private void allocate(long bytes) {
+      if (bytes >= HugePages.BYTES && Memory.HAS_HUGE_PAGES) {
+        mapping = new Mapping(bytes);
+        segment = MemorySegment.NULL;
+        base = mapping.address;
+        cleanable = Freer.CLEANER.register(this, mapping);
+      } else {
+        Arena arena = bytes <= MAX_COLLECTED_BYTES ? Arena.ofAuto() : Arena.ofShared();
+        segment = arena.allocate(bytes, Long.BYTES);
+        base = segment.address();
+        cleanable = bytes <= MAX_COLLECTED_BYTES ? null : Freer.CLEANER.register(this, arena::close);
+      }
+      setSize(bytes);
+    }
+
+    /** Adds zeros at the end. */
+    void grow(long bytes) {
+      if (mapping != null) {
+        mapping.grow(bytes);
+        base = mapping.address;
+        setSize(bytes);
+        return;
+      }
+      MemorySegment old = segment;
+      Cleaner.Cleanable oldCleanable = cleanable;
+      allocate(bytes);
+      for (long at = 0; at < old.byteSize(); at += MAX_COLLECTED_BYTES) {
+        Memory.copy(old.address() + at, base + at, (int) Math.min(MAX_COLLECTED_BYTES, old.byteSize() - at));
+      }
+      Reference.reachabilityFence(old);
+      if (oldCleanable != null) {
+        oldCleanable.clean();
+      }
+    }
+
+    private void setSize(long bytes) {
+      usedBytes += bytes - size;
+      size = bytes;
     }
 
     long size() {
-      return memory.byteSize();
+      return size;
     }
 
     int getInt(long offset) {
@@ -75,7 +140,7 @@ final class Room {
     }
 
     void free() {
-      usedBytes -= memory.byteSize();
+      setSize(0);
       if (cleanable != null) {
         cleanable.clean();
       }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Instance;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Line;
@@ -28,6 +29,7 @@ final class RuleShape {
   final World fresh;
   final Feedback feedback;
   final Anything anything;
+  final Preludes preludes;
 
   /** The triggers that can change an instance. Missing any other event causes no doubt. */
   final int[] writers;
@@ -51,6 +53,8 @@ final class RuleShape {
   private final long[] staysNs;
   private final Arrows allArrows;
   private final Arrows timerArrows;
+  private final boolean staysInFirstState;
+  private final long longestStayNs;
   private final long lifetimeNs;
   private final long quietLifetimeNs;
   private final Map<Long, Arrows> arrows = new HashMap<>();
@@ -78,11 +82,18 @@ final class RuleShape {
     this.staysNs = Stays.longestNs(rule);
     this.allArrows = new Arrows(version, staysNs, _ -> true);
     this.timerArrows = new Arrows(version, staysNs, _ -> false);
+    this.staysInFirstState = setsInPlace(0) || allArrows.enters(0);
+    this.longestStayNs =
+        IntStream.range(0, version.stateCount())
+            .mapToLong(state -> version.timer(state).durationNs())
+            .max()
+            .orElse(0);
     this.anything = new Anything(this);
     this.marksEveryEnd =
         isFlat()
             && Arrays.stream(writers).allMatch(this::isFull)
             && triggersWith(line -> line.state() == 0 && line.fails()).findAny().isPresent();
+    this.preludes = new Preludes(this);
     this.lifetimeNs = longestLifeNs(Cause.ALL_TYPES);
     this.quietLifetimeNs = longestLifeNs(0);
   }
@@ -210,6 +221,15 @@ final class RuleShape {
         : World.ABSENT;
   }
 
+  /** Whether a row of a flat rule has had no step that it remembers, but the one that made it. */
+  boolean hasOnlyOpened(Instance.Story story) {
+    return isFlat()
+        && !staysInFirstState
+        && story.enteredNs() == story.openedNs()
+        && story.enteredFrom() == 0
+        && story.changedNs() == Instance.Story.NO_TIME;
+  }
+
   /**
    * Returns the bits of the types that always end an instance in a state, or put off its deadline.
    */
@@ -286,10 +306,7 @@ final class RuleShape {
 
   /** Returns the longest fixed duration of any state. */
   long longestStayNs() {
-    return IntStream.range(0, version.stateCount())
-        .mapToLong(state -> version.timer(state).durationNs())
-        .max()
-        .orElse(0);
+    return longestStayNs;
   }
 
   /** Returns how long an instance can live after a writer with this mask. */
@@ -338,7 +355,7 @@ final class RuleShape {
   private long longestLifeNs(long types) {
     long longestNs = canFreeze(Cause.ALL_TYPES) ? Timer.NEVER : 0;
     for (int state = 0; state < version.stateCount(); state++) {
-      boolean isKept = state > 0 || setsInPlace(0) || allArrows.enters(0);
+      boolean isKept = state > 0 || staysInFirstState;
       longestNs = Math.max(longestNs, isKept ? lifeNs(state, types) : 0);
     }
     return longestNs;

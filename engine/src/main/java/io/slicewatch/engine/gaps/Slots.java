@@ -3,11 +3,15 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 
 /**
- * The memory of a {@link BindingMap}, with a fixed capacity.
+ * The memory of a {@link BindingMap}.
  *
- * <p>An entry has a numbered slot, and its keys and value in an area that only grows. Each slot is
+ * <p>An entry has a numbered slot, and its keys and value in an area that only grows, unless
+ * they fit where the slot's last entry was. Each slot is
  * on one doubly linked hash chain for each index, and in a binary heap by due time. No slot has the
  * number 0.
+ *
+ * <p>Most look-ups are for bindings that are not here. A Bloom filter of a byte for each slot, which
+ * is small enough for the cache, turns those away. It cannot forget, and so is made anew at times.
  */
 final class Slots {
   static final int NONE = 0;
@@ -24,22 +28,26 @@ final class Slots {
   private static final int NEXT = 8;
   private static final int LINK_BYTES = 12;
 
+  private final Room room;
   private final int indexes;
-  private final int capacity;
   private final int slotBytes;
   private final Room.Area slots;
-  private final Room.Area chains;
   private final Room.Area data;
 
   /** Slot numbers: first the heap, and then those that are free. */
   private final Room.Area order;
 
+  private Room.Area chains;
+  private Room.Area filter;
+  private int capacity;
+  private int hashesInFilter;
   private int size;
   private int everUsed;
   private long dataEnd;
   private long liveBytes;
 
   Slots(Room room, int indexes, int capacity, long dataBytes) {
+    this.room = room;
     this.indexes = indexes;
     this.capacity = capacity;
     this.slotBytes = (LINKS + indexes * LINK_BYTES + 7) & -8;
@@ -47,6 +55,7 @@ final class Slots {
     this.chains = room.new Area((long) indexes * capacity * Integer.BYTES);
     this.order = room.new Area((long) capacity * Integer.BYTES);
     this.data = room.new Area(dataBytes);
+    this.filter = room.new Area((long) filterWords() * Long.BYTES);
   }
 
   int size() {
@@ -58,8 +67,52 @@ final class Slots {
     return liveBytes;
   }
 
-  boolean hasRoomFor(int bytes) {
-    return size < capacity && dataEnd + bytes <= data.size();
+  /** Makes room for an entry, unless so much is wasted that all should move to new memory. */
+  boolean makeRoomFor(int bytes) {
+    long neededBytes = dataEnd + padded(bytes);
+    if (neededBytes > data.size()) {
+      if (liveBytes < dataEnd / 2) {
+        return false;
+      }
+      data.grow(neededBytes + neededBytes / 4);
+    }
+    if (size == capacity) {
+      grow();
+    } else if (hashesInFilter > capacity + capacity / 2) {
+      renewFilter();
+    }
+    return true;
+  }
+
+  /** Every slot is in use. Entries stay where they are, and only their chains are made anew. */
+  private void grow() {
+    capacity += capacity / 2;
+    slots.grow((capacity + 1L) * slotBytes);
+    order.grow((long) capacity * Integer.BYTES);
+    chains.free();
+    chains = room.new Area((long) indexes * capacity * Integer.BYTES);
+    for (int slot = 1; slot <= size; slot++) {
+      for (int index = 0; index < indexes; index++) {
+        link(slot, index, get(slot, link(index) + HASH));
+      }
+    }
+    renewFilter();
+  }
+
+  private void renewFilter() {
+    filter.free();
+    filter = room.new Area((long) filterWords() * Long.BYTES);
+    hashesInFilter = 0;
+    for (int slot = 1; slot <= everUsed; slot++) {
+      if (get(slot, PLACE) < size) {
+        addToFilter(get(slot, link(0) + HASH));
+      }
+    }
+  }
+
+  private void addToFilter(int hash) {
+    filter.putLong(filterWord(hash), filter.getLong(filterWord(hash)) | filterBits(hash));
+    hashesInFilter++;
   }
 
   boolean isSparse() {
@@ -71,9 +124,16 @@ final class Slots {
     return order.getInt((long) place * Integer.BYTES);
   }
 
+  /** Returns false only if no entry has a hash in the first index. */
+  boolean mayHave(int hash) {
+    return (~filter.getLong(filterWord(hash)) & filterBits(hash)) == 0;
+  }
+
   /** Returns the first slot with a hash in an index. */
   int first(int index, int hash) {
-    return withHash(chains.getInt(chain(index, hash)), index, hash);
+    return index > 0 || mayHave(hash)
+        ? withHash(chains.getInt(chain(index, hash)), index, hash)
+        : NONE;
   }
 
   /** Returns the next slot with the same hash. */
@@ -101,6 +161,7 @@ final class Slots {
     for (int index = 0; index < indexes; index++) {
       link(slot, index, hashes[index]);
     }
+    addToFilter(hashes[0]);
   }
 
   void addAll(Slots from) {
@@ -114,11 +175,12 @@ final class Slots {
         link(slot, index, from.get(old, link(index) + HASH));
       }
     }
+    renewFilter();
   }
 
   /** Changes an entry where it is, or returns false if the value does not fit there. */
   boolean overwrite(int slot, byte[] value, long dueNs) {
-    int spare = get(slot, VALUE_LENGTH) - value.length;
+    int spare = bytesOf(slot) - padded(get(slot, KEY_LENGTH) + value.length);
     if (spare >= 0) {
       liveBytes -= spare;
       put(slot, VALUE_LENGTH, value.length);
@@ -133,7 +195,7 @@ final class Slots {
     for (int index = 0; index < indexes; index++) {
       unlink(slot, index);
     }
-    liveBytes -= get(slot, KEY_LENGTH) + get(slot, VALUE_LENGTH);
+    liveBytes -= bytesOf(slot);
     int last = at(--size);
     if (last != slot) {
       settle(last, get(slot, PLACE));
@@ -146,17 +208,21 @@ final class Slots {
     chains.free();
     order.free();
     data.free();
+    filter.free();
   }
 
   private int take(int mask, int keyLength, int valueLength, long dueNs) {
     int slot = size < everUsed ? at(size) : ++everUsed;
     slots.putLong(offset(slot) + DUE, dueNs);
-    slots.putLong(offset(slot) + DATA, dataEnd);
+    int bytes = padded(keyLength + valueLength);
+    if (bytes > bytesOf(slot)) {
+      slots.putLong(offset(slot) + DATA, dataEnd);
+      dataEnd += bytes;
+    }
     put(slot, MASK, mask);
     put(slot, KEY_LENGTH, keyLength);
     put(slot, VALUE_LENGTH, valueLength);
-    dataEnd += keyLength + valueLength;
-    liveBytes += keyLength + valueLength;
+    liveBytes += bytes;
     settle(slot, size++);
     return slot;
   }
@@ -230,6 +296,28 @@ final class Slots {
   private long chain(int index, int hash) {
     long bucket = (Integer.toUnsignedLong(hash) * capacity) >>> Integer.SIZE;
     return ((long) index * capacity + bucket) * Integer.BYTES;
+  }
+
+  /** Returns the room that a slot's keys and value have, or last had. */
+  private int bytesOf(int slot) {
+    return padded(get(slot, KEY_LENGTH) + get(slot, VALUE_LENGTH));
+  }
+
+  private static int padded(int bytes) {
+    return (bytes + 7) & -8;
+  }
+
+  private int filterWords() {
+    return capacity / Long.BYTES + 1;
+  }
+
+  private long filterWord(int hash) {
+    return ((Integer.toUnsignedLong(hash) * filterWords()) >>> Integer.SIZE) * Long.BYTES;
+  }
+
+  private static long filterBits(int hash) {
+    long mixed = hash * 0x9E37_79B9_7F4A_7C15L;
+    return (1L << (mixed >>> 58)) | (1L << (mixed >>> 52)) | (1L << (mixed >>> 46));
   }
 
   private long dataOf(int slot) {

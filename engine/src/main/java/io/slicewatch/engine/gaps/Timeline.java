@@ -33,6 +33,8 @@ final class Timeline {
   private record Entry(Stretch stretch, Cause reach) {
     static final Comparator<Entry> BY_START =
         Comparator.<Entry>comparingLong(entry -> entry.reach.fromNs()).thenComparingLong(Entry::id);
+    static final Comparator<Entry> BY_END =
+        Comparator.<Entry>comparingLong(entry -> entry.reach.untilNs()).thenComparingLong(Entry::id);
 
     long id() {
       return stretch.gapId();
@@ -57,8 +59,7 @@ final class Timeline {
       return;
     }
     closed.add(entry);
-    closed.sort(
-        Comparator.<Entry>comparingLong(e -> e.reach.untilNs()).thenComparingLong(Entry::id));
+    closed.sort(Entry.BY_END);
     if (closed.size() > MAX_CLOSED_GAPS) {
       int oldest = closed.getFirst().stretch.gap().reason() == Gap.Reason.PAST ? 1 : 0;
       closed.add(oldest, merge(closed.remove(oldest), closed.remove(oldest)));
@@ -73,12 +74,16 @@ final class Timeline {
 
   /** The result has an ID of its own, so that dismissing one part does not dismiss the other. */
   private static Entry merge(Entry first, Entry second) {
+    return merge(first, second, (first.id() * 0x9E37_79B9_7F4A_7C15L + second.id()) | 1);
+  }
+
+  private static Entry merge(Entry first, Entry second, long id) {
     Gap one = first.stretch.gap();
     Gap other = second.stretch.gap();
     Cause reach = first.reach.join(second.reach);
     Gap both =
         new Gap(
-            (one.id() * 0x9E37_79B9_7F4A_7C15L + other.id()) | 1,
+            id,
             one.source().equals(other.source()) ? one.source() : Explanations.SEVERAL_SOURCES,
             Stream.concat(one.types().stream(), other.types().stream()).distinct().toList(),
             reach.fromNs(),
@@ -104,6 +109,26 @@ final class Timeline {
   void dismiss(long gapId, long atNs) {
     (gapId == Gap.ALL ? List.copyOf(open.keySet()) : List.of(gapId)).forEach(id -> clear(id, atNs));
     closed.removeIf(entry -> gapId == Gap.ALL || entry.id() == gapId);
+  }
+
+  /**
+   * Before an overflow is dismissed, adds it to each gap that may have met an instance which began in
+   * it. That instance may have been accepted, and have left no mark because the overflow stood for
+   * it: see {@link Marker}.
+   */
+  void bequeath(long gapId, RuleShape shape) {
+    Entry leaving = closed.stream().filter(entry -> entry.id() == gapId).findFirst().orElse(null);
+    if (leaving == null
+        || leaving.stretch.gap().reason() != Gap.Reason.OVERFLOW
+        || shape.longestStayNs() == 0
+        || !shape.mayCreate(leaving.reach.types())) {
+      return;
+    }
+    long untilNs = Value.later(leaving.reach.untilNs(), shape.longestStayNs());
+    Cause lives = new Cause(Cause.ALL_TYPES, leaving.reach.fromNs(), untilNs);
+    closed.replaceAll(heir ->
+        heir.id() != gapId && heir.reach.overlaps(lives) ? merge(leaving, heir, heir.id()) : heir);
+    closed.sort(Entry.BY_END);
   }
 
   private @Nullable Entry removeOpen(long gapId, long endNs) {
@@ -147,6 +172,16 @@ final class Timeline {
       }
     }
     return null;
+  }
+
+  /** Whether an overflow could have held an event of one type at a time, and replays imagine so. */
+  boolean overflowHides(long typeBit, long timeNs) {
+    return (hiddenBetween(timeNs, timeNs) & typeBit) != 0
+        && overflowAllowing(new Cause(typeBit, timeNs, timeNs)) != null;
+  }
+
+  boolean hasOpenGap() {
+    return !open.isEmpty();
   }
 
   /**

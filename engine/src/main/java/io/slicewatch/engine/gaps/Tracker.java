@@ -32,10 +32,14 @@ final class Tracker {
   private final Presumption presumption;
   private final Marker marker;
 
-  /** By whether there are cases, marks and quiet. Good until the gaps or the program change. */
-  private final @Nullable Interest[] interests = new Interest[8];
+  /** By whether there are cases, marks, quiet and an overflow. Good until the gaps or the program change. */
+  private final @Nullable Interest[] interests = new Interest[16];
 
   private boolean isQuiet;
+  private boolean isOverflowing;
+
+  /** The row whose timer was shown last. If that fails, it is still as it was. */
+  private @Nullable Instance dueRow;
 
   Tracker(RuleVersion rule, Instances rows, VerdictSink sink, Room room) {
     this.cases = new Cases(new RuleShape(rule), rows, room);
@@ -59,7 +63,7 @@ final class Tracker {
     if (!hasCases && presumption.isExact() && holdsNoBinding() && !marker.hasMarks()) {
       return Interest.IDLE;
     }
-    int index = (hasCases ? 1 : 0) + (marker.hasMarks() ? 2 : 0) + (isQuiet ? 4 : 0);
+    int index = (hasCases ? 1 : 0) + (marker.hasMarks() ? 2 : 0) + (isQuiet ? 4 : 0) + (isOverflowing ? 8 : 0);
     Interest interest = interests[index];
     if (interest == null) {
       interest = chooseSteps(hasCases);
@@ -86,12 +90,19 @@ final class Tracker {
     for (int state = 0; state < timers.length && isNeeded; state++) {
       timers[state] = hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet);
     }
-    return new Interest(events, untraced, timers);
+    int fullMask = shape.version.fullMask();
+    return new Interest(
+        events,
+        untraced,
+        timers,
+        (trigger, hash) -> !shape.isFull(trigger) || cases.table.mayConcern(fullMask, hash),
+        isOverflowing);
   }
 
   void advanced(long timeNs) {
     reach(timeNs + 1);
     isQuiet = presumption.isQuietBy(timeNs);
+    isOverflowing = timeline.overflowAllowing(new Cause(Cause.ALL_TYPES, timeNs, timeNs)) != null;
     cases.marks.tidy(timeNs);
     cases.table.trim();
     judge.heldBack.tidy(timeNs);
@@ -185,6 +196,7 @@ final class Tracker {
 
   void beforeTimer(Instance row) {
     reach(row.deadlineNs());
+    dueRow = row;
     if (!presumption.isExact()) {
       cases.openDueParents(row);
     }
@@ -205,8 +217,8 @@ final class Tracker {
         stored.pass(timeline, timeNs, judge);
         cases.put(stored, timeNs);
       } else if (marker.isNeeded()) {
-        Instance row = cases.rowOf(binding);
-        Stretch overflow = event == null && row != null ? overflowThatMayHaveSaved(row) : null;
+        Instance row = event == null ? rowDueAt(binding, timeNs) : cases.rowOf(binding);
+        Stretch overflow = overflowThatMayHaveSaved(binding, row, event);
         if (overflow != null) {
           judge.saved(binding, violation, owned, overflow);
           return;
@@ -217,8 +229,39 @@ final class Tracker {
     judge.raised(binding, violation, owned);
   }
 
-  /** An overflow makes deadlines pass by the million, and this spares those a replay. */
-  private @Nullable Stretch overflowThatMayHaveSaved(Instance row) {
+  private @Nullable Instance rowDueAt(Binding binding, long deadlineNs) {
+    Instance row = dueRow;
+    dueRow = null;
+    return row != null && row.deadlineNs() == deadlineNs && row.binding().equals(binding)
+        ? row
+        : cases.rowOf(binding);
+  }
+
+  /**
+   * An overflow makes steps fail by the million: deadlines whose event it lost, and events whose
+   * instance it lost. This spares those a replay.
+   */
+  private @Nullable Stretch overflowThatMayHaveSaved(
+      Binding binding, @Nullable Instance row, Occasion.@Nullable Event event) {
+    if (event == null) {
+      return row == null ? null : overflowThatMayHaveStopped(row);
+    }
+    return row == null ? overflowThatMayHaveStarted(binding, event) : null;
+  }
+
+  private @Nullable Stretch overflowThatMayHaveStarted(Binding binding, Occasion.Event event) {
+    long timeNs = event.timeNs();
+    for (Preludes.Prelude prelude : cases.shape().preludes.of(event.route().trigger())) {
+      long fromNs = Math.max(Presumption.BEGINNING_NS, timeNs - prelude.stayNs());
+      Stretch overflow = timeline.overflowAllowing(new Cause(prelude.typeBit(), fromNs, timeNs));
+      if (overflow != null && !cases.concern(binding) && cases.marks.find(binding, timeNs) == null) {
+        return overflow;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Stretch overflowThatMayHaveStopped(Instance row) {
     long types = cases.shape().typesThatStopTimer(row.state());
     long fromNs = Math.max(row.story().openedNs(), row.story().enteredNs());
     return timeline.overflowAllowing(new Cause(types, fromNs, row.deadlineNs()));
@@ -311,6 +354,8 @@ final class Tracker {
     reachNotice(atNs);
     List<Cause> before = timeline.coverage();
     judge.heldBack.expire(atNs);
+    timeline.bequeath(gapId, cases.shape());
+    judge.forgetWordings();
     timeline.dismiss(gapId, atNs);
     cases.abandoned.dismiss(gapId);
     cases.sweep(atNs, judge, doubt -> doubt.dismiss(gapId));

@@ -13,17 +13,20 @@ import java.util.Deque;
  * Maps aligned 2 MiB pieces and asks Linux to back each with one huge page. Most systems give huge
  * pages only on request, and without them nearly every random look-up also misses the TLB.
  */
-final class HugePages {
-  static final int BYTES = 2 << 20;
+public final class HugePages {
+  public static final int BYTES = 2 << 20;
 
   private static final int READ_WRITE = 0x3;
   private static final int PRIVATE_ANONYMOUS = 0x22;
   private static final int ADVISE_HUGE = 14;
+  private static final int MAY_MOVE = 1;
   private static final MethodHandle MMAP =
       link(
           "mmap",
           FunctionDescriptor.of(
               JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+  private static final MethodHandle MREMAP =
+      link("mremap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle MUNMAP =
       link("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
   private static final MethodHandle MADVISE =
@@ -49,23 +52,28 @@ final class HugePages {
     taken--;
     spare.addLast(address);
     while (spare.size() > Math.min(MAX_SPARE, taken / 4)) {
-      unmap(spare.removeFirst());
+      unmap(spare.removeFirst(), BYTES);
     }
   }
 
   private static long map() {
-    long start;
+    long start = mapZeros(2L * BYTES);
+    // Keeping the highest aligned piece lets the kernel join it to the one mapped before.
+    long aligned = (start + BYTES) & -BYTES;
+    unmap(start, aligned - start);
+    if (aligned != start + BYTES) {
+      unmap(aligned + BYTES, start + BYTES - aligned);
+    }
+    return aligned;
+  }
+
+  /** Maps memory of any size, which takes no room until it is written. */
+  public static long mapZeros(long bytes) {
     try {
-      start = (long) MMAP.invokeExact(0L, 2L * BYTES, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
+      long start = (long) MMAP.invokeExact(0L, bytes, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
       if (start != -1) {
-        // Keeping the highest aligned piece lets the kernel join it to the one mapped before.
-        long aligned = (start + BYTES) & -BYTES;
-        MUNMAP.invokeExact(start, aligned - start);
-        if (aligned != start + BYTES) {
-          MUNMAP.invokeExact(aligned + BYTES, start + BYTES - aligned);
-        }
-        MADVISE.invokeExact(aligned, (long) BYTES, ADVISE_HUGE);
-        return aligned;
+        MADVISE.invokeExact(start, bytes, ADVISE_HUGE);
+        return start;
       }
     } catch (Throwable e) {
       throw new IllegalStateException("cannot map memory", e);
@@ -73,9 +81,22 @@ final class HugePages {
     throw new OutOfMemoryError("the system has no memory for more rows");
   }
 
-  private static void unmap(long address) {
+  /** Adds zeros to what {@link #mapZeros} gave, with no copying, and returns its new address. */
+  public static long remap(long address, long bytes, long newBytes) {
     try {
-      MUNMAP.invokeExact(address, (long) BYTES);
+      long start = (long) MREMAP.invokeExact(address, bytes, newBytes, MAY_MOVE);
+      if (start != -1) {
+        return start;
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot map memory", e);
+    }
+    throw new OutOfMemoryError("the system has no memory for more rows");
+  }
+
+  public static void unmap(long address, long bytes) {
+    try {
+      MUNMAP.invokeExact(address, bytes);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot unmap memory", e);
     }

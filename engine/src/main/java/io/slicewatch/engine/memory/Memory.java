@@ -15,6 +15,9 @@ import java.nio.ByteOrder;
  * its checks away. Addresses come only from {@link Slabs} and {@link Pages}.
  */
 public final class Memory {
+  /** Whether {@link HugePages} may be used. */
+  public static final boolean HAS_HUGE_PAGES = "Linux".equals(System.getProperty("os.name"));
+
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final ValueLayout.OfLong LONG =
       JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);

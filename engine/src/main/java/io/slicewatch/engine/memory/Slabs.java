@@ -20,7 +20,6 @@ public final class Slabs implements AutoCloseable {
   private static final int SLAB_SHIFT = 9;
   private static final int SLAB_BLOCKS = 1 << SLAB_SHIFT;
   private static final int[] SMALL_SLAB_BLOCKS = {8, 32, 128};
-  private static final boolean LINUX = "Linux".equals(System.getProperty("os.name"));
 
   /** Memory, and what keeps it alive or frees it early. */
   private static final class Slab {
@@ -137,7 +136,7 @@ public final class Slabs implements AutoCloseable {
     }
     Slab slab = new Slab();
     int bytes = blocksOf(index) * BLOCK_BYTES;
-    if (LINUX && bytes == HugePages.BYTES) {
+    if (Memory.HAS_HUGE_PAGES && bytes == HugePages.BYTES) {
       long address = HugePages.take();
       slab.mapped = Unmapper.CLEANER.register(slab, () -> HugePages.giveBack(address));
       bases[index] = address;

@@ -18,7 +18,6 @@ final class BoundKeys {
   static final int HASH = 1;
   static final int KEY_HASHES = 2;
 
-  private static final long MIX = 0x9E37_79B9_7F4A_7C15L;
 
   private final long[] ownCells = new long[KEY_HASHES + Rule.MAX_PARAMETERS];
   private final long[] hashByParameter = new long[Rule.MAX_PARAMETERS];
@@ -55,7 +54,7 @@ final class BoundKeys {
       int keyLength = Keys.length(array, end);
       long keyHash = program.hashKey(array, end, keyLength);
       ownCells[next++] = keyHash;
-      whole = combine(whole, keyHash);
+      whole = Binding.combine(whole, keyHash);
       end += keyLength;
     }
     ownCells[HASH] = whole;
@@ -93,14 +92,9 @@ final class BoundKeys {
     }
     long part = 0;
     for (int rest = mask; rest != 0; rest &= rest - 1) {
-      part = combine(part, cells[cell + KEY_HASHES + rank(rest)]);
+      part = Binding.combine(part, cells[cell + KEY_HASHES + rank(rest)]);
     }
     return (int) part;
-  }
-
-  /** Adds a key to the hash of those before it, which is 0 if there are none. */
-  static long combine(long hash, long keyHash) {
-    return Long.rotateLeft(hash * MIX, 32) + keyHash;
   }
 
   /** Returns each key's own hash, by parameter, in an array that the next call reuses. */

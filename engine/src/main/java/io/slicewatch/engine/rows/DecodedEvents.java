@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
@@ -73,7 +74,7 @@ final class DecodedEvents {
       long span = into[record + keyCell];
       long keyHash = into[record + keyCell + BoundKeys.HASH];
       into[next++] = keyHash;
-      hash = BoundKeys.combine(hash, keyHash);
+      hash = Binding.combine(hash, keyHash);
       length += (int) span;
       if (!joined.isInPlace) {
         append(bytes, start + (int) (span >>> Integer.SIZE), (int) span);

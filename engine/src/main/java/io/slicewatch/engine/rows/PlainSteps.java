@@ -46,7 +46,7 @@ final class PlainSteps {
       Table table = plan.plainTable;
       if (table == null
           || events.isFlagged(Matches.record(match))
-          || !(idle || isUnseen(plan, interest, match))
+          || !(idle || isUnseen(plan, interest, match, hints.hash(step)))
           || !(hints.ref(step) == NONE
               ? stepFresh(plan, table, match, hints.hash(step), interest)
               : stepStored(plan, table, match, step, interest))) {
@@ -60,8 +60,8 @@ final class PlainSteps {
    * Tells whether the gap hooks need not see an event first. They may look at other levels when a
    * timer fires, so if there are any, the timers before the event must have fired.
    */
-  private boolean isUnseen(Plan plan, Interest interest, long match) {
-    return !interest.inEvent(plan.trigger)
+  private boolean isUnseen(Plan plan, Interest interest, long match, int hash) {
+    return !(interest.inEvent(plan.trigger) && interest.sieve().passes(plan.trigger, hash))
         && (plan.run.tables.length == 1
             || plan.run.timers.firstDueNs() >= events.timeNs(Matches.record(match)));
   }
@@ -95,7 +95,7 @@ final class PlainSteps {
     int length = events.length(cell);
     int size = layout.plainSize(length);
     layout.noteSize(size);
-    int ref = table.shelves.place(size, state, deadlineNs);
+    int ref = place(table, size, state, deadlineNs, interest);
     long address = store.address(ref);
     long cause = Cause.of(events.source(record), plan.trigger, 0);
     RowLayout.writeOpened(address, timeNs, Cause.in(cause, state));
@@ -176,7 +176,7 @@ final class PlainSteps {
     }
     long newDeadlineNs = line.deadlineNs(timeNs);
     if (newDeadlineNs != deadlineNs) {
-      int newRef = table.shelves.place(size, target, newDeadlineNs);
+      int newRef = place(table, size, target, newDeadlineNs, interest);
       long newAddress = store.address(newRef);
       Memory.copy(address, newAddress, size);
       table.index.replace(hash, ref, newRef, hints.slot(step));
@@ -188,6 +188,13 @@ final class PlainSteps {
     weight = RowLayout.weightOf(hash, layout.writeNumbers(address, frame));
     table.count(target, 1, weight * Row.digestFactor(target, newDeadlineNs));
     return true;
+  }
+
+  /** Filling holes scatters deadlines over pages, which makes each that passes a few cache misses. */
+  private static int place(Table table, int size, int state, long deadlineNs, Interest interest) {
+    return interest.expectsTimeouts()
+        ? table.shelves.placeAtEnd(size, state, deadlineNs)
+        : table.shelves.place(size, state, deadlineNs);
   }
 
   private @Nullable Line run(Line first, int record, long timeNs) {

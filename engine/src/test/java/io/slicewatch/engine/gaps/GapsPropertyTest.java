@@ -194,6 +194,28 @@ class GapsPropertyTest {
         gaps.add(LIKELY_FATES.get(given.random.nextInt(LIKELY_FATES.size())));
       }
 
+      assertSoundForEachBinding(given, gaps);
+    }
+  }
+
+  /** Steps that an overflow could have held leave no mark, so here there are many overflows. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andDoesUnderOverflowsOfWhichSomeAreDismissed(int seed) {
+    for (int variant = 0; variant < 4; variant++) {
+      RandomCase given = new RandomCase(4 * seed + variant, EVENTS / 4, BriefRules::write);
+      RandomGaps gaps = new RandomGaps(given);
+      for (int i = given.random.nextInt(2, 6); i > 0; i--) {
+        gaps.addOverflow(given.random.nextInt(3) == 0);
+      }
+      if (given.random.nextBoolean()) {
+        gaps.add(LIKELY_FATES.get(given.random.nextInt(LIKELY_FATES.size())));
+      }
+      assertSoundForEachBinding(given, gaps);
+    }
+  }
+
+  private static void assertSoundForEachBinding(RandomCase given, RandomGaps gaps) {
       runWithAnyCuts(given, given.program, gaps.inputs()).stream()
           .filter(verdict -> verdict.isViolation() && gaps.isAllToldAt(verdict.decidedNs()))
           .collect(Collectors.groupingBy(Verdict::binding, LinkedHashMap::new, Collectors.toList()))
@@ -203,7 +225,6 @@ class GapsPropertyTest {
               assertThat(unfounded(told, truth)).as(given.text).isEmpty();
             }
           });
-    }
   }
 
   private static RandomGaps someGaps(RandomCase given) {

@@ -97,6 +97,19 @@ final class RandomGaps {
     }
   }
 
+  /** Adds an overflow that may be long. One that is dismissed at some later time held nothing. */
+  void addOverflow(boolean isDismissed) {
+    Gap shape = gap(given.someTimeNs());
+    Gap gap = new Gap(shape.id(), "busy", shape.types(), shape.fromNs(), Gap.Reason.OVERFLOW);
+    long untilNs = gap.fromNs() + given.tickNs * random.nextInt(1 << random.nextInt(1, 6));
+    Stretch news = new Stretch(gap.fromNs(), gap, untilNs);
+    if (isDismissed) {
+      tell(news, new GapNotice.Dismissed(untilNs + given.tickNs * random.nextInt(16), gap.id()));
+    } else {
+      hide(gap, untilNs, news);
+    }
+  }
+
   /** Adds a gap of the first event type, which ends just before the first event. */
   void addBeforeTheTrace() {
     long untilNs = RandomCase.START_NS - 1;

@@ -65,7 +65,7 @@ class StoredDoubtTest {
   void aBindingMapAgreesWithATreeMapAsItGrowsAndShrinks() {
     SplittableRandom random = new SplittableRandom(1);
     Room room = new Room();
-    BindingMap map = new BindingMap(room, 1, new int[] {1});
+    BindingMap map = new BindingMap(room, Tallyfin.PROGRAM, new int[] {1});
     Map<Binding, Long> dues = new TreeMap<>();
     for (int i = 0; i < 60_000; i++) {
       Binding binding = pair(random.nextInt(50), random.nextInt(400));
@@ -90,6 +90,28 @@ class StoredDoubtTest {
     assertThat(inOrder).isEqualTo(dues.values().stream().sorted().toList());
     assertThat(room.usedBytes()).isLessThan(20_000);
     map.trim();
+    assertThat(room.usedBytes()).isZero();
+  }
+
+  @Test
+  void aBindingMapThatEntriesPassThroughKeepsItsSize() {
+    Room room = new Room();
+    BindingMap map = new BindingMap(room, Tallyfin.PROGRAM, new int[] {1});
+    int live = 50_000;
+    long fullBytes = 0;
+    for (int i = 0; i < 4 * live; i++) {
+      map.put(pair(i % 1000, i), valueFor(60L * i + 30), i);
+      if (i >= live) {
+        Binding oldest = pair((i - live) % 1000, i - live);
+        assertThat(map.get(oldest)).isEqualTo(valueFor(60L * (i - live) + 30));
+        map.remove(oldest);
+      }
+      fullBytes = i == 2 * live ? room.usedBytes() : fullBytes;
+    }
+
+    assertThat(room.usedBytes()).isLessThan(fullBytes * 5 / 4);
+    assertThat(map.containing(pair(3, 0).project(1))).hasSize(live / 1000);
+    map.clear();
     assertThat(room.usedBytes()).isZero();
   }
 
