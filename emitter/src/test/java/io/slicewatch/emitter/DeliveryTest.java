@@ -8,8 +8,8 @@ import io.slicewatch.emitter.spool.RingReader;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.Request.Ending;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
@@ -201,7 +201,8 @@ class DeliveryTest {
   }
 
   /** Returns the number of blind stretches. */
-  private static int compare(List<Emitted> emitted, FakeLane.Source source, boolean killed, boolean endedBlind) {
+  private static int compare(
+      List<Emitted> emitted, FakeLane.Source source, boolean killed, boolean endedBlind) {
     Deque<FakeLane.Taken> records = new ArrayDeque<>(source.records);
     List<FakeLane.Taken> blind = takeStretches(records);
     int stretches = 0;

@@ -75,9 +75,11 @@ class RespiteTest {
     var unused = emitter.closeAsync();
     host.run(45_000);
     assertThat(host.lane.only().ending).isEqualTo(Ending.CLEAN);
-    assertThat(host.lane.only().texts().stream()
-            .mapToInt(text -> text.startsWith("OVERFLOW x") ? Integer.parseInt(text.substring(10)) : 1)
-            .sum())
+    assertThat(
+            host.lane.only().texts().stream()
+                .mapToInt(text ->
+                    text.startsWith("OVERFLOW x") ? Integer.parseInt(text.substring(10)) : 1)
+                .sum())
         .isEqualTo(emitted);
   }
 }

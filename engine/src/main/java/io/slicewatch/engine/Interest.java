@@ -13,7 +13,11 @@ package io.slicewatch.engine;
  *     deadlines. This is only a hint
  */
 public record Interest(
-    boolean[] events, boolean[][] untraced, boolean[] timers, Sieve sieve, boolean expectsTimeouts) {
+    boolean[] events,
+    boolean[][] untraced,
+    boolean[] timers,
+    Sieve sieve,
+    boolean expectsTimeouts) {
   /** Tells from a binding's hash, and as things are now, whether its event may matter. */
   public interface Sieve {
     Sieve ALL = (_, _) -> true;

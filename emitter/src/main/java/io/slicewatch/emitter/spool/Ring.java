@@ -83,8 +83,8 @@ public final class Ring {
    *
    * <p>After an overflow there is none until three quarters of the buffer are free. A drop with
    * keys costs the cluster more than an event, so a source that alternated between them would keep
-   * it overloaded. One long run of drops ends in a blind stretch, which costs next to nothing.
-   * The sender may {@linkplain #setResting prolong} that.
+   * it overloaded. One long run of drops ends in a blind stretch, which costs next to nothing. The
+   * sender may {@linkplain #setResting prolong} that.
    */
   public boolean hasRoom() {
     int chunks = eventChunks;

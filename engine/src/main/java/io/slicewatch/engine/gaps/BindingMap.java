@@ -1,7 +1,7 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.engine.Binding;
+import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -51,8 +51,7 @@ final class Judge implements Case.TimerListener {
     this.rows = rows;
     this.sink = sink;
     this.heldBack =
-        new HeldBack(
-            new BindingMap(room, rows.program(), cases.shape().masks), cases.timeline);
+        new HeldBack(new BindingMap(room, rows.program(), cases.shape().masks), cases.timeline);
   }
 
   @Override

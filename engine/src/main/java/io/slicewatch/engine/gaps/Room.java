@@ -75,7 +75,8 @@ final class Room {
         Arena arena = bytes <= MAX_COLLECTED_BYTES ? Arena.ofAuto() : Arena.ofShared();
         segment = arena.allocate(bytes, Long.BYTES);
         base = segment.address();
-        cleanable = bytes <= MAX_COLLECTED_BYTES ? null : Freer.CLEANER.register(this, arena::close);
+        cleanable =
+            bytes <= MAX_COLLECTED_BYTES ? null : Freer.CLEANER.register(this, arena::close);
       }
       setSize(bytes);
     }
@@ -91,10 +92,14 @@ final class Room {
       MemorySegment old = segment;
       Cleaner.Cleanable oldCleanable = cleanable;
       allocate(bytes);
-      for (long at = 0; at < old.byteSize(); at += MAX_COLLECTED_BYTES) {
-        Memory.copy(old.address() + at, base + at, (int) Math.min(MAX_COLLECTED_BYTES, old.byteSize() - at));
+      try {
+        for (long at = 0; at < old.byteSize(); at += MAX_COLLECTED_BYTES) {
+          int length = (int) Math.min(MAX_COLLECTED_BYTES, old.byteSize() - at);
+          Memory.copy(old.address() + at, base + at, length);
+        }
+      } finally {
+        Reference.reachabilityFence(old);
       }
-      Reference.reachabilityFence(old);
       if (oldCleanable != null) {
         oldCleanable.clean();
       }

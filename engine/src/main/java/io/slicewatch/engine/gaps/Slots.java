@@ -5,13 +5,13 @@ import io.slicewatch.engine.Binding;
 /**
  * The memory of a {@link BindingMap}.
  *
- * <p>An entry has a numbered slot, and its keys and value in an area that only grows, unless
- * they fit where the slot's last entry was. Each slot is
- * on one doubly linked hash chain for each index, and in a binary heap by due time. No slot has the
- * number 0.
+ * <p>An entry has a numbered slot, and its keys and value in an area that only grows, unless they
+ * fit where the slot's last entry was. Each slot is on one doubly linked hash chain for each index,
+ * and in a binary heap by due time. No slot has the number 0.
  *
- * <p>Most look-ups are for bindings that are not here. A Bloom filter of a byte for each slot, which
- * is small enough for the cache, turns those away. It cannot forget, and so is made anew at times.
+ * <p>Most look-ups are for bindings that are not here. A Bloom filter of a byte for each slot,
+ * which is small enough for the cache, turns those away. It cannot forget, and so is made anew at
+ * times.
  */
 final class Slots {
   static final int NONE = 0;

@@ -34,7 +34,8 @@ final class Timeline {
     static final Comparator<Entry> BY_START =
         Comparator.<Entry>comparingLong(entry -> entry.reach.fromNs()).thenComparingLong(Entry::id);
     static final Comparator<Entry> BY_END =
-        Comparator.<Entry>comparingLong(entry -> entry.reach.untilNs()).thenComparingLong(Entry::id);
+        Comparator.<Entry>comparingLong(entry -> entry.reach.untilNs())
+            .thenComparingLong(Entry::id);
 
     long id() {
       return stretch.gapId();
@@ -112,9 +113,9 @@ final class Timeline {
   }
 
   /**
-   * Before an overflow is dismissed, adds it to each gap that may have met an instance which began in
-   * it. That instance may have been accepted, and have left no mark because the overflow stood for
-   * it: see {@link Marker}.
+   * Before an overflow is dismissed, adds it to each gap that may have met an instance which began
+   * in it. That instance may have been accepted, and have left no mark because the overflow stood
+   * for it: see {@link Marker}.
    */
   void bequeath(long gapId, RuleShape shape) {
     Entry leaving = closed.stream().filter(entry -> entry.id() == gapId).findFirst().orElse(null);

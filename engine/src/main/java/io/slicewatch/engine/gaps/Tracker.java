@@ -32,7 +32,10 @@ final class Tracker {
   private final Presumption presumption;
   private final Marker marker;
 
-  /** By whether there are cases, marks, quiet and an overflow. Good until the gaps or the program change. */
+  /**
+   * By whether there are cases, marks, quiet and an overflow. Good until the gaps or the program
+   * change.
+   */
   private final @Nullable Interest[] interests = new Interest[16];
 
   private boolean isQuiet;
@@ -63,7 +66,11 @@ final class Tracker {
     if (!hasCases && presumption.isExact() && holdsNoBinding() && !marker.hasMarks()) {
       return Interest.IDLE;
     }
-    int index = (hasCases ? 1 : 0) + (marker.hasMarks() ? 2 : 0) + (isQuiet ? 4 : 0) + (isOverflowing ? 8 : 0);
+    int index =
+        (hasCases ? 1 : 0)
+            + (marker.hasMarks() ? 2 : 0)
+            + (isQuiet ? 4 : 0)
+            + (isOverflowing ? 8 : 0);
     Interest interest = interests[index];
     if (interest == null) {
       interest = chooseSteps(hasCases);
@@ -254,7 +261,9 @@ final class Tracker {
     for (Preludes.Prelude prelude : cases.shape().preludes.of(event.route().trigger())) {
       long fromNs = Math.max(Presumption.BEGINNING_NS, timeNs - prelude.stayNs());
       Stretch overflow = timeline.overflowAllowing(new Cause(prelude.typeBit(), fromNs, timeNs));
-      if (overflow != null && !cases.concern(binding) && cases.marks.find(binding, timeNs) == null) {
+      if (overflow != null
+          && !cases.concern(binding)
+          && cases.marks.find(binding, timeNs) == null) {
         return overflow;
       }
     }

@@ -18,7 +18,6 @@ final class BoundKeys {
   static final int HASH = 1;
   static final int KEY_HASHES = 2;
 
-
   private final long[] ownCells = new long[KEY_HASHES + Rule.MAX_PARAMETERS];
   private final long[] hashByParameter = new long[Rule.MAX_PARAMETERS];
   private byte[] ownBytes = {};

@@ -190,7 +190,9 @@ final class PlainSteps {
     return true;
   }
 
-  /** Filling holes scatters deadlines over pages, which makes each that passes a few cache misses. */
+  /**
+   * Filling holes scatters deadlines over pages, which makes each that passes a few cache misses.
+   */
   private static int place(Table table, int size, int state, long deadlineNs, Interest interest) {
     return interest.expectsTimeouts()
         ? table.shelves.placeAtEnd(size, state, deadlineNs)

@@ -216,15 +216,15 @@ class GapsPropertyTest {
   }
 
   private static void assertSoundForEachBinding(RandomCase given, RandomGaps gaps) {
-      runWithAnyCuts(given, given.program, gaps.inputs()).stream()
-          .filter(verdict -> verdict.isViolation() && gaps.isAllToldAt(verdict.decidedNs()))
-          .collect(Collectors.groupingBy(Verdict::binding, LinkedHashMap::new, Collectors.toList()))
-          .forEach((binding, told) -> {
-            for (int i = 0; i < IMAGINED_SLICES; i++) {
-              List<Finding> truth = interpret(given.rules, gaps.imagineFor(binding), given.endNs);
-              assertThat(unfounded(told, truth)).as(given.text).isEmpty();
-            }
-          });
+    runWithAnyCuts(given, given.program, gaps.inputs()).stream()
+        .filter(verdict -> verdict.isViolation() && gaps.isAllToldAt(verdict.decidedNs()))
+        .collect(Collectors.groupingBy(Verdict::binding, LinkedHashMap::new, Collectors.toList()))
+        .forEach((binding, told) -> {
+          for (int i = 0; i < IMAGINED_SLICES; i++) {
+            List<Finding> truth = interpret(given.rules, gaps.imagineFor(binding), given.endNs);
+            assertThat(unfounded(told, truth)).as(given.text).isEmpty();
+          }
+        });
   }
 
   private static RandomGaps someGaps(RandomCase given) {
