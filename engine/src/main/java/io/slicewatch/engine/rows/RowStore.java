@@ -49,6 +49,9 @@ final class RowStore implements AutoCloseable {
   /** A page that was back in memory when one of its rows' entries was thawed, or 0. */
   int wokenPage;
 
+  /** Whether the engines that share the budget have more state than fits. */
+  boolean isShort;
+
   /** What families and groups take on the heap. */
   long kinBytes;
 

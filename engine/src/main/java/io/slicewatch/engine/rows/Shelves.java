@@ -71,7 +71,7 @@ final class Shelves {
     if (pages.addToCount(page, -1) == 0) {
       free(store.page(page));
     } else if (number != IRREGULAR && shelf(number).wantsHole()) {
-      shelf(number).offerHole(ref, size);
+      shelf(number).offerHole(ref, size, store.isShort);
     }
   }
 

@@ -82,6 +82,7 @@ final class Spiller {
     if (budget != null) {
       report(budget);
       long allowance = budget.allowance(reportedStateBytes);
+      store.isShort = allowance != Long.MAX_VALUE;
       for (int left = maxPages; left > 0; left--) {
         boolean isOverItsPart = residentBytes() > allowance;
         if (!isOverItsPart && !budget.isFull()) {
