@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * it puts a page's deadlines out of order, and a hole fits only one size. So a shelf does it only
  * while its rows are of one size and nearly all end before their deadlines, as open holds do.
  *
- * <p>When the rows grow fewer there are more holes than it lists, in every page. If memory is short,
- * a page with an unlisted hole <em>drains</em>: it gets no new rows unless the other pages are full.
- * So the shelf comes back to as few pages as its rows need.
+ * <p>When the rows grow fewer there are more holes than it lists, in every page. If memory is
+ * short, a page with an unlisted hole <em>drains</em>: it gets no new rows unless the other pages
+ * are full. So the shelf comes back to as few pages as its rows need.
  */
 final class Shelf {
   private static final int MAX_HOLES = 2048;

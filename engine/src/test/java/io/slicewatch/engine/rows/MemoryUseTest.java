@@ -189,6 +189,47 @@ class MemoryUseTest {
   }
 
   @Test
+  void whenMemoryIsShortBusyRowsThatGrowFewerComeToTakeFewerPages() {
+    String rules =
+        """
+        event seen(id: key)
+        rule twice per id {
+          state start { on seen -> open }
+          state open { on seen -> done  after 1h fail "once" -> done }
+        }
+        """;
+    MemoryBudget budget = new MemoryBudget(100 * MIB);
+    budget.add(1L << 40, 0);
+    SplittableRandom random = new SplittableRandom(1);
+    try (Rig rig = counted(rules, budget)) {
+      int[] open = IntStream.range(0, 50_000).toArray();
+      IntStream.of(open).forEach(id -> rig.emit(0, "seen", "id", uuid(id)));
+      IntStream.range(0, 50_000)
+          .filter(i -> i % 5 < 2)
+          .forEach(i -> rig.emit(0, "seen", "id", uuid(i)));
+      rig.flush();
+      long sparseBytes = budget.residentBytes();
+      for (int next = open.length; next < 250_000; next++) {
+        int i = random.nextInt(10_000) * 5 + 2 + random.nextInt(3);
+        rig.emit(next, "seen", "id", uuid(open[i]));
+        rig.emit(next, "seen", "id", uuid(next));
+        open[i] = next;
+      }
+      rig.advance(SECOND);
+
+      assertThat(budget.residentBytes()).isLessThan(sparseBytes * 4 / 5);
+      rig.advance(2 * HOUR);
+      assertThat(rig.verdicts.stream().map(verdict -> verdict.binding().get("id")).sorted())
+          .isEqualTo(
+              IntStream.range(0, 50_000)
+                  .filter(i -> i % 5 >= 2)
+                  .mapToObj(i -> uuid(open[i]))
+                  .sorted()
+                  .toList());
+    }
+  }
+
+  @Test
   void busyRowsStayInMemoryEvenIfTheyAloneAreOverTheBudget() {
     String rules = "event seen(id: key) rule n per id { state start { on seen -> start } }";
     SplittableRandom random = new SplittableRandom(1);

@@ -162,7 +162,7 @@ public final class Balancer {
           && underWay >= Math.max(LEAST_HALVES_AT_ONCE, plan.nodes.size() / NODES_FOR_A_HALF)) {
         return;
       }
-      if ((full || filling) && split(range, load.rowSplit())) {
+      if ((full || filling) && plan.hasMemoryToSplit(range) && split(range, load.rowSplit())) {
         underWay += 2;
         plan.note(
             "split shard %s, which has %d rows%s"

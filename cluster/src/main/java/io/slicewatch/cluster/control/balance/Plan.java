@@ -37,6 +37,9 @@ public final class Plan {
   private static final double LARGE_SHARD_BYTES = 256e6;
   private static final double LEAST_EFFORT = 0.25;
 
+  /** Rows are given at least this share of any node's memory. */
+  private static final double LITTLE_STATE_SHARE = 1 / 8.0;
+
   private record Part(PositionRange positions, Weight weight) {}
 
   final Loads loads;
@@ -130,6 +133,19 @@ public final class Plan {
   boolean canSpare(Range range) {
     return range.copies().stream()
         .allMatch(copy -> givingBytes.getOrDefault(copy.node(), 0.0) < LARGE_SHARD_BYTES / 2);
+  }
+
+  /**
+   * Whether a range's nodes have the memory to split it now. Until a split ends, the rows that are
+   * in use are held twice. If those do not fit, no copy on the node catches up and it never ends.
+   * So a node with much state takes one at a time.
+   */
+  boolean hasMemoryToSplit(Range range) {
+    return range.copies().stream()
+        .map(copy -> member(copy.node()))
+        .allMatch(node ->
+            pressure.on(node).bytes() < LITTLE_STATE_SHARE * (double) node.memoryBytes()
+                || !(givingBytes.containsKey(node.id()) || loading.containsKey(node.id())));
   }
 
   private void giving(ShardCopy copy, PositionRange positions) {

@@ -96,6 +96,21 @@ class BalancerTest {
   }
 
   @Test
+  void aNodeThatIsShortOfMemorySplitsOneShardAtATime() {
+    Model model = new Model(1, 4, 4, 8);
+    for (Member node : model.map.members()) {
+      model.map = model.map.with(Member.of(node.id(), node.endpoint(), node.machine(), 8, 1 << 30));
+    }
+    model.spread(ALL, 0, 40e6);
+    for (int second = 0; second < 60; second++) {
+      model.run(1);
+      assertThat(model.map.shards().stream().filter(ShardCopy::leaving).map(ShardCopy::node))
+          .doesNotHaveDuplicates();
+    }
+    assertThat(Range.of(model.map)).allMatch(range -> model.rows(range.positions()) <= 2_000_000);
+  }
+
+  @Test
   void memoryIsEvenedOutWhenItIsWhatRunsShort() {
     Model model = new Model(1, 4, 4, 1);
     model.spread(PositionRange.part(0, 4), 0.01, 60e6);
