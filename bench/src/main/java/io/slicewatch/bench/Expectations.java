@@ -162,9 +162,10 @@ final class Expectations {
       record(expected.kind, latencyUs);
     }
     if (expected.plannedNs >= warmupNs && !stalls.all().isEmpty()) {
-      record(stalls.causeAt(expected.plannedNs), latencyUs);
+      record(stalls.causeAt(expected.plannedNs, arrival.arrivedNs), latencyUs);
       long backNs =
-          stalls.heldUntilNs(arrival.identity.rule(), expected.storyFromNs, expected.plannedNs);
+          stalls.heldUntilNs(
+              arrival.identity.rule(), expected.storyFromNs, expected.plannedNs, arrival.arrivedNs);
       if (backNs < 0) {
         record(Alert.UNAFFECTED, latencyUs);
       } else {

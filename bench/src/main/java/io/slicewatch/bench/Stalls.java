@@ -21,6 +21,12 @@ final class Stalls {
   /** A source is overdue from its last frame, which left up to this long before the stall. */
   private static final long FRAME_INTERVAL_NS = 250 * MILLISECOND_NS;
 
+  /**
+   * A lane with many sources asks for frames this far apart. Only an alert that did wait for a
+   * stall's end is taken to have been after so early a frame.
+   */
+  private static final long CROWDED_FRAME_INTERVAL_NS = 500 * MILLISECOND_NS;
+
   /** What a stalled source emits. */
   enum Service {
     HOLDING,
@@ -50,8 +56,10 @@ final class Stalls {
       return fromNs + cause.lengthNs;
     }
 
-    boolean covers(long atNs) {
-      return atNs >= fromNs - FRAME_INTERVAL_NS && atNs <= untilNs();
+    /** Whether the source was overdue at a time, going by an alert that came at another. */
+    boolean covers(long atNs, long arrivedNs) {
+      long intervalNs = arrivedNs >= untilNs() ? CROWDED_FRAME_INTERVAL_NS : FRAME_INTERVAL_NS;
+      return atNs >= fromNs - intervalNs && atNs <= untilNs();
     }
   }
 
@@ -90,9 +98,9 @@ final class Stalls {
   }
 
   /** Names the longest kind of stall under way at a time, whether or not it matters. */
-  Alert causeAt(long atNs) {
+  Alert causeAt(long atNs, long arrivedNs) {
     return stalls.stream()
-        .filter(stall -> stall.covers(atNs))
+        .filter(stall -> stall.covers(atNs, arrivedNs))
         .map(Stall::cause)
         .max(Comparator.naturalOrder())
         .map(cause -> cause.alerts)
@@ -104,16 +112,18 @@ final class Stalls {
    *
    * @param storyFromNs when the first event that led to it was planned
    */
-  long heldUntilNs(String rule, long storyFromNs, long plannedNs) {
+  long heldUntilNs(String rule, long storyFromNs, long plannedNs, long arrivedNs) {
     return stalls.stream()
-        .filter(stall -> stall.covers(plannedNs) && couldChange(stall, rule, storyFromNs))
+        .filter(stall ->
+            stall.covers(plannedNs, arrivedNs)
+                && couldChange(stall, rule, stall.covers(storyFromNs, arrivedNs)))
         .mapToLong(Stall::untilNs)
         .max()
         .orElse(-1);
   }
 
   /** Reasons from each rule's text, for a source that may hold any events of its types. */
-  private static boolean couldChange(Stall stall, String rule, long storyFromNs) {
+  private static boolean couldChange(Stall stall, String rule, boolean beganInStall) {
     return switch (stall.service()) {
       case SETTLING -> !rule.startsWith("no_hold_on_closed_account");
       case CLOSING ->
@@ -121,7 +131,7 @@ final class Stalls {
       // Any hold changes a total, and an earlier one of the same ID changes the amount held.
       case HOLDING ->
           rule.startsWith("account_within_limit")
-              || (rule.startsWith("capture_within_hold") && stall.covers(storyFromNs));
+              || (rule.startsWith("capture_within_hold") && beganInStall);
     };
   }
 }

@@ -25,12 +25,25 @@ class StallsTest {
     // No pause is under way at these times. Holds are cut off from 20 s, and settlements from 80 s.
     long noHoldsNs = 61 * SECOND_NS / 2;
     long noSettlementsNs = 181 * SECOND_NS / 2;
-    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noHoldsNs)).isEqualTo(-1);
-    assertThat(stalls.heldUntilNs("capture_within_hold", 15 * SECOND_NS, noHoldsNs)).isEqualTo(-1);
-    assertThat(stalls.heldUntilNs("capture_within_hold", 25 * SECOND_NS, noHoldsNs))
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noHoldsNs, noHoldsNs)).isEqualTo(-1);
+    assertThat(stalls.heldUntilNs("capture_within_hold", 15 * SECOND_NS, noHoldsNs, noHoldsNs))
+        .isEqualTo(-1);
+    assertThat(stalls.heldUntilNs("capture_within_hold", 25 * SECOND_NS, noHoldsNs, noHoldsNs))
         .isEqualTo(40 * SECOND_NS);
-    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noSettlementsNs))
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noSettlementsNs, noSettlementsNs))
         .isEqualTo(100 * SECOND_NS);
-    assertThat(stalls.heldUntilNs("no_hold_on_closed_account", 0, noSettlementsNs)).isEqualTo(-1);
+    assertThat(stalls.heldUntilNs("no_hold_on_closed_account", 0, noSettlementsNs, noSettlementsNs))
+        .isEqualTo(-1);
+  }
+
+  @Test
+  void aSourcesLastFrameMayHaveLeftHalfASecondBeforeItsStall() {
+    long backNs = 100 * SECOND_NS;
+    long plannedNs = 80 * SECOND_NS - SECOND_NS * 4 / 10;
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, plannedNs, backNs)).isEqualTo(backNs);
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, plannedNs, backNs - 1))
+        .isLessThan(backNs);
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, plannedNs - SECOND_NS / 5, backNs))
+        .isLessThan(backNs);
   }
 }
