@@ -65,7 +65,11 @@ public interface VerdictMessage extends Message {
   record Relay(long number, String rule, byte[] batch) implements VerdictMessage {}
 
   /** From a {@link VerdictRelay}: a batch to store, less the IDs that are there already. */
-  record Publish(long number, byte[] batch) implements VerdictMessage {}
+  record Publish(long number, byte[] batch) implements VerdictMessage {
+    public boolean isSmall() {
+      return VerdictStore.isSmall(batch);
+    }
+  }
 
   /** Every verdict of that batch is on two disks. */
   record Published(long number) implements VerdictMessage {}

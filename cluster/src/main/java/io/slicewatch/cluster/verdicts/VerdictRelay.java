@@ -38,7 +38,7 @@ public final class VerdictRelay implements Actor {
 
   private record Errand(Address shard, Relay request, int verdicts) {
     boolean isSmall() {
-      return request.batch().length <= VerdictStore.SMALL_BATCH_BYTES;
+      return VerdictStore.isSmall(request.batch());
     }
   }
 

@@ -52,8 +52,7 @@ public final class VerdictStore implements LogOwner {
 
   private static final int MAX_REPLIES = 20_000;
 
-  /** A batch this small is no part of a storm. It passes those that wait, and has room apart. */
-  static final int SMALL_BATCH_BYTES = 4 << 10;
+  private static final int SMALL_BATCH_BYTES = 4 << 10;
 
   /** The head of the verdict log. */
   public record State(int format, long end, List<Run> runs, Map<String, byte[]> values) {}
@@ -80,6 +79,11 @@ public final class VerdictStore implements LogOwner {
     this.context = context;
     this.services = services;
     this.map = map;
+  }
+
+  /** Such a batch is no part of a storm. It passes those that wait, and has room apart. */
+  static boolean isSmall(byte[] batch) {
+    return batch.length <= SMALL_BATCH_BYTES;
   }
 
   @Override
@@ -164,7 +168,7 @@ public final class VerdictStore implements LogOwner {
 
   private void queue(Address from, Publish publish) {
     Publication publication = new Publication(from, publish.number());
-    boolean small = publish.batch().length <= SMALL_BATCH_BYTES;
+    boolean small = publish.isSmall();
     if (queuedBytes < (small ? 2 : 1) * MAX_QUEUED_BYTES && !queued.containsKey(publication)) {
       if (small) {
         queued.putFirst(publication, new Sieve(publish.batch()));

@@ -68,7 +68,7 @@ public final class Peers implements AutoCloseable {
 
   /** Encodes on the calling thread, and sends in the background. */
   public void send(Envelope envelope) {
-    LinkId id = new LinkId(envelope.to().node(), Traffic.between(envelope.from(), envelope.to()));
+    LinkId id = new LinkId(envelope.to().node(), Traffic.of(envelope));
     boolean room = id.traffic() == Traffic.CONTROL || queuedBytes.get() < MAX_QUEUED_BYTES;
     if (!room || !outgoing.computeIfAbsent(id, this::newLink).offer(envelope.encode())) {
       droppedMessages.increment();

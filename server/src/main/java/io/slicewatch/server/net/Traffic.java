@@ -1,15 +1,17 @@
 package io.slicewatch.server.net;
 
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
 
 /**
  * The kinds of traffic between two nodes. Each has its own connection and queue, so that none waits
- * behind another. The kind follows from the two actors alone, which keeps their messages in order.
+ * behind another. The kind follows from the two actors, which keeps their messages in order. Only a
+ * few alerts at a time go another way, so that they pass a storm.
  */
 enum Traffic {
   /** Heartbeats, votes and maps. */
   CONTROL(16 << 20),
-  /** The copies of a log, on which acknowledgements wait. */
+  /** The copies of a log, on which acknowledgements wait, and those alerts. */
   LOG(64 << 20),
   /** Routed events, checkpoints and verdicts. */
   BULK(64 << 20);
@@ -20,9 +22,13 @@ enum Traffic {
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
-  static Traffic between(Address from, Address to) {
+  static Traffic of(Envelope envelope) {
+    Address from = envelope.from();
+    Address to = envelope.to();
     if (isControl(from) || isControl(to)) {
       return CONTROL;
+    } else if (envelope.message() instanceof VerdictMessage.Publish publish && publish.isSmall()) {
+      return LOG;
     }
     return from.kind() == Address.Kind.LOG && to.kind() == Address.Kind.LOG ? LOG : BULK;
   }
