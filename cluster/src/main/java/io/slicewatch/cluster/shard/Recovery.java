@@ -224,7 +224,9 @@ final class Recovery {
   /** One of two twins may be far behind, so each is first asked for a state that is fresh. */
   private boolean hasAnotherChoice(ShardCopy donor) {
     return !failuresByDonor.containsKey(donor.id())
-        && home.twins().stream().filter(twin -> twin.live() && isUp(twin)).count() > 1;
+        && home.map().shards().stream()
+            .filter(other -> other.id() != donor.id() && other.live() && isUp(other))
+            .anyMatch(other -> Home.rangeOf(other).equals(Home.rangeOf(donor)));
   }
 
   void receive(Message message) {
@@ -270,10 +272,11 @@ final class Recovery {
     current.reader.close();
     transfer = null;
     failures++;
+    long pauseNs = hasAnotherChoice(current.donor) ? 0 : PAUSE_NS;
     failuresByDonor.merge(current.donor.id(), 1, Integer::sum);
     List<Long> numbers = fallback;
     fallback = List.of();
-    after(PAUSE_NS, () -> load(numbers));
+    after(pauseNs, () -> load(numbers));
   }
 
   private void after(long delayNs, Runnable task) {

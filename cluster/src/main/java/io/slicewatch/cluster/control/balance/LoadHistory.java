@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Smooths what copies and lanes report into {@link Loads}.
  *
  * <p>Twins do the same work, so the lower of their two figures counts: the other may be writing a
- * checkpoint or catching up. A new range is taken to cost its share of those that it came from
+ * checkpoint or catching up. One that lags is passed over, since it may be getting less than it needs. A new range is taken to cost its share of those that it came from
  * until it reports, or a node that has just been given work would look idle and be given more.
  */
 public final class LoadHistory {
@@ -43,7 +43,7 @@ public final class LoadHistory {
   private final Set<Integer> lowDisks = new TreeSet<>();
   private final Laggards laggards = new Laggards();
   private Map<PositionRange, List<Long>> overwhelmed = Map.of();
-  private final Stranded stranded = new Stranded();
+  private final Stranded stranded = new Stranded(laggards);
   private final Demand demand = new Demand();
   private final Speeds speeds = new Speeds();
   private Map<PositionRange, RangeLoad> ranges = Map.of();
@@ -96,13 +96,14 @@ public final class LoadHistory {
   public void advance(ClusterMap map) {
     reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
     lowDisks.removeIf(node -> !map.isUp(node));
+    laggards.advance(map);
     List<Range> current = Range.of(map);
     current.forEach(this::compareTwins);
     speeds.conclude(map);
     unusualSpeeds = speeds.unusual();
     long lagging = reports.values().stream().filter(Laggards::lags).count();
     overwhelmed = laggards.overwhelmed(map, current);
-    stranded.advance(map, current, laggards::latest);
+    stranded.advance(map, current);
     secondsToRecover =
         lagging * BEHIND_ONE_IN > reports.size()
             ? SECONDS_TO_RECOVER
@@ -195,7 +196,7 @@ public final class LoadHistory {
   private Optional<ShardCopy> cheapest(Range range) {
     return range.copies().stream()
         .filter(copy -> reports.containsKey(copy.id()))
-        .min(Comparator.comparingDouble(this::work));
+        .min(Comparator.comparing((ShardCopy copy) -> laggards.lagsOthers(copy.id())).thenComparingDouble(this::work));
   }
 
   private ShardLoad reportOf(ShardCopy copy) {

@@ -13,7 +13,7 @@ import java.util.Set;
  *
  * @param overwhelmed the ranges whose copies all fall behind, each with cuts that share its work
  *     out
- * @param stranded the copies that stay behind while their twins keep up
+ * @param stranded the copies that stay behind, and would do better on another node
  * @param speeds by node, what one of its cores is worth beside a usual one
  * @param behind whether more than a few copies lag or just did, so that nothing should be started
  *     that can wait

@@ -28,27 +28,33 @@ public final class Relief {
       return;
     }
     for (Range range : Range.of(plan.map())) {
-      int behind = plan.loads.stranded().contains(range.copies().get(0).id()) ? 0 : 1;
-      ShardCopy copy = range.copies().get(behind);
-      if (!plan.loads.stranded().contains(copy.id())
-          || (copy.live() && giving.contains(copy.node()))) {
-        continue;
-      }
-      Weight weight = plan.weightOf(range);
-      Member home =
-          plan.cheapest(
-              weight,
-              range.copies().get(1 - behind).node(),
-              node ->
-                  !pressed.contains(node.id()) && plan.hasRoom(node) && fits(plan, node, weight));
-      if (home != null) {
-        giving.add(copy.node());
-        plan.move(range, copy, home.id());
-        plan.note(
-            "move shard %s from node %d to node %d, because it stays behind its twin"
-                .formatted(range.name(), copy.node(), home.id()));
+      for (int i = 0; i < 2; i++) {
+        ShardCopy copy = range.copies().get(i);
+        if (plan.loads.stranded().contains(copy.id())
+            && !(copy.live() && giving.contains(copy.node()))
+            && move(plan, range, copy, range.copies().get(1 - i), pressed)) {
+          giving.add(copy.node());
+          break;
+        }
       }
     }
+  }
+
+  private static boolean move(
+      Plan plan, Range range, ShardCopy copy, ShardCopy twin, Set<Integer> pressed) {
+    Weight weight = plan.weightOf(range);
+    Member home =
+        plan.cheapest(
+            weight,
+            twin.node(),
+            node -> !pressed.contains(node.id()) && plan.hasRoom(node) && fits(plan, node, weight));
+    if (home != null) {
+      plan.move(range, copy, home.id());
+      plan.note(
+          "move shard %s from node %d to node %d, because it stays behind"
+              .formatted(range.name(), copy.node(), home.id()));
+    }
+    return home != null;
   }
 
   private static boolean fits(Plan plan, Member node, Weight weight) {

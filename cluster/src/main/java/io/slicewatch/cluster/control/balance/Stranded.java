@@ -5,26 +5,26 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongFunction;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the copies that stay behind while their twins keep up. No alert shows it until the twin is
- * lost. The twin proves that the range is not too much for a thread, so it is the node that has too
- * much, whatever its copies and lanes report: other programs may be taking its cores.
+ * Finds the copies that stay behind the rest of the cluster, and would do better on another node.
+ * While a copy's twin keeps up, no alert shows this until the twin is lost.
  *
- * <p>Such a node gets a <em>handicap</em>, and counts as smaller. Otherwise it would look idle once
- * it is relieved, and be given the work back.
+ * <p>A node that starves a copy has too much, whatever its copies and lanes report: other programs
+ * may be taking its cores. It gets a <em>handicap</em>, and counts as smaller. Otherwise it would
+ * look idle once it is relieved, and be given the work back.
  */
 final class Stranded {
-  private static final long BEHIND_NS = Duration.ofSeconds(2).toNanos();
-  private static final int SECONDS_TO_JUDGE = 8;
+  /** More than two reports can differ only because they were made at different times. */
+  private static final long BEHIND_NS = Duration.ofMillis(2_500).toNanos();
+
+  private static final int SECONDS_TO_JUDGE = 6;
 
   /** A live copy that will have caught up within this is left to do so. */
   private static final int SECONDS_TO_CATCH_UP = 40;
@@ -32,59 +32,93 @@ final class Stranded {
   /** A new copy has the time of its loading to make up, and would have that again elsewhere. */
   private static final int SECONDS_FOR_A_NEW_COPY = 160;
 
+  /** A copy that gets this much is limited by its one thread, and not by its node. */
+  private static final double WHOLE_THREAD_CORES = 0.8;
+
   private static final double HANDICAP = 0.75;
   private static final double LEAST_WORTH = 0.3;
 
   /** One handicap wears off in about twenty minutes. */
   private static final double RECOVERY_A_SECOND = 0.0002;
 
-  private record Watch(long firstLagNs, int seconds, boolean stranded) {}
+  private record Watch(long firstLagNs, int seconds, boolean stuck) {}
 
-  private Map<Long, Watch> watches = Map.of();
+  private final Laggards laggards;
   private final Map<Integer, Double> worth = new TreeMap<>();
+  private Map<Long, Watch> watches = Map.of();
+  private Set<Long> copies = Set.of();
 
-  /** Moves on by a second, given each copy's latest report. */
-  void advance(ClusterMap map, List<Range> ranges, LongFunction<@Nullable ShardLoad> reports) {
-    Map<Long, Watch> next = new HashMap<>();
-    Set<Integer> newlyStranded = new TreeSet<>();
+  Stranded(Laggards laggards) {
+    this.laggards = laggards;
+  }
+
+  /** Moves on by a second. */
+  void advance(ClusterMap map, List<Range> ranges) {
+    watch(map);
+    Set<Long> found = new HashSet<>();
+    Set<Integer> starving = new TreeSet<>();
     for (Range range : ranges) {
       for (int i = 0; i < 2; i++) {
         ShardCopy copy = range.copies().get(i);
-        ShardCopy twin = range.copies().get(1 - i);
-        ShardLoad own = map.isUp(copy.node()) ? reports.apply(copy.id()) : null;
-        ShardLoad twins = twin.live() && map.isUp(twin.node()) ? reports.apply(twin.id()) : null;
-        if (own != null && twins != null && own.lagNs() - twins.lagNs() > BEHIND_NS) {
-          Watch old = watches.getOrDefault(copy.id(), new Watch(own.lagNs(), 0, false));
-          Watch watch =
-              Laggards.lags(twins) ? new Watch(own.lagNs(), 0, false) : judge(old, copy, own);
-          next.put(copy.id(), watch);
-          if (watch.stranded && !old.stranded) {
-            newlyStranded.add(copy.node());
+        if (isStranded(map, copy, range.copies().get(1 - i))) {
+          found.add(copy.id());
+          if (!copies.contains(copy.id()) && isStarved(copy)) {
+            starving.add(copy.node());
           }
         }
       }
     }
-    watches = next;
-    newlyStranded.forEach(
+    copies = found;
+    starving.forEach(
         node -> worth.put(node, Math.max(LEAST_WORTH, HANDICAP * worth.getOrDefault(node, 1.0))));
     worth.replaceAll((_, share) -> share + RECOVERY_A_SECOND);
     worth.entrySet().removeIf(each -> each.getValue() >= 1 || !map.isUp(each.getKey()));
   }
 
-  private static Watch judge(Watch old, ShardCopy copy, ShardLoad report) {
-    if (old.seconds < SECONDS_TO_JUDGE) {
-      return new Watch(old.firstLagNs, old.seconds + 1, old.stranded);
+  private void watch(ClusterMap map) {
+    Map<Long, Watch> next = new HashMap<>();
+    for (ShardCopy copy : map.shards()) {
+      long lagNs = laggards.ownLagNs(copy.id());
+      if (map.isUp(copy.node()) && lagNs > BEHIND_NS) {
+        Watch old = watches.getOrDefault(copy.id(), new Watch(lagNs, 0, false));
+        next.put(copy.id(), judge(old, lagNs, copy.live()));
+      }
     }
-    long gainNsASecond = (old.firstLagNs - report.lagNs()) / SECONDS_TO_JUDGE;
-    int seconds = copy.live() ? SECONDS_TO_CATCH_UP : SECONDS_FOR_A_NEW_COPY;
-    return new Watch(report.lagNs(), 1, gainNsASecond < report.lagNs() / seconds);
+    watches = next;
+  }
+
+  private static Watch judge(Watch old, long lagNs, boolean live) {
+    if (old.seconds < SECONDS_TO_JUDGE) {
+      return new Watch(old.firstLagNs, old.seconds + 1, old.stuck);
+    }
+    long gainNsASecond = (old.firstLagNs - lagNs) / SECONDS_TO_JUDGE;
+    int seconds = live ? SECONDS_TO_CATCH_UP : SECONDS_FOR_A_NEW_COPY;
+    return new Watch(lagNs, 1, gainNsASecond < lagNs / seconds);
+  }
+
+  /**
+   * A copy whose twin is catching up may only be waiting for it. If both are stuck, a move helps
+   * unless the range is too much for a thread, which takes a split.
+   */
+  private boolean isStranded(ClusterMap map, ShardCopy copy, ShardCopy twin) {
+    if (!isStuck(copy) || !twin.live() || !map.isUp(twin.node())) {
+      return false;
+    }
+    return isStuck(twin) ? isStarved(copy) && isStarved(twin) : !watches.containsKey(twin.id());
+  }
+
+  private boolean isStuck(ShardCopy copy) {
+    Watch watch = watches.get(copy.id());
+    return watch != null && watch.stuck;
+  }
+
+  private boolean isStarved(ShardCopy copy) {
+    ShardLoad report = laggards.latest(copy.id());
+    return report != null && report.cores() < WHOLE_THREAD_CORES;
   }
 
   Set<Long> copies() {
-    return watches.entrySet().stream()
-        .filter(each -> each.getValue().stranded)
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+    return copies;
   }
 
   /** For each node with a handicap, the share of its cores that it can be counted on for. */
