@@ -151,7 +151,7 @@ public final class LoadHistory {
         ranges,
         lanes,
         overwhelmed,
-        stranded.copies(),
+        stranded.copies(), stranded.spared(),
         worth,
         calmSeconds,
         secondsToRecover > 0,

@@ -14,6 +14,7 @@ import java.util.Set;
  * @param overwhelmed the ranges whose copies all fall behind, each with cuts that share its work
  *     out
  * @param stranded the copies that stay behind, and would do better on another node
+ * @param spared the nodes that have lately starved a copy, and take no work that can go elsewhere
  * @param speeds by node, what one of its cores is worth beside a usual one
  * @param behind whether more than a few copies lag or just did, so that nothing should be started
  *     that can wait
@@ -25,12 +26,13 @@ public record Loads(
     Map<Integer, LaneLoad> lanes,
     Map<PositionRange, List<Long>> overwhelmed,
     Set<Long> stranded,
+    Set<Integer> spared,
     Map<Integer, Double> speeds,
     int calmSeconds,
     boolean behind,
     boolean shifting) {
   public static final Loads NONE =
-      new Loads(Map.of(), Map.of(), Map.of(), Set.of(), Map.of(), 0, false, false);
+      new Loads(Map.of(), Map.of(), Map.of(), Set.of(), Set.of(), Map.of(), 0, false, false);
 
   /**
    * What one copy of a range costs.

@@ -15,7 +15,7 @@ public final class Relief {
 
   /** Adds to a plan what can be started now, however far behind the cluster is. */
   public static void relieve(Plan plan) {
-    Set<Integer> pressed = new HashSet<>();
+    Set<Integer> pressed = new HashSet<>(plan.loads.spared());
     Set<Integer> giving = new HashSet<>();
     for (ShardCopy copy : plan.map().shards()) {
       if (copy.leaving()) {
@@ -24,7 +24,7 @@ public final class Relief {
         pressed.add(copy.node());
       }
     }
-    if (pressed.isEmpty()) {
+    if (plan.loads.stranded().isEmpty()) {
       return;
     }
     for (Range range : Range.of(plan.map())) {

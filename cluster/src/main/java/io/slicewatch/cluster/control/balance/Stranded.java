@@ -41,6 +41,8 @@ final class Stranded {
   /** One handicap wears off in about twenty minutes. */
   private static final double RECOVERY_A_SECOND = 0.0002;
 
+  private static final int SECONDS_SPARED_AT_FIRST = 60;
+
   private record Watch(long firstLagNs, int seconds, boolean stuck) {}
 
   private final Laggards laggards;
@@ -119,6 +121,13 @@ final class Stranded {
 
   Set<Long> copies() {
     return copies;
+  }
+
+  /** The nodes whose handicap is fresh, or is not their first. */
+  Set<Integer> spared() {
+    Map<Integer, Double> low = new TreeMap<>(worth);
+    low.values().removeIf(share -> share >= HANDICAP + SECONDS_SPARED_AT_FIRST * RECOVERY_A_SECOND);
+    return low.keySet();
   }
 
   /** For each node with a handicap, the share of its cores that it can be counted on for. */

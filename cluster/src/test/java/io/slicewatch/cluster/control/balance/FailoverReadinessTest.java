@@ -65,6 +65,19 @@ class FailoverReadinessTest {
   }
 
   @Test
+  void underBackpressureTheCopyThatTheOthersWaitForIsMoved() {
+    Model model = new Model(1, 6, 6, 4);
+    model.spread(PositionRange.ALL, 3, 2e6);
+    model.run(30);
+    model.sharedLagSeconds = 10;
+    assertThat(model.decisionsIn(20)).isEmpty();
+
+    model.coresLeft.put(2, 0.85 * model.coresOn(2));
+    assertThat(model.decisionsIn(25)).isNotEmpty().allMatch(note -> note.contains("from node 2"));
+    assertThat(model.secondsBehind).isEmpty();
+  }
+
+  @Test
   void aTwinThatIsCatchingUpIsLeftToIt() {
     Model model = new Model(1, 6, 6, 4);
     model.spread(PositionRange.ALL, 4, 2e6);

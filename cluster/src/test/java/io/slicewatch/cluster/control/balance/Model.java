@@ -70,6 +70,9 @@ final class Model {
   /** Whether the lanes report where their events go. */
   boolean lanesSample;
 
+  /** How far backpressure keeps every copy behind the clock. */
+  double sharedLagSeconds;
+
   ClusterMap map;
 
   private final SplittableRandom random;
@@ -143,7 +146,7 @@ final class Model {
     for (ShardCopy copy : map.shards()) {
       if (map.isUp(copy.node()) && ages.merge(copy.id(), 1, Integer::sum) >= SECONDS_TO_LOAD) {
         ShardLoad report = report(copy);
-        map = map.with(copy.withState(copy.live() || report.lagNs() == 0, copy.leaving()));
+        map = map.with(copy.withState(copy.live() || report.lagNs() <= 1e9 * sharedLagSeconds, copy.leaving()));
         history.record(map, report);
       }
     }
@@ -233,7 +236,7 @@ final class Model {
         truth.rows * BYTES_A_ROW,
         threadsSaturate && truth.cores >= 1
             ? ages.getOrDefault(copy.id(), 0) * 1_000_000_000L
-            : (long) (1e9 * secondsBehind.getOrDefault(copy.id(), 0.0)),
+            : (long) (1e9 * (sharedLagSeconds + secondsBehind.getOrDefault(copy.id(), 0.0))),
         truth.loadSplit,
         truth.cuts,
         truth.rowSplit,
