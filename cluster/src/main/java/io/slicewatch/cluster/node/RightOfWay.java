@@ -11,6 +11,9 @@ public final class RightOfWay {
   /** A live copy with less than this to work off is keeping up. */
   private static final long BEHIND_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  /** A copy that gets this much would gain nothing if others rested. */
+  private static final double WHOLE_CORE = 0.85;
+
   private static final long CLAIM_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** A copy that gives way still works an eighth of the time, so nothing stops it for good. */
@@ -19,9 +22,9 @@ public final class RightOfWay {
   private volatile boolean everClaimed;
   private volatile long claimedNs;
 
-  /** Takes the event time that a live copy could not get through in its last turn. */
-  public void leftOver(long backlogNs, long nowNs) {
-    if (backlogNs > BEHIND_NS) {
+  /** Takes the event time that a live copy has left undone, and the share of a core that it got. */
+  public void leftOver(long backlogNs, double cores, long nowNs) {
+    if (backlogNs > BEHIND_NS && cores < WHOLE_CORE) {
       claimedNs = nowNs;
       everClaimed = true;
     }

@@ -11,6 +11,9 @@ final class Pace {
   private final Home home;
   private boolean claims;
   private boolean givesWay;
+  private boolean busy;
+  private long lastNs;
+  private long lastCpuNs;
   private long restsUntilNs;
 
   Pace(Home home) {
@@ -33,8 +36,15 @@ final class Pace {
   void turned(long startNs, long backlogNs) {
     long nowNs = home.context.monotonicNs();
     RightOfWay rightOfWay = home.services.rightOfWay();
-    if (claims) {
-      rightOfWay.leftOver(backlogNs, nowNs);
+    boolean wasBusy = busy;
+    busy = claims && backlogNs > 0;
+    if (busy) {
+      long cpuNs = home.context.cpuNs();
+      if (wasBusy) {
+        rightOfWay.leftOver(backlogNs, (double) (cpuNs - lastCpuNs) / (double) Math.max(1, nowNs - lastNs), nowNs);
+      }
+      lastCpuNs = cpuNs;
+      lastNs = nowNs;
     }
     restsUntilNs = nowNs + (givesWay ? rightOfWay.restNs(nowNs - startNs, nowNs) : 0);
   }

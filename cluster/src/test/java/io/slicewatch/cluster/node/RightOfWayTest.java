@@ -11,13 +11,19 @@ class RightOfWayTest {
 
   @Test
   void aNewCopyRunsFlatOutWhileTheLiveOnesKeepUp() {
-    node.leftOver(100 * MS, 0);
+    node.leftOver(100 * MS, 0.4, 0);
+    assertThat(node.restNs(20 * MS, MS)).isZero();
+  }
+
+  @Test
+  void aLiveCopyThatHasACoreToItselfHoldsNobodyUp() {
+    node.leftOver(5_000 * MS, 0.95, 0);
     assertThat(node.restNs(20 * MS, MS)).isZero();
   }
 
   @Test
   void itRestsWhileALiveCopyIsBehindAndNoLonger() {
-    node.leftOver(500 * MS, 0);
+    node.leftOver(500 * MS, 0.4, 0);
     assertThat(node.restNs(20 * MS, MS)).isEqualTo(140 * MS);
     assertThat(node.restNs(5_000 * MS, MS)).isLessThan(1_000 * MS);
     assertThat(node.restNs(20 * MS, 500 * MS)).isZero();

@@ -34,6 +34,9 @@ public final class Plan {
   /** How much dearer a node is for a copy if it already has all the twins of the other's. */
   private static final double SAME_TWIN_PENALTY = 0.1;
 
+  /** What a new copy takes while it catches up, as a multiple of what it will take afterwards. */
+  private static final double CATCHING_UP = 1.5;
+
   private static final double LARGE_SHARD_BYTES = 256e6;
   private static final double LEAST_EFFORT = 0.25;
 
@@ -118,6 +121,11 @@ public final class Plan {
   /** Whether a range can be split, merged or moved now. */
   boolean isFree(Range range) {
     return !touched.contains(range.positions()) && range.settled(map);
+  }
+
+  /** Whether a node would still keep up with this much more. */
+  boolean hasCoresFor(Member node, Weight weight) {
+    return pressure.on(node).cores() + weight.cores() <= Balancer.USABLE_SHARE * loads.capacity(node);
   }
 
   /** Loading a copy takes most of a core, so a node loads only a few at a time. */
@@ -328,7 +336,12 @@ public final class Plan {
         || !canPair(hosts.get(0).id(), hosts.get(1).id())) {
       return false;
     }
+    Weight work = new Weight(made.stream().mapToDouble(part -> part.weight.cores()).sum(), 0, 0);
+    // The old copies run until the new have caught up. Where both do not fit, they still count.
+    List<Member> tight =
+        hosts.stream().distinct().filter(host -> !hasCoresFor(host, work.times(CATCHING_UP))).toList();
     copies.forEach(this::letGo);
+    tight.forEach(host -> pressure.add(host.id(), work));
     for (Part part : made) {
       Weight each = part.weight;
       int twin = NOBODY;
@@ -343,6 +356,7 @@ public final class Plan {
         twin = home.id();
       }
     }
+    tight.forEach(host -> pressure.add(host.id(), work.times(-1)));
     return true;
   }
 }

@@ -58,8 +58,7 @@ public final class Relief {
   }
 
   private static boolean fits(Plan plan, Member node, Weight weight) {
-    Weight after = plan.pressure.on(node).plus(weight);
-    return after.cores() <= Balancer.USABLE_SHARE * plan.loads.capacity(node)
-        && after.bytes() <= (double) node.memoryBytes() / 2;
+    return plan.hasCoresFor(node, weight)
+        && plan.pressure.on(node).plus(weight).bytes() <= (double) node.memoryBytes() / 2;
   }
 }

@@ -98,6 +98,20 @@ class FailoverReadinessTest {
     assertThat(model.secondsBehind).isNotEmpty();
   }
 
+  @Test
+  void theHalvesOfAHotShardDoNotBothStartBesideItOnNodesThatAreNearlyFull() {
+    Model model = new Model(1, 4, 4, 2);
+    model.spread(PositionRange.ALL, 1.6, 1e6);
+    model.addHotAccount(0.35, 1e5);
+    for (int second = 0; second < 20 && model.notes.isEmpty(); second++) {
+      model.run(1);
+    }
+
+    List<ShardCopy> old = model.map.shards().stream().filter(ShardCopy::leaving).toList();
+    assertThat(model.notes.getFirst()).startsWith("split");
+    assertThat(old).isNotEmpty().allSatisfy(copy -> assertThat(model.copiesOn(copy.node())).filteredOn(each -> !each.live()).hasSizeLessThan(2));
+  }
+
   /** Four nodes with 10,000 sources each, where 0 and 1 back each other up, as do 2 and 3. */
   private static Model twoCouples() {
     Model model = new Model(1, 4, 4, 4);
