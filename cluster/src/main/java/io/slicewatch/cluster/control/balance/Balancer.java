@@ -90,7 +90,7 @@ public final class Balancer {
     if (plan.loads.shifting()) {
       return;
     }
-    List<Member> stuck = new Leveller(plan, balancer.ranges).level();
+    List<Member> stuck = new Leveller(plan, Range.of(plan.map())).level();
     stuck.forEach(balancer::splitToRelieve);
     balancer.mergeCold();
   }

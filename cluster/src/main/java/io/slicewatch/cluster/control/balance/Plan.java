@@ -55,6 +55,7 @@ public final class Plan {
   private final Map<Integer, Double> loading = new HashMap<>();
   private final Map<Integer, Double> givingBytes = new HashMap<>();
   private final Map<Integer, List<Integer>> twinsByNode = new HashMap<>();
+  private final Map<Integer, Weight> lingering = new HashMap<>();
   private final Set<PositionRange> touched = new HashSet<>();
   private final List<String> notes = new ArrayList<>();
   private ClusterMap map;
@@ -338,10 +339,9 @@ public final class Plan {
     }
     Weight work = new Weight(made.stream().mapToDouble(part -> part.weight.cores()).sum(), 0, 0);
     // The old copies run until the new have caught up. Where both do not fit, they still count.
-    List<Member> tight =
-        hosts.stream().distinct().filter(host -> !hasCoresFor(host, work.times(CATCHING_UP))).toList();
+    hosts.stream().distinct().filter(host -> !hasCoresFor(host, work.times(CATCHING_UP))).forEach(host -> lingering.merge(host.id(), work, Weight::plus));
     copies.forEach(this::letGo);
-    tight.forEach(host -> pressure.add(host.id(), work));
+    lingering.forEach(pressure::add);
     for (Part part : made) {
       Weight each = part.weight;
       int twin = NOBODY;
@@ -356,7 +356,7 @@ public final class Plan {
         twin = home.id();
       }
     }
-    tight.forEach(host -> pressure.add(host.id(), work.times(-1)));
+    lingering.forEach((node, weight) -> pressure.add(node, weight.times(-1)));
     return true;
   }
 }
