@@ -41,7 +41,8 @@ final class Pace {
     if (busy) {
       long cpuNs = home.context.cpuNs();
       if (wasBusy) {
-        rightOfWay.leftOver(backlogNs, (double) (cpuNs - lastCpuNs) / (double) Math.max(1, nowNs - lastNs), nowNs);
+        rightOfWay.leftOver(
+            backlogNs, (double) (cpuNs - lastCpuNs) / (double) Math.max(1, nowNs - lastNs), nowNs);
       }
       lastCpuNs = cpuNs;
       lastNs = nowNs;

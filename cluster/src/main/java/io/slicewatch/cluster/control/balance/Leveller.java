@@ -80,7 +80,10 @@ final class Leveller {
   }
 
   private List<Member> takers() {
-    List<Member> nodes = leastPressedFirst().stream().filter(node -> !plan.loads.spared().contains(node.id())).toList();
+    List<Member> nodes =
+        leastPressedFirst().stream()
+            .filter(node -> !plan.loads.spared().contains(node.id()))
+            .toList();
     return nodes.size() <= TAKERS_TRIED
         ? nodes
         : nodes.stream().filter(plan::hasRoom).limit(TAKERS_TRIED).toList();

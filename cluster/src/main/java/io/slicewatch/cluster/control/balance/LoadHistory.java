@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Smooths what copies and lanes report into {@link Loads}.
  *
  * <p>Twins do the same work, so the lower of their two figures counts: the other may be writing a
- * checkpoint or catching up. One that lags is passed over, since it may be getting less than it needs. A new range is taken to cost its share of those that it came from
- * until it reports, or a node that has just been given work would look idle and be given more.
+ * checkpoint or catching up. One that lags is passed over, since it may be getting less than it
+ * needs. A new range is taken to cost its share of those that it came from until it reports, or a
+ * node that has just been given work would look idle and be given more.
  */
 public final class LoadHistory {
   private static final double NEWEST_WEIGHT = 0.3;
@@ -151,7 +152,8 @@ public final class LoadHistory {
         ranges,
         lanes,
         overwhelmed,
-        stranded.copies(), stranded.spared(),
+        stranded.copies(),
+        stranded.spared(),
         worth,
         calmSeconds,
         secondsToRecover > 0,
@@ -196,7 +198,9 @@ public final class LoadHistory {
   private Optional<ShardCopy> cheapest(Range range) {
     return range.copies().stream()
         .filter(copy -> reports.containsKey(copy.id()))
-        .min(Comparator.comparing((ShardCopy copy) -> laggards.lagsOthers(copy.id())).thenComparingDouble(this::work));
+        .min(
+            Comparator.comparing((ShardCopy copy) -> laggards.lagsOthers(copy.id()))
+                .thenComparingDouble(this::work));
   }
 
   private ShardLoad reportOf(ShardCopy copy) {

@@ -126,7 +126,8 @@ public final class Plan {
 
   /** Whether a node would still keep up with this much more. */
   boolean hasCoresFor(Member node, Weight weight) {
-    return pressure.on(node).cores() + weight.cores() <= Balancer.USABLE_SHARE * loads.capacity(node);
+    return pressure.on(node).cores() + weight.cores()
+        <= Balancer.USABLE_SHARE * loads.capacity(node);
   }
 
   /** Loading a copy takes most of a core, so a node loads only a few at a time. */
@@ -339,7 +340,10 @@ public final class Plan {
     }
     Weight work = new Weight(made.stream().mapToDouble(part -> part.weight.cores()).sum(), 0, 0);
     // The old copies run until the new have caught up. Where both do not fit, they still count.
-    hosts.stream().distinct().filter(host -> !hasCoresFor(host, work.times(CATCHING_UP))).forEach(host -> lingering.merge(host.id(), work, Weight::plus));
+    hosts.stream()
+        .distinct()
+        .filter(host -> !hasCoresFor(host, work.times(CATCHING_UP)))
+        .forEach(host -> lingering.merge(host.id(), work, Weight::plus));
     copies.forEach(this::letGo);
     lingering.forEach(pressure::add);
     for (Part part : made) {

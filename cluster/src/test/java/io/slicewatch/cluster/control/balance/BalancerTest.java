@@ -300,6 +300,14 @@ class BalancerTest {
   private static Loads lanesWith(int connections) {
     LaneLoad each = new LaneLoad(0, 0.1, 0, connections);
     return new Loads(
-        Map.of(), Map.of(0, each, 1, each, 2, each), Map.of(), Set.of(), Set.of(), Map.of(), 0, false, false);
+        Map.of(),
+        Map.of(0, each, 1, each, 2, each),
+        Map.of(),
+        Set.of(),
+        Set.of(),
+        Map.of(),
+        0,
+        false,
+        false);
   }
 }

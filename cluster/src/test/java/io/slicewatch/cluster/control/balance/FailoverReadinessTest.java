@@ -109,7 +109,12 @@ class FailoverReadinessTest {
 
     List<ShardCopy> old = model.map.shards().stream().filter(ShardCopy::leaving).toList();
     assertThat(model.notes.getFirst()).startsWith("split");
-    assertThat(old).isNotEmpty().allSatisfy(copy -> assertThat(model.copiesOn(copy.node())).filteredOn(each -> !each.live()).hasSizeLessThan(2));
+    assertThat(old)
+        .isNotEmpty()
+        .allSatisfy(copy ->
+            assertThat(model.copiesOn(copy.node()))
+                .filteredOn(each -> !each.live())
+                .hasSizeLessThan(2));
   }
 
   /** Four nodes with 10,000 sources each, where 0 and 1 back each other up, as do 2 and 3. */

@@ -146,7 +146,10 @@ final class Model {
     for (ShardCopy copy : map.shards()) {
       if (map.isUp(copy.node()) && ages.merge(copy.id(), 1, Integer::sum) >= SECONDS_TO_LOAD) {
         ShardLoad report = report(copy);
-        map = map.with(copy.withState(copy.live() || report.lagNs() <= 1e9 * sharedLagSeconds, copy.leaving()));
+        map =
+            map.with(
+                copy.withState(
+                    copy.live() || report.lagNs() <= 1e9 * sharedLagSeconds, copy.leaving()));
         history.record(map, report);
       }
     }
