@@ -61,14 +61,22 @@ final class SourceRoutes {
       throw HttpFailure.badRequest(
           "a gap's ID is 16 hex digits, as an inconclusive verdict gives it");
     }
-    cluster.askLanes(
-        new LaneMessage.Dismiss(gap == null ? Gap.ALL : Gap.parseId(gap)),
-        LaneMessage.Dismissed.class);
-    // Lanes keep no list of closed gaps, so an ID cannot be looked up here.
+    long id = gap == null ? Gap.ALL : Gap.parseId(gap);
+    GapSearch.Finding finding =
+        gap == null ? GapSearch.Finding.KNOWN : new GapSearch(cluster, id).run();
     String message =
-        gap == null
-            ? "Dismissed every gap so far."
-            : "Dismissed gap " + gap + ", if there is one. The ID is not checked.";
+        switch (finding) {
+          case KNOWN -> gap == null ? "Dismissed every gap so far." : "Dismissed gap " + gap + ".";
+          case CANNOT_TELL ->
+              "Dismissed gap " + gap + ", if there is one. Not every verdict could be searched.";
+          case NO_SUCH_GAP ->
+              throw HttpFailure.badRequest(
+                  "there is no gap "
+                      + gap
+                      + ". Take the ID from the \"gaps\" of an inconclusive verdict, or from"
+                      + " 'slicewatch sources'");
+        };
+    cluster.askLanes(new LaneMessage.Dismiss(id), LaneMessage.Dismissed.class);
     return Answer.json(Map.of("message", message));
   }
 }
