@@ -3,10 +3,8 @@ package io.slicewatch.bench;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -54,7 +52,7 @@ final class Expectations {
   private final Map<Identity, Expected> awaited = new HashMap<>();
   private final Map<Identity, Arrival> unexpected = new HashMap<>();
   private final Map<String, Arrival> seenIds = new HashMap<>();
-  private final Set<String> doubted = new HashSet<>();
+  private final Fingerprints doubted = new Fingerprints();
   private final Map<Alert, Histogram> latencies = new EnumMap<>(Alert.class);
   private final Histogram recent = Tally.newHistogram();
   private final List<String> oddities = new ArrayList<>();
