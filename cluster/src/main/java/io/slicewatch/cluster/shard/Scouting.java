@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class Scouting {
   private static final long PROGRESS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /**
+   * If all input is older than this, the whole cluster is behind. A scout then makes no alert
+   * prompt, and takes the cores that catching up needs.
+   */
+  private static final long MAX_INPUT_AGE_NS = TimeUnit.SECONDS.toNanos(5);
+
   private final Home home;
   private final ScoutDuty duty = new ScoutDuty();
   private @Nullable Scout scout;
@@ -47,7 +53,8 @@ final class Scouting {
   /** Looks a little further ahead of the stalled rules, and tells whether there is more to do. */
   boolean turn(Parts parts, Inbox current, Frontiers frontiers) {
     long nowNs = home.context.monotonicNs();
-    boolean mayScout = parts.isWhole() && (isOut() || duty.maySetOut(isChosen, nowNs));
+    boolean isWorthIt = frontiers.commonNs() > home.services.clock().nowNs() - MAX_INPUT_AGE_NS;
+    boolean mayScout = isWorthIt && parts.isWhole() && (isOut() || duty.maySetOut(isChosen, nowNs));
     if (scout != null && !(mayScout && current.equals(inbox) && scout.serves(parts.whole()))) {
       close();
       current.setLatecomers(null);

@@ -1,8 +1,6 @@
 package io.slicewatch.engine.rows;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Arrays;
 
 /** Finds the rows and groups whose deadlines have come, in order, and has them stepped. */
 final class Timers {
@@ -112,15 +110,24 @@ final class Timers {
     return order[page.cursor];
   }
 
+  /** An insertion sort, as a page has few rows. */
   private static short[] sort(RowPage page, long base) {
     RowLayout layout = page.table.layout;
-    List<Integer> offsets = new ArrayList<>(page.rows);
-    page.table.forEachRow(page, ref -> offsets.add(RowStore.offsetOf(ref)));
-    offsets.sort(Comparator.comparingLong(offset -> layout.deadlineNs(base + offset)));
-    short[] order = new short[offsets.size()];
-    for (int i = 0; i < order.length; i++) {
-      order[i] = offsets.get(i).shortValue();
+    long[] deadlinesNs = new long[page.rows];
+    short[] order = new short[page.rows];
+    int count = 0;
+    for (int offset = 0; offset < page.usedBytes; offset += layout.size(base + offset)) {
+      if (!RowLayout.isEnded(base + offset)) {
+        long deadlineNs = layout.deadlineNs(base + offset);
+        int place = count++;
+        for (; place > 0 && deadlinesNs[place - 1] > deadlineNs; place--) {
+          deadlinesNs[place] = deadlinesNs[place - 1];
+          order[place] = order[place - 1];
+        }
+        deadlinesNs[place] = deadlineNs;
+        order[place] = (short) offset;
+      }
     }
-    return order;
+    return Arrays.copyOf(order, count);
   }
 }
