@@ -39,7 +39,7 @@ for about L. The cluster gains in the blind stretch and loses a fixed amount for
 
 ## Figures
 
-FIGURES
+See [performance](../docs/performance.md#overload).
 
 ## What went wrong
 
