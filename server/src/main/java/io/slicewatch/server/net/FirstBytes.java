@@ -183,10 +183,11 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
         return;
       }
     }
-    Listening listening = services.listeners().find(received.getInt(Integer.BYTES));
+    int lane = received.getInt(Integer.BYTES);
+    Listening listening = services.listeners().find(lane);
     received.skipBytes(openingBytes);
     seats.reserve(channel);
-    if (listening == null) {
+    if (listening == null || (lane != Protocol.DIRECTORY && !seats.takeForLane(channel))) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if ((tls == null || TlsRecords.canTakeOver(tls))
         && channel instanceof EpollSocketChannel epoll) {

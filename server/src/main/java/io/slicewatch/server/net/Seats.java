@@ -10,20 +10,24 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>Clients cannot have the last of them, which logs and peers need. When clients' run short, the
  * oldest connection that is neither an emitter's nor a peer's is closed. So connections that say
- * nothing, however many, keep nobody else out.
+ * nothing, however many, keep nobody else out. Sources cannot have all of the clients' either, so a
+ * node that they have filled still answers {@code status}, a node that joins, and the directory.
  */
 final class Seats {
   private final AtomicInteger taken = new AtomicInteger();
+  private final AtomicInteger sources = new AtomicInteger();
   private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
   private final long maxConnections;
   private final long maxClients;
   private final long crowded;
+  private final long maxSources;
 
   Seats(long openFileLimit) {
     maxConnections = openFileLimit - Math.min(openFileLimit / 8, 1000);
     maxClients = openFileLimit - Math.min(openFileLimit / 4, 2000);
     // Closing takes a moment, so it starts a little early.
     crowded = maxClients - Math.min(openFileLimit / 8, 100);
+    maxSources = crowded - Math.min(openFileLimit / 16, 400);
   }
 
   boolean isFull() {
@@ -52,6 +56,17 @@ final class Seats {
 
   boolean hasRoomForClient() {
     return taken.get() <= maxClients;
+  }
+
+  /** Counts a connection as one to a lane until it closes, unless there are too many of those. */
+  boolean takeForLane(Channel channel) {
+    boolean room = sources.incrementAndGet() <= maxSources;
+    if (room) {
+      Sockets.when(channel.closeFuture(), _ -> sources.decrementAndGet());
+    } else {
+      sources.decrementAndGet();
+    }
+    return room;
   }
 
   /** This connection is never closed to make room. */

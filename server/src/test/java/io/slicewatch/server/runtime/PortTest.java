@@ -220,6 +220,28 @@ class PortTest {
   }
 
   @Test
+  void aNodeThatSourcesHaveFilledStillAnswersHttpAndTheDirectory() throws IOException {
+    List<Socket> sources = new ArrayList<>();
+    try {
+      assertThatThrownBy(
+              () -> {
+                for (int i = 0; i < TestNode.OPEN_FILES; i++) {
+                  sources.add(openLane(LANE));
+                }
+              })
+          .isInstanceOf(IOException.class);
+
+      assertThat(sources).hasSizeGreaterThan(TestNode.OPEN_FILES / 2);
+      assertThat(http("/echo", "", "let in")).endsWith("let in");
+      openLane(Protocol.DIRECTORY).close();
+    } finally {
+      for (Socket socket : sources) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void httpRefusesOtherSitesAndLargeBodies() throws IOException {
     String own = "Host: " + node.endpoint() + "\r\n";
 

@@ -15,7 +15,7 @@ import java.util.Map;
  * sources, for which every rule then waits, so it hands a lane to its backup at once.
  */
 public final class Heirs {
-  /** A process may hold 20,000 files, and a node keeps 2,000 of them from clients. */
+  /** A process may hold 20,000 files, and a node keeps 2,500 of them from sources. */
   static final int MOST_CONNECTIONS = 17_000;
 
   /** It hardly matters who inherits a lane with fewer. */
