@@ -128,3 +128,6 @@ Seed 9200991 then showed that this was one of a kind. A bridge that had connecte
 Its gap now also starts at the floor. What remains is real news: a newcomer that does hold events older than the floor. While another source
 straggles, those are placed where the rule waits, behind what the scout has read. Placing them after the scout would keep the two in step, but only by
 ignoring what we know, so that step may be a violation first and inconclusive later. No seed has shown it.
+
+Seed 9400567 left two idle lanes untrimmed for over three minutes. Its shards held 1.3 to 3.2 MB of violations behind a gap, just over the 1 MiB
+that counted as a cheap checkpoint, and so waited 15 minutes. This was the second failure at that cliff. The wait now grows with the size, at 256 KiB a second.

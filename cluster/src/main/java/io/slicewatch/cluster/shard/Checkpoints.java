@@ -27,8 +27,8 @@ final class Checkpoints {
   private static final int LOG_RATIO = 2;
   private static final int IDLE_RATIO = 16;
 
-  /** A checkpoint this small is not worth putting off, however idle the lanes are. */
-  private static final long CHEAP_BYTES = 1 << 20;
+  /** Checkpoints that write no more than this are not worth putting off, however idle the lanes. */
+  private static final long CHEAP_BYTES_PER_SECOND = 256 << 10;
 
   private record Writing(StateWriter state, CheckpointFile file, boolean caughtUp) {}
 
@@ -95,10 +95,10 @@ final class Checkpoints {
         (synced == null ? checker.parts().stateBytes() : lastingBytes)
             * home.map().shards().size()
             / 2;
+    boolean isCheap = lastingBytes <= ageNs / SECOND_NS * CHEAP_BYTES_PER_SECOND;
     boolean due =
         (ageNs >= MIN_PERIOD_NS && grownBytes >= LOG_RATIO * stateBytes)
-            || (ageNs >= BUSY_PERIOD_NS
-                && (lastingBytes <= CHEAP_BYTES || grownBytes * IDLE_RATIO >= stateBytes))
+            || (ageNs >= BUSY_PERIOD_NS && (isCheap || grownBytes * IDLE_RATIO >= stateBytes))
             || ageNs >= IDLE_PERIOD_NS
             || (ageNs >= LOW_DISK_PERIOD_NS && home.services.diskBudget().clusterIsLow());
     if (!due) {
