@@ -94,6 +94,17 @@ class UpAndNodeTest {
   }
 
   @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void theLastTwoNodesCannotBeDrained() throws IOException {
+    String port = "" + LocalCluster.freePorts(2);
+    Process up = start("up", "--nodes", "2", "--data", folder.toString(), "--port", port);
+    assertThat(up.inputReader().readLine()).startsWith("ready");
+
+    assertRefused(
+        slicewatch("node", "drain", "1", "--cluster", "127.0.0.1:" + port), "fewer than two");
+  }
+
+  @Test
   void anUnsafeOrUnclearStartIsRefused() {
     String data = folder.resolve("node").toString();
     String port = "" + LocalCluster.freePorts(1);
