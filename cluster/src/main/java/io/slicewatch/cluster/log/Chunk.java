@@ -3,6 +3,7 @@ package io.slicewatch.cluster.log;
 import io.slicewatch.cluster.log.RecordFormat.Header;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
+import io.slicewatch.engine.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,9 @@ final class Chunk {
   /** Below this, copying an entry behind its header is cheaper than a second write. */
   private static final int SMALL_ENTRY_BYTES = 16 << 10;
 
+  /** Small entries that share a sync share a write, up to about this size. */
+  private static final int GATHERED_BYTES = 256 << 10;
+
   private static final int IDLE_SWEEPS = 30;
 
   private final Disk disk;
@@ -33,6 +37,8 @@ final class Chunk {
 
   private int known;
   private @Nullable DiskFile file;
+  private @Nullable ByteWriter gathered;
+  private int gatheredAt;
   private long sizeBytes;
   private int pending;
   private boolean dirty;
@@ -62,23 +68,47 @@ final class Chunk {
       return false;
     }
     int position = positions[(int) index];
-    return position < file().size() || (position < maxBytes && index < maxEntries);
+    return position < endBytes() || (position < maxBytes && index < maxEntries);
   }
 
   void write(long offset, long committed, byte[] entry) {
     int index = (int) (offset - firstOffset);
     int position = positions[index];
-    DiskFile open = file();
     if (entry.length < SMALL_ENTRY_BYTES) {
-      byte[] whole = format.whole(offset, committed, entry);
-      open.write(position, whole, 0, whole.length);
+      gather(position, format.whole(offset, committed, entry));
     } else {
+      DiskFile open = flushed();
       open.write(position, format.header(offset, committed, entry), 0, RecordFormat.HEADER_BYTES);
       open.write((long) position + RecordFormat.HEADER_BYTES, entry, 0, entry.length);
     }
     learn(index, entry.length);
-    sizeBytes = open.size();
+    sizeBytes = endBytes();
     dirty = true;
+  }
+
+  private void gather(int position, byte[] record) {
+    if (gathered == null
+        || position != gatheredAt + gathered.size()
+        || gathered.size() >= GATHERED_BYTES) {
+      flushed();
+      gathered = new ByteWriter(record.length);
+      gatheredAt = position;
+    }
+    gathered.writeRaw(record, 0, record.length);
+  }
+
+  /** The file, once it has been given every write so far. */
+  private DiskFile flushed() {
+    DiskFile open = file();
+    if (gathered != null) {
+      open.write(gatheredAt, gathered.array(), 0, gathered.size());
+      gathered = null;
+    }
+    return open;
+  }
+
+  private long endBytes() {
+    return Math.max(file().size(), gathered == null ? 0 : gatheredAt + gathered.size());
   }
 
   void sync(Runnable done) {
@@ -88,7 +118,7 @@ final class Chunk {
     }
     dirty = false;
     pending++;
-    file()
+    flushed()
         .sync(() -> {
           pending--;
           done.run();
@@ -116,7 +146,7 @@ final class Chunk {
   }
 
   void readWhole(Consumer<byte[]> done) {
-    readBytes(0, closed ? 0 : Math.toIntExact(file().size()), done);
+    readBytes(0, closed ? 0 : Math.toIntExact(endBytes()), done);
   }
 
   /** Called every second. Gives back the file and the positions of a chunk that nobody uses. */
@@ -136,7 +166,7 @@ final class Chunk {
   void close() {
     closed = true;
     if (file != null) {
-      file.close();
+      flushed().close();
       file = null;
     }
   }
@@ -197,7 +227,7 @@ final class Chunk {
       return;
     }
     pending++;
-    file()
+    flushed()
         .read(
             position,
             length,

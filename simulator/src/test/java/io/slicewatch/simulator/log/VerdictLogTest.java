@@ -152,6 +152,16 @@ class VerdictLogTest {
   }
 
   @Test
+  void manySmallBatchesCostASlowDiskNoMoreThanAFewSyncs() {
+    rig.world.hosts().forEach(host -> host.disk().setSyncTime(Duration.ofMillis(500)));
+    for (int batch = 0; batch < 200; batch++) {
+      publish(shard, "r", batch, 1);
+    }
+    assertThat(rig.world.runUntil(shard::isEmpty, Duration.ofSeconds(4))).isTrue();
+    assertThat(list()).hasSize(200);
+  }
+
+  @Test
   void aReaderAtTheEndIsWokenByTheNextVerdict() {
     long end = ask(new FindEnd(), End.class).end();
     caller.send(rig.chain().primary(), Read.inOrder(end, 1_000, PATIENCE.toNanos()));
