@@ -45,16 +45,15 @@ one run, on a busy machine.
 
 ## What it costs
 
-- The index stays in memory, as the filter that spares new keys a read. With the page table that is about 14 bytes of an
-  instance's 62, so memory can be cut to about a quarter and no further, and the busy rows come on top. At
-  Tallyfin's full size and rate that comes to about 45%, so the aim of a quarter is missed. Past that the node refuses events. A store of
-  rows behind a Bloom filter would go down to about 2 bytes, at 30 times the CPU.
+- At first the index stayed in memory, as the filter that spares new keys a read. With the page table that was about 14 bytes of an
+  instance's 62, and the busy rows came on top. At Tallyfin's full size and rate that came to about 45%, so the aim of a quarter
+  was missed. [Frozen index entries](frozen-index.md) have since taken it to 4.3 bytes.
 - A new key whose 32-bit hash is taken reads a page: one in 400 at 10 million rows in a table.
 - One event for an idle row brings back 84 neighbours, which must be written again. Traffic that is spread evenly over
   more rows than fit runs at the store's speed.
 - A read blocks its shard.
 
-## How far down it goes
+## How far down it went with the index in memory
 
 The 45% above was the memory that the run was given, not the least that works. `step-speed/EventFeeder.java` with `-Dmib`
 piles up settled holds at a sixteenth of the target's rate, for as long as the target takes, with a cold store on the heap.
@@ -70,7 +69,7 @@ An instance takes 62 bytes with no limit. Single runs on a busy machine; times a
 
 About 12 bytes are the index, 1.4 the pages' objects, and the rest the holds that are still open, which are in use and must
 stay. At the target's proportions those alone are 10 bytes of the 15.5 that a quarter allows. So the index would have to
-come down to 4 bytes. We thought through three ways and built none:
+come down to 4 bytes. We thought through three ways, and later [built](frozen-index.md) one like the third:
 
 | | Bytes an entry | Catch |
 |---|---|---|
