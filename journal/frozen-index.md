@@ -50,7 +50,19 @@ Three nodes of one core, with the load on three more: `bench --rate 240000 --sou
 the target. `bench` has 5M accounts at any rate, and at this size their totals would take two fifths of the rows' memory and not an
 eighth, so most runs leave them out. One run each, on a busy machine. Runs that ended had every verdict right.
 
-@RUNS@
+| Build | Totals | `--memory` | `--shards` | Instances | Resident bytes each | Alert p99 | CPU s a million |
+|---|---|---|---|---|---|---|---|
+| After | No | 5g, where all fit | 8 | 32.3M | 65.6 | 0.71 s | 3.2 |
+| Before | No | 1300m | 18 | Collapsed at 16M | | | |
+| After | No | 1300m | 18 | 32.3M | 16.5 | 0.71 s | 4.3 |
+| After | No | 1300m | 8, and four late splits | 32.3M | 17.2 | 0.72 s | 5.0 |
+| After | Yes | 1500m | 8, and late splits | 34.2M | 19.8 | 6.8 s | 9.6 |
+| After | Yes | 1570m | 8, and seven late splits | 34.8M | 24.8 | 5.4 s | 8.8 |
+
+1300m gives rows 13 bytes an instance, a fifth of 65.6. Resident bytes also count each engine's unused slabs, about 4 MB. Both runs with
+totals kept p99 under 1.5 s in each period from the second to about 170 s, and the second to 240 s. They fell behind while shards of 3
+to 4 million rows were split on a node's one core. We did not find out whether memory or CPU ran short first. `--shards` gives the
+small cluster at least the eight ranges of the large one. With its own three it collapsed in the first split, and that was not run again.
 
 The engine alone, in `step-speed/EventFeeder.java`, in ns an event over the last 30 s of 260:
 
@@ -73,6 +85,8 @@ Its holds stay open for 15 s and not 10, so it reaches the cliff sooner than `be
 ## Left
 
 - A node that only spills pays about 120 ns more an event than it did, for memory that it may not need.
+- Freezing a batch holds up its shard: for up to 140 ms with 13 million entries in one table.
+- The simulator freezes and thaws (8,075 thaws in 100 seeds), but is too small to have 2,048 holes. Only `MemoryUseTest` and the runs above drain pages.
 - The cliff is still there. A node whose busy rows are just inside its memory goes over when a shard splits, or when it has a sixth
   more than its share. The old copy could give way to its replacements then, and the balancer could count busy bytes.
 - Memory still grows with instances that never end, at 4.3 bytes each. Elias-Fano coding would save 0.4 of that, and pages'
