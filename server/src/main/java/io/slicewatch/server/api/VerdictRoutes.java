@@ -21,9 +21,6 @@ final class VerdictRoutes {
   /** Each page is a round trip through several threads, so a storm needs large ones. */
   private static final int PAGE_BYTES = 4 << 20;
 
-  /** An alert that passes a storm still waits for the pages that are on their way. */
-  private static final int FOLLOWED_PAGE_BYTES = 1 << 20;
-
   /** A storm's verdicts are eight times as large in JSON. */
   private static final int JSON_PAGE_BYTES = 600 << 10;
 
@@ -72,7 +69,7 @@ final class VerdictRoutes {
       LockSupport.parkNanos(endSeenNs + GATHER_NS - startNs);
     }
     boolean compact = CompactPage.MEDIA_TYPE.equals(call.headers().get("Accept"));
-    int pageBytes = compact ? (inOrder ? PAGE_BYTES : FOLLOWED_PAGE_BYTES) : JSON_PAGE_BYTES;
+    int pageBytes = compact ? PAGE_BYTES : JSON_PAGE_BYTES;
     VerdictMessage.Page page;
     do {
       long holdNs = Math.clamp(untilNs - System.nanoTime(), 0, MAX_HOLD_NS);
