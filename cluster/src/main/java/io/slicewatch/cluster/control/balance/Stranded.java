@@ -21,8 +21,8 @@ import java.util.TreeSet;
  * look idle once it is relieved, and be given the work back.
  */
 final class Stranded {
-  /** More than two reports can differ only because they were made at different times. */
-  private static final long BEHIND_NS = Duration.ofMillis(2_500).toNanos();
+  /** Reports of different ages differ by this much only now and then. */
+  private static final long BEHIND_NS = Duration.ofMillis(1_500).toNanos();
 
   private static final int SECONDS_TO_JUDGE = 6;
 
@@ -57,12 +57,15 @@ final class Stranded {
   /** Moves on by a second. */
   void advance(ClusterMap map, List<Range> ranges) {
     watch(map);
+    Set<Integer> needed = starvingALastCopy(map, ranges);
     Set<Long> found = new HashSet<>();
     Set<Integer> starving = new TreeSet<>();
     for (Range range : ranges) {
       for (int i = 0; i < 2; i++) {
         ShardCopy copy = range.copies().get(i);
-        if (isStranded(map, copy, range.copies().get(1 - i))) {
+        ShardCopy twin = range.copies().get(1 - i);
+        boolean inTheWay = needed.contains(copy.node()) && !watches.containsKey(twin.id());
+        if (runs(map, twin) && (inTheWay || isStranded(copy, twin))) {
           found.add(copy.id());
           if (!copies.contains(copy.id()) && isStarved(copy)) {
             starving.add(copy.node());
@@ -75,6 +78,25 @@ final class Stranded {
         node -> worth.put(node, Math.max(LEAST_WORTH, HANDICAP * worth.getOrDefault(node, 1.0))));
     worth.replaceAll((_, share) -> share + RECOVERY_A_SECOND);
     worth.entrySet().removeIf(each -> each.getValue() >= 1 || !map.isUp(each.getKey()));
+  }
+
+  /** A copy with no running twin is being rebuilt already. It is its neighbours that can move. */
+  private Set<Integer> starvingALastCopy(ClusterMap map, List<Range> ranges) {
+    Set<Integer> nodes = new HashSet<>();
+    for (Range range : ranges) {
+      List<ShardCopy> running = range.copies().stream().filter(copy -> runs(map, copy)).toList();
+      if (running.size() == 1
+          && range.leaving().stream().noneMatch(copy -> runs(map, copy))
+          && isStuck(running.getFirst())
+          && isStarved(running.getFirst())) {
+        nodes.add(running.getFirst().node());
+      }
+    }
+    return nodes;
+  }
+
+  private static boolean runs(ClusterMap map, ShardCopy copy) {
+    return copy.live() && map.isUp(copy.node());
   }
 
   private void watch(ClusterMap map) {
@@ -102,8 +124,8 @@ final class Stranded {
    * A copy whose twin is catching up may only be waiting for it. If both are stuck, a move helps
    * unless the range is too much for a thread, which takes a split.
    */
-  private boolean isStranded(ClusterMap map, ShardCopy copy, ShardCopy twin) {
-    if (!isStuck(copy) || !twin.live() || !map.isUp(twin.node())) {
+  private boolean isStranded(ShardCopy copy, ShardCopy twin) {
+    if (!isStuck(copy)) {
       return false;
     }
     return isStuck(twin) ? isStarved(copy) && isStarved(twin) : !watches.containsKey(twin.id());

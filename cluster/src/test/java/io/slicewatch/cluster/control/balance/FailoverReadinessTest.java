@@ -78,6 +78,25 @@ class FailoverReadinessTest {
   }
 
   @Test
+  void aCopyThatIsBehindAndHasLostItsTwinIsRelievedOfItsNeighbours() {
+    Model model = new Model(1, 6, 6, 4);
+    model.spread(PositionRange.ALL, 3, 2e6);
+    model.run(30);
+    List<ShardCopy> pair = Range.of(model.map).getFirst().copies();
+    ShardCopy last = pair.getFirst();
+    model.setState(pair.getLast().node(), false, false);
+    model.waitsForNodesThatAreDown = true;
+    for (int second = 0; second < 10; second++) {
+      model.secondsBehind.put(last.id(), 5.0);
+      model.run(1);
+    }
+
+    assertThat(model.notes)
+        .anyMatch(note -> note.matches(".* from node " + last.node() + " .* stays behind"));
+    assertThat(model.map.shards()).contains(last);
+  }
+
+  @Test
   void aTwinThatIsCatchingUpIsLeftToIt() {
     Model model = new Model(1, 6, 6, 4);
     model.spread(PositionRange.ALL, 4, 2e6);

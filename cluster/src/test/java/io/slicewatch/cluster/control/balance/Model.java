@@ -73,6 +73,9 @@ final class Model {
   /** How far backpressure keeps every copy behind the clock. */
   double sharedLagSeconds;
 
+  /** Whether the copies of a node that is down are left in the map, as they are at first. */
+  boolean waitsForNodesThatAreDown;
+
   ClusterMap map;
 
   private final SplittableRandom random;
@@ -170,7 +173,7 @@ final class Model {
     Repair.finishMoves(plan, _ -> true);
     Heirs.tend(plan);
     Relief.relieve(plan);
-    if (!Repair.replaceCopies(plan, node -> !map.isUp(node))) {
+    if (!Repair.replaceCopies(plan, node -> !waitsForNodesThatAreDown && !map.isUp(node))) {
       Balancer.balance(plan);
     }
     accept(plan);
