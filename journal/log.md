@@ -78,3 +78,10 @@ filled the machine's disk, and emitters overflowed. In the long waits after kill
 in about 0.8 s and sources were accepted again within 1.5 s. The waits began some 4 s after the kill,
 which is when a lane pushes back for a shard that has stopped. The likely cause, not confirmed, is that
 13 s is too short for these to be single faults: the dead copy's twin had itself just restarted.
+
+## One write for the entries that share a sync
+
+Seed 9403113 found verdicts that had not arrived 6 s after its faults ended. The verdict log had failed over onto a slow disk and appended 123 small
+entries, each in a write of its own, which took 7 s there. It had changed its pair three times in a minute, so it would have waited 9.6 s before leaving
+that disk. Nothing was lost. Small entries are now gathered until the next sync or read, and written together. That changes every seed's course, so the
+seed's passing proves little, and `VerdictLogTest.manySmallBatchesCostASlowDiskNoMoreThanAFewSyncs` holds the case.

@@ -146,7 +146,7 @@ All rules of a shard took one turn together, and all stopped while the verdict l
 on its shards. Now a rule that raises over 8,192 verdicts in a turn gets steps of event time that are short enough to keep
 to that, and doubles them again when it calms down. It drops out of the cohort, as a stalled rule does, and alone falls
 behind or waits for the log. The storm's first turn is not cut short, nor is one event that fails 500,000 instances:
-the engine cannot stop inside a step.
+the engine could not stop inside a step. [Now it can](interrupting.md).
 
 ## A faster sort that ran out of heap
 

@@ -153,6 +153,26 @@ for doubt did the same. Now the scout reports a step only where the engine's own
 certain, which is narrower than its being certain. The test compares IDs, and passes 12,000 seeds. In the simulator the scout
 reported 3,166 violations in 200 seeds.
 
+## The slowest alerts, one by one
+
+`bench --rate 600000 --sources 3000 --profile stragglers --seed 41`, with three nodes on 5 cores of a busy machine, which is the target's load for each
+core. Every alert was printed with the stalls around it.
+
+Of the slowest 2.5% of the unaffected alerts, 93 of 94 fell in or just before a pause of 1 s. A lane with over 200 sources asks for a
+frame every 500 ms, so such a pause stalls a rule for up to 1.5 s. Over three quarters of the 94 were planned 250 to 500 ms before a settling source paused, nearly all in
+rules that it could change. The benchmark took a source's last frame to be at most 250 ms old, so it had called them unaffected. Three alerts 255 to 275 ms
+before a cut-off waited 20.5 s, which would explain the p99.9 of 20.6 s above. It now allows 500 ms, but only for an alert that did come after the source's return.
+That corrects the measure, and makes no alert sooner. On a cluster that is slow for other reasons, it moves a few late alerts to the lenient side.
+
+| One run each | Unaffected p99 | p99.9 | The others, from the return, p99 | CPU-s a million |
+|---|---|---|---|---|
+| As counted before, 90 s | 1.54 s | 1.65 s | 0.78 s | 4.4 |
+| As counted now, 56 s | 1.29 s | 1.42 s | 0.67 s | 4.4 |
+| The same, with the scout starting after 0.35 s | 1.19 s | 1.36 s | 0.67 s | 4.8 |
+
+Starting sooner gains 0.1 s for a tenth more CPU, so it stays at 0.7 s. Neither the scout's cadence nor a killed process showed in the tail. Two single alerts
+in 6,000, where a pause fell inside a cut-off, took 7 and 12 s, and we did not find why. The miss at full load on separate machines did not show at this size.
+
 ## What is left
 
 - The scout does not look again at later steps of a binding that a returned event changes. Those alerts wait for the catch-up.

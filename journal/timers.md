@@ -37,3 +37,18 @@ That was meant to be a second mechanism, a heap of rows with a back pointer in e
   an array beside it.
 - Most timers only end their row. Those of a sorted page now go in one run, whatever other pages are due, since nobody can
   see their order (`Expiry`). Before, each hashed its keys twice: once to fetch its bucket, and once in its step.
+
+## What delays deadlines while the cluster changes size
+
+`bench --rate 300000 --sources 3000 --warmup 20 --seconds 80 --profile timers`, on three nodes, then six, then three, which all shared 5 cores of a busy
+machine. In one run the deadlines' p99 was 1.3 s. Alerts were over 1.1 s late at three moments, and then for every rule alike:
+
+| Moment | Latest alert |
+|---|---|
+| Three nodes start, and six lanes are added | 1.8 s |
+| Two lanes move | 1.6 s |
+| A drain moves six lanes and starts 14 copies in the same instant | 1.8 s |
+
+Three later splits, during and just after the storm of timers, kept alerts under 1 s. So it seems to be lanes that delay deadlines, and not shards or timers. In
+the drain two lanes moved twice, half a second apart, which looks like a first attempt that timed out on the busy nodes. Moving a drained node's lanes before
+its shards may help, and was not tried.

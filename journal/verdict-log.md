@@ -23,6 +23,7 @@ verdicts. It is exact at any age, and in the usual case reads nothing.
 
 Its weak case is one storm with more verdicts *of the same time* than the cache holds, which is 8
 million at most. Every batch then reads runs from the disk. That stays correct, and is slow.
+[An index](interrupting.md#in-the-log) now serves such a storm.
 
 The first plan keyed runs on the time at which a verdict is *decided*. That differs between the scout
 and the exact engine, and for a violation that a gap held back. The verdict's own time does not.
