@@ -15,7 +15,7 @@ simulator cannot show these, since its CPU is free.
 | A range too hot for one core is too far behind to be split | On 128 × 1, one split in three minutes while 100 machines idled | An eight-way split by the shard's own lag fired 40 s after the load began, when emitters had overflowed. [Cutting by the lanes' samples](surges.md) takes under a second |
 
 A sixth is only weakened: once emitters overflow, the reports of what was lost take CPU that an overloaded cluster lacks.
-[Drops are cheaper now](doubt-replay.md), and a cluster with half of its capacity free recovers. One near capacity does not.
+[Drops are cheaper now](doubt-replay.md), and [sources rest and scouts stand down](mass-loss.md) until it has caught up. Near capacity that is still slow.
 
 ## Wrong guesses
 

@@ -14,7 +14,7 @@ pattern on one engine, where an offered event cost two to three times what it do
 | Every event of a rule with any case | It left the plain path, and missed the cache in the table of cases |
 | Deadlines, up to 4 µs each | New rows fill the holes of old ones, which is free while nearly all end early. When a quarter time out, each is on another page |
 
-The first row is a loop with a stable point. A source resumes with the cluster still L seconds behind, overflows, and is then blind
+On paper, the first row is a loop with a stable point. A source resumes with the cluster still L seconds behind, overflows, and is then blind
 for about L. The cluster gains in the blind stretch and loses a fixed amount for each overflow, so L settles where the two are equal.
 
 ## What was chosen
@@ -29,6 +29,8 @@ for about L. The cluster gains in the blind stretch and loses a fixed amount for
 - **A Bloom filter on the rows' own hash** keeps events without a case on the plain path. It only spares look-ups, so no verdict depends on it.
 - **Tables grow where they are**, by `mremap`, and reuse the room of removed entries.
 - **No filling of holes** while an overflow is on.
+- **No scout while all input is over 5 s old.** A source that was overdue for a moment sent one out, and it stays until the engine has
+  caught up. It took a quarter of a node, and the copy that let its twin go first told the lanes that it had nothing to do.
 
 | Not built | Why not |
 |---|---|
@@ -39,13 +41,33 @@ for about L. The cluster gains in the blind stretch and loses a fixed amount for
 
 ## Figures
 
-See [performance](../docs/performance.md#overload).
+One engine, `Overflow.java 50000 170`, one run each on a busy machine. The reports were the same before and after.
+
+| Overflowing | ns an offered event, before | After | Doubt's peak, before | After |
+|---|---|---|---|---|
+| None | 645 | 652 | | |
+| Holds and settlements | 1,321 | 977 | 276 MB | 157 MB |
+| Settlements | 1,181 | 1,061 | 173 MB | 195 MB |
+| Both, with "a capture needs a hold" | 2,383 | 1,695 | 427 MB | 317 MB |
+
+Three nodes that share one core, with a second for their first 55 s, and `bench --sources 100 --profile overload`. One run each, on a
+machine with a load average of 25 to 45. Nodes had `--memory 5g`, and 4g in the first row. Times count from the end of the doubled load.
+
+| Build | Rate, and the core's use at it | Most lag | Outcome |
+|---|---|---|---|
+| Before | 230,000, about 76% | 127 s, and rising | Ended at 125 s, for its disk. A node was at 4.0 GiB |
+| All but the scout's change | 230,000, about 76% | 101 s | 84 s behind when the load ended, at 180 s. Scouts took up to 25%. Not checked |
+| Now, `--seconds 570 --seed 23` | 220,000, 61% | 68 s | Caught up at 230 s, with p99 under 1 s 10 s later. 28M drops, 8.6M inconclusive, no node over 3.3 GiB |
+| Now, `--seconds 690 --seed 24` | 260,000, 79% | 89 s | Not quite: at 400 s, when the load ended, p99 was 12 s and one twin 26 s behind. 63M drops, 17M inconclusive, no node over 3.8 GiB |
+
+The last two finished their check with no false or missing verdict. Lag rises for a minute or more after the load falls, since the
+shards are still in the doubled stretch. The busy sources are blind until it is worked off, so most drops come after the overload.
 
 ## What went wrong
 
-- **I expected to make a drop as cheap as an event, and did not.** The engine's changes halve the memory where both kinds of source
-  overflow, and take a tenth to a quarter off the time. What is left is spread evenly over a dozen steps of making and storing a
-  report. It is the rest at the source that ends the loop.
+- **I expected to make a drop as cheap as an event, and did not.** The engine's changes take 25 to 45% off the memory where both kinds
+  of source overflow, and 10 to 30% off the time. What is left is spread evenly over a dozen steps of making and storing a
+  report. The rest at the source was not measured alone.
 - **The first rest ended at once** for a source with no drop during one round trip, which was taken for a quiet one.
 - **A gap that takes over from another keeps its ID**, and its wording was cached by ID. The new property found that in 14 of 1,500
   seeds, as a difference between cuts.
@@ -54,8 +76,10 @@ See [performance](../docs/performance.md#overload).
 
 ## Left
 
-- A copy whose rules wait for an overdue source, or that lets its twin go first, tells the lanes that it has nothing to do. In a
-  catch-up that lifts backpressure early, and a scout then takes 10 to 15% of a node until a twin has caught up.
+- Near 80% of capacity, catching up takes seven times as long as the overload or more. For 30 s after a source resumes, the cluster has
+  both the full load and the deadlines of the blind stretch.
+- A copy whose rules wait for an overdue source tells the lanes that it has nothing to do, which can lift backpressure early. Why
+  sources become overdue in a catch-up is not known.
 - A split that starts just before an overload cannot finish during it, so the range runs four times.
 - Marks and cases do not go to disk, and a checkpoint copies a shard's to the heap in one piece.
 - `holds_end_with_account` keeps each hold whose settlement was lost for its 7 days, which is most of the memory that stays.
