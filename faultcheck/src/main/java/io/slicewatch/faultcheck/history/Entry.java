@@ -82,7 +82,10 @@ public sealed interface Entry {
   record Line(int number, String json) implements Entry {}
 
   /** A follower got a verdict. */
-  record Seen(String follower, long atMs, long timeNs, int line) implements Entry {}
+  record Seen(String follower, long atMs, long timeNs, int line) implements Entry {
+    /** The one follower that lets alerts pass a storm. All others keep the log's order. */
+    public static final String AHEAD = "alerts --follow, ahead";
+  }
 
   /**
    * A node said where the verdict log ends, when some follower had already reached {@code read}.

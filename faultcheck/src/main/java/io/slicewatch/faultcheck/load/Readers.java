@@ -59,10 +59,10 @@ final class Readers {
         .start();
   }
 
-  void follow(Process alerts) throws IOException {
-    counts.put("alerts --follow", 0);
+  void follow(String name, Process alerts) throws IOException {
+    counts.put(name, 0);
     try (BufferedReader lines = alerts.inputReader(UTF_8)) {
-      lines.lines().forEach(line -> saw("alerts --follow", line));
+      lines.lines().forEach(line -> saw(name, line));
     }
   }
 

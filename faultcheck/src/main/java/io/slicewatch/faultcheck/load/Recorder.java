@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import tools.jackson.databind.JsonNode;
 
@@ -44,11 +45,16 @@ public final class Recorder {
     clock.emitter.connected().join();
     Readers readers = new Readers(run, clock.emitter::clusterTimeNs);
     Path command = run.workload.command();
-    Process alerts = command == null ? null : readers.alerts(command, "--follow");
+    Map<String, Process> commands =
+        command == null
+            ? Map.of()
+            : Map.of(
+                Entry.Seen.AHEAD,
+                readers.alerts(command, "--follow"),
+                "alerts --follow, in order",
+                readers.alerts(command, "--follow", "--show-cursor"));
     try (Webhook webhook = new Webhook(run)) {
-      if (alerts != null) {
-        start("alerts --follow", () -> readers.follow(alerts));
-      }
+      commands.forEach((name, alerts) -> start(name, () -> readers.follow(name, alerts)));
       startWatchers(readers);
       int threads = Math.ceilDiv(run.workload.eventsPerSecond(), EVENTS_PER_THREAD);
       List<Payments> payments = new ArrayList<>();
@@ -94,9 +100,7 @@ public final class Recorder {
       run.stop();
       writers.forEach(Thread::interrupt);
       watchers.forEach(Thread::interrupt);
-      if (alerts != null) {
-        alerts.toHandle().destroy();
-      }
+      commands.values().forEach(alerts -> alerts.toHandle().destroy());
       clock.emitter.close();
     }
   }

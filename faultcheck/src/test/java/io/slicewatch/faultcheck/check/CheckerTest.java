@@ -190,6 +190,20 @@ class CheckerTest {
             Promise.SAME_LOG_EVERYWHERE,
             s -> s.follower = Collections::reverse),
         plant(
+            "a follower ahead that skips",
+            Promise.SAME_LOG_EVERYWHERE,
+            s -> {
+              s.followerName = Entry.Seen.AHEAD;
+              s.follower = List::removeFirst;
+            }),
+        plant(
+            "a follower ahead that repeats",
+            Promise.SAME_LOG_EVERYWHERE,
+            s -> {
+              s.followerName = Entry.Seen.AHEAD;
+              s.follower = lines -> lines.add(lines.getFirst());
+            }),
+        plant(
             "a verdict listed twice",
             Promise.SAME_LOG_EVERYWHERE,
             s -> s.lister = lines -> lines.add(lines.getFirst())),

@@ -19,6 +19,7 @@ final class Story {
   final List<Entry> entries = new ArrayList<>();
   final Map<String, String> verdicts = new LinkedHashMap<>();
   Consumer<List<String>> follower = _ -> {};
+  String followerName = "f";
   Consumer<List<String>> lister = _ -> {};
 
   Story() {
@@ -138,8 +139,8 @@ final class Story {
     lister.accept(listed);
     List<String> lines = Stream.concat(seen.stream(), listed.stream()).distinct().toList();
     lines.forEach(json -> history.add(new Entry.Line(lines.indexOf(json), json)));
-    seen.forEach(
-        json -> history.add(new Entry.Seen("f", 9900, 9900 * MILLISECOND, lines.indexOf(json))));
+    seen.forEach(json ->
+        history.add(new Entry.Seen(followerName, 9900, 9900 * MILLISECOND, lines.indexOf(json))));
     history.add(new Entry.Listed("a", listed.stream().map(lines::indexOf).toList()));
     return history;
   }
