@@ -72,3 +72,39 @@ None was a false alert or the loss of an accepted event. Most lay between parts 
 
 One failure was the harness's own. Seed 42 drained all three nodes whose addresses new clients were given, so they
 could reach nothing. It now gives them three current members after each drain.
+
+## Followers that pass a storm
+
+`alerts --follow` began to let alerts pass a storm, and the check required the log's order of it. Since a3fc858 there are
+two such commands. One has `--show-cursor`, and is held to the log's order like the three HTTP followers. The default one must
+get the same IDs as each list, as often, in any order. A second reader found this as strict as before: sorted lists are
+compared and not sets, so a skip and a repeat both show, and `CheckerTest` plants each. Only the order of the default command
+is no longer judged, and the docs no longer promise it. Printed waits are to the first follower, which may now be the one ahead.
+
+## On real machines
+
+Five servers of 2 cores with TLS, a sixth to join, and 4 cores for `record`, at 200,000 events a second from 200 sources.
+They were virtual machines whose traffic went through tunnels, and whose processors may differ by a factor of 2. There are two
+plans of 410 s. The first has kills, pauses, partitions, a clock and a slow disk. The second has power losses, an old and an
+empty disk, a join and a drain.
+
+**At a3fc858 the first plan failed** (seed 52001, 82 million events), so the second was not run. Two servers were cut off from
+the other three and from the clients for 12 s. Three lanes had both copies on those two. A source that started 3 s into the
+cut had all its 101 events refused as late after it, well inside the wait of 30 s. That is a gap made by a fault of the cluster,
+and 130 violations came as inconclusive. It broke `EVERYTHING_IS_ACCEPTED`, `NO_LOST_ALERT`, `NO_NEEDLESS_DOUBT` and
+`RECOVERS_UNAIDED`. There was no false alert, no node died by itself, and no log had an error.
+
+Local runs of that commit passed with 3, 4 and 5 nodes (seeds 51003 to 51005), and all 17 faults occurred in them. None of
+those faults cuts two nodes off together, so `local` cannot make this case.
+
+## What nothing guards
+
+- No test runs `send --shift-ns`, `node drain --cancel` or the `rules export` command, or holds `up` to its 1,000 ports.
+- Measured and not judged: alerts within 2 s at p99, `emit` within 5 µs, and a drop being reported as promptly as an alert.
+- Neither tested nor checked: an upgrade between two releases one node at a time, and the memory of 10,000 idle HTTP incarnations.
+- The fault check never overloads a cluster on purpose. `REFUSALS_ARE_EXPLICIT` mostly sees the 503s of failovers, and recovery
+  from an overload that drops events is not checked.
+
+Two documented cases admit a false violation under default settings, and the check has a story for neither. Most wall clocks
+may jump ahead while every node is down, so that deadlines fall due early. And the cluster may delay a post without a time
+by under a second, which the shop's margin of 2.5 s hides.
