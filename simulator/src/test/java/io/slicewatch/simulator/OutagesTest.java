@@ -155,6 +155,34 @@ class OutagesTest {
   }
 
   @Test
+  void aLaneThatIsCutOffWithItsBackupWaitsForSourcesBornMeanwhile() {
+    Application holds = connect("hold");
+    emit(holds, "hold", 0, 100);
+    run(2);
+    List<Integer> voters = cluster.map().voters();
+    List<Integer> minority =
+        cluster.map().lanes().stream()
+            .map(lane -> lane.open().holders())
+            .filter(holders -> !voters.containsAll(holders))
+            .findFirst()
+            .orElseThrow();
+    cutOff(minority, holds.host());
+    cluster.hosts().stream()
+        .filter(host -> !minority.contains(host.id()))
+        .forEach(host -> cutOff(minority, host));
+    for (int first = 10; first < 100; first += 10) {
+      Application newborn = start("capture");
+      cutOff(minority, newborn.host());
+      emit(newborn, "capture", first, first + 10);
+      run(0.7);
+    }
+    run(40);
+    world.network().healAll();
+    run(15);
+    assertOnlyUnsettled(0, 10);
+  }
+
+  @Test
   void aRetryIsNotCountedTwice() {
     Application refunds = connect("refund");
     cluster.hosts().forEach(host -> world.network().cut(host.id(), refunds.host().id()));
@@ -260,6 +288,13 @@ class OutagesTest {
   private static void emit(Application application, String type, int firstHold, int endHold) {
     numbers(firstHold, endHold)
         .forEach(hold -> application.emit(type, Map.of("hold", hold.toString())));
+  }
+
+  private void cutOff(List<Integer> nodes, Host other) {
+    for (int node : nodes) {
+      world.network().cut(node, other.id());
+      world.network().cut(other.id(), node);
+    }
   }
 
   private void run(double seconds) {

@@ -2,17 +2,15 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import io.slicewatch.cluster.clock.ClusterClock;
-import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,25 +37,22 @@ final class PostDelays {
    */
   private static final long LONGEST_WAIT_NS = Duration.ofSeconds(30).toNanos();
 
-  private static final long KNOCK_NS = Duration.ofMillis(150).toNanos();
   private static final long REMEMBERED_NS = Duration.ofDays(7).toNanos();
   private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
 
-  private final Context context;
   private final ClusterClock clock;
   private final Draft draft;
   private final Watch watch;
   private final SourceGaps gaps;
 
   /** A post may be stuck in any node, so all that are up are asked whether they are there. */
-  private final Map<Integer, Long> heardNsByNode = new HashMap<>();
+  private final RollCall nodes;
 
   private final Map<String, Long> gapEndNsByType = new HashMap<>();
-  private long knockedNs;
   private long waitingSinceNs;
 
   PostDelays(Context context, ClusterClock clock, Draft draft, Watch watch, SourceGaps gaps) {
-    this.context = context;
+    this.nodes = new RollCall(context, clock);
     this.clock = clock;
     this.draft = draft;
     this.watch = watch;
@@ -97,11 +92,11 @@ final class PostDelays {
   }
 
   boolean isWatching() {
-    return !heardNsByNode.isEmpty();
+    return nodes.size() > 0;
   }
 
   void heard(int node) {
-    heardNsByNode.computeIfPresent(node, (_, _) -> clock.nowNs());
+    nodes.heard(node);
   }
 
   /** Must be called before the watch hears of a commit. */
@@ -115,7 +110,7 @@ final class PostDelays {
   LaneFrontier hold(ClusterMap map, LaneFrontier next) {
     List<String> types = postedTypes();
     if (types.isEmpty()) {
-      heardNsByNode.clear();
+      nodes.call(List.of());
       return next;
     }
 
@@ -151,22 +146,10 @@ final class PostDelays {
 
   /** Gives the time up to which every node that is up has been heard. */
   private long watchNodes(ClusterMap map) {
-    long nowNs = clock.nowNs();
-    if (heardNsByNode.keySet().removeIf(node -> !map.isUp(node))) {
-      troubled();
-    }
-    if (nowNs - knockedNs >= KNOCK_NS) {
-      knockedNs = nowNs;
-      for (Member member : map.members()) {
-        if (member.up()) {
-          heardNsByNode.putIfAbsent(member.id(), nowNs - Watch.NEWCOMER_SLACK_NS);
-          context.send(Address.agent(member.id()), new LogMessage.Knock());
-        }
-      }
-    }
-
-    long heardNs = heardNsByNode.isEmpty() ? nowNs : Collections.min(heardNsByNode.values());
-    if (nowNs - heardNs > Watch.OUTAGE_NS) {
+    boolean anyLeft =
+        nodes.call(map.members().stream().filter(Member::up).map(Member::id).collect(toSet()));
+    long heardNs = nodes.heardNs(nodes.size());
+    if (anyLeft || clock.nowNs() - heardNs > Watch.OUTAGE_NS) {
       troubled();
     }
     return heardNs;

@@ -49,6 +49,7 @@ final class Primary implements ClientListener {
   private final Draft draft;
   private final Prompter prompter;
   private final SourceGaps gaps;
+  private final Majority majority;
   private final Watch watch;
   private final Registry registry;
   private final Intake intake;
@@ -87,7 +88,8 @@ final class Primary implements ClientListener {
     draft = new Draft(log, committed);
     prompter = new Prompter(context, draft);
     gaps = new SourceGaps(draft, clock, context.random());
-    watch = new Watch(draft.state(), gaps, clock, newLane);
+    majority = new Majority(context, clock);
+    watch = new Watch(draft.state(), gaps, clock, majority, newLane);
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
     delays = new PostDelays(context, clock, draft, watch, gaps);
@@ -131,7 +133,10 @@ final class Primary implements ClientListener {
         draft.afterCommit(() -> context.send(from, answer));
         prompter.postWaits();
       }
-      case LogMessage.AtHome _ -> delays.heard(from.node());
+      case LogMessage.AtHome _ -> {
+        majority.heard(from.node());
+        delays.heard(from.node());
+      }
       case MapUpdate update -> {
         feed.receive(from, message);
         follow(update.map());
@@ -232,7 +237,9 @@ final class Primary implements ClientListener {
 
   private void tick() {
     boolean empty = draft.state().openSources() == 0 && !draft.hasRecords();
-    planTick(!empty ? 1 : delays.isWatching() ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
+    majority.ask(map, lane);
+    boolean asksNodes = majority.isAsking() || delays.isWatching();
+    planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     shedder.advise(this::move);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());

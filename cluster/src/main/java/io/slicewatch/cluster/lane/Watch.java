@@ -12,8 +12,9 @@ import java.util.TreeMap;
  * <p>Sources that keep up share one common frontier, so that shards sort once for all rules. A
  * source that falls behind the others is overdue, and holds back only the types that it declared.
  *
- * <p>Silence is measured on a clock of its own, which runs only while the lane commits. A pause or
- * an outage of the cluster therefore counts against no source.
+ * <p>Silence is measured on a clock of its own, which runs only while the lane commits and hears a
+ * {@link Majority}. A pause, an outage or a split of the cluster therefore counts against no
+ * source.
  */
 final class Watch {
   /** How far the frontier stays behind the clock, so that a new source's first events fit in. */
@@ -42,15 +43,17 @@ final class Watch {
   private final LaneState state;
   private final SourceGaps gaps;
   private final ClusterClock clock;
+  private final Majority majority;
   private long listenedNs;
   private long lastCommitNs;
   private long frozenUntilNs;
   private long reconnectingUntilNs;
 
-  Watch(LaneState state, SourceGaps gaps, ClusterClock clock, boolean newLane) {
+  Watch(LaneState state, SourceGaps gaps, ClusterClock clock, Majority majority, boolean newLane) {
     this.state = state;
     this.gaps = gaps;
     this.clock = clock;
+    this.majority = majority;
     this.lastCommitNs = newLane ? clock.nowNs() : state.frontier().commonNs() + NEWCOMER_SLACK_NS;
     for (Source source : state.sources()) {
       source.holdsFrontier = source.phase == Note.Phase.WATCHED;
@@ -63,14 +66,15 @@ final class Watch {
 
   void committed() {
     long nowNs = clock.nowNs();
-    long sinceNs = nowNs - lastCommitNs;
+    long inTouchNs = majority.heardNs();
+    long sinceNs = inTouchNs - lastCommitNs;
     if (sinceNs <= OUTAGE_NS) {
       listenedNs += nowNs < reconnectingUntilNs ? 0 : Math.max(0, sinceNs);
     } else {
       long waitNs = sinceNs <= FAILOVER_NS ? WAIT_AFTER_FAILOVER_NS : WAIT_AFTER_OUTAGE_NS;
       frozenUntilNs = Math.max(frozenUntilNs, nowNs + waitNs);
     }
-    lastCommitNs = nowNs;
+    lastCommitNs = inTouchNs;
   }
 
   /** The source is alive and has moved on, so the lane waits for it again. */
@@ -131,7 +135,7 @@ final class Watch {
     if (waitsForNewcomers()) {
       return before;
     }
-    long commonNs = clock.nowNs() - NEWCOMER_SLACK_NS;
+    long commonNs = Math.min(clock.nowNs() - NEWCOMER_SLACK_NS, majority.heardNs());
     long overdueNs = Math.min(commonNs, horizonNs) - periodNs(sourceWaitNs);
     Map<Declarations, Long> overdue = new HashMap<>();
     for (Source source : state.sources()) {
