@@ -113,6 +113,8 @@ class MemoryUseTest {
       for (int from = 0; from < 300_000; from += 5000) {
         see(rig, from, from + 5000);
       }
+      // Among this many keys, about ten pairs have the same 32-bit hash.
+      assertThat(budget.thaws()).as("look-ups on disk for new keys").isLessThan(30);
       assertThat(reads).as("reads to merge frozen runs").isLessThan(300);
       assertThat(rig.engine.bytes()).isLessThan(9 * MIB);
       assertThat(budget.coldBytes()).isGreaterThan(12 * MIB);
