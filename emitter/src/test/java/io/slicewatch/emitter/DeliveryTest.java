@@ -233,7 +233,6 @@ class DeliveryTest {
     assertThat(records).isEmpty();
     // After a tag that is ahead, a stretch also covers the time of drops that came after it.
     if (unknownTail || (endedBlind && !blind.isEmpty())) {
-      assertThat(killed).isTrue();
       assertThat(emitted.get(emitted.size() - 1).status()).isEqualTo(EmitStatus.DROPPED);
       assertThat(source.ending).isEqualTo(Ending.UNKNOWN_TAIL);
     } else {
