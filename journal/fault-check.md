@@ -97,6 +97,39 @@ and 130 violations came as inconclusive. It broke `EVERYTHING_IS_ACCEPTED`, `NO_
 Local runs of that commit passed with 3, 4 and 5 nodes (seeds 51003 to 51005), and all 17 faults occurred in them. None of
 those faults cuts two nodes off together, so `local` cannot make this case.
 
+**At af5648e, which holds the frontier of a lane that is cut off from most voters, both plans passed** at the first try, one
+after the other on one cluster. The first had the same seed, load and timing as before, and the second had seed 52002. Each had 82 million
+events. Just before the cut that had failed, two lanes had both copies on the two servers, so the case was met again. No node
+died by itself, and no log had an error. Local runs of 150 s with partitions passed with 4 and 5 nodes (seeds 53004 and 53005).
+
+Each cell is the longest wait to be accepted, and the latest alert, in seconds, from that fault until the next. Each is one run.
+
+| Fault | a3fc858 | af5648e |
+|---|---|---|
+| None | 1.3, 1.4 | 1.2, 1.3 |
+| Kill of the leader, 8 s | 1.9, 2.1 | 2.0, 1.5 |
+| Kill, 25 s | 2.2, 1.8 | 1.8, 1.5 |
+| Pause, 8 s | 1.9, 2.0 | 1.9, 1.6 |
+| Pause of the leader, 6 s | 2.0, 1.9 | 1.9, 1.6 |
+| One node isolated, 22 s | 2.0, 1.5 | 1.9, 1.5 |
+| Two cut from three for 8 s, clients reach all | 2.0, 2.3 | 4.7, 9.1 |
+| Two cut from three and from the clients, 12 s | 15.4, 14.8, failed | 15.2, 16.7 |
+| Every node cut from every other, 8 s | 9.5, 11.0 | 9.6, 11.9 |
+| One-way partition, 8 s | 1.9, 5.3 | 2.0, 1.5 |
+| The leader's wall clock a day ahead, 12 s | 1.2, 0.7 | 1.3, 1.0 |
+| A disk at 20 operations a second, 15 s | 3.7, 3.4 | 2.9, 3.2 |
+| Power loss of one node, 8 s | | 1.9, 1.4 |
+| Power loss of every node, 8 s | | 13.6, 17.0 |
+| A restart on a disk that is 95 s old | | 2.0, 1.7 |
+| A restart on an empty disk | | 2.0, 1.5 |
+| A join | | 1.2, 1.3 |
+| A drain, which took 4 s | | 1.4, 1.3 |
+| Power loss of every node, 8 s, after those | | 15.1, 18.3 |
+
+In the split where clients reach all, alerts waited for the heal this time. Lanes were placed differently in the two runs, so
+it is not known whether the fix or the placement is the cause. `TWO_NODES_TO_ACCEPT` was judged by adding to the histories the
+stretches in which no two nodes could meet. `local` still has no fault that cuts two nodes off together.
+
 ## What nothing guards
 
 - No test runs `send --shift-ns`, `node drain --cancel` or the `rules export` command, or holds `up` to its 1,000 ports.
