@@ -25,3 +25,18 @@ which the later commit never was, so these runs do not prove that.
 
 The very first commit that ran end to end, `31fb8dd`, took 9.5 CPU-s per million with p99 3.5 s, on a machine that was
 busy with other work.
+
+## A tenth that we lost and did not find
+
+The work on frozen indexes, storms, mass loss and stranded twins was each timed alone, on a busy machine, and each looked free. Together they are not.
+`bench/pinned --rate 1000000 --sources 10000 --warmup 20 --seconds 45`, alternately on an idle host:
+
+| Commit | CPU-s per million | Alert p99 |
+|---|---|---|
+| `360b5e5` | 5.5, 5.2, 5.6 | 818, 817, 797 ms |
+| `af5648e` | 5.9, 6.2, 6.0 | 823, 829, 796 ms |
+
+Three pairs side by side on a busy host agreed: 3.6 to 3.7 against 4.0 to 4.3. Their profiles show no one method. Shards, feeds and disks each grew by a few percent.
+The newer runs had cut inside an account when they split by rows, which steps its running total twice. That looked like the cause, but the choice of cut
+had not changed, and `47752a4` cost 3.6 with such a cut. `8ca8a34` cost 3.4. Both are single runs, and then the host's speed halved and ended the search. So
+the next places to look are after `8ca8a34`: the balancer's new moves, the link that small batches take, and gathered writes.
