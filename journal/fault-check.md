@@ -130,6 +130,19 @@ In the split where clients reach all, alerts waited for the heal this time. Lane
 it is not known whether the fix or the placement is the cause. `TWO_NODES_TO_ACCEPT` was judged by adding to the histories the
 stretches in which no two nodes could meet. `local` still has no fault that cuts two nodes off together.
 
+## The soaks
+
+`local --seconds 270 --partitions`, on four cores beside other work. Every round kept every promise. Each ratio is of the last third of the rounds to the middle third.
+
+| Commit, seed | Length | Resident memory | Heap | All disks | Alert p99 in the calm |
+|---|---|---|---|---|---|
+| `337d5b1`, 2 | 51 minutes | 1.03 | 1.22 | 0.96 | 0.62 to 0.82 s |
+| `a3fc858`, 3 | 62 minutes | 1.10 | 0.98 | **1.34** | 0.64 to 0.93 s |
+
+The second run's disks are not flat by the check's limit of 1.25. They went from about 200 MB to 270. At its end, 135 MB of the 178 left were the verdict log, which
+is kept for 30 days, so an hour cannot show it level. The check does not count that log apart, so it cannot prove that nothing else grows. The last round's
+resident memory was also the highest, at 979 MB against about 730. One sample does not say whether that is a leak.
+
 ## What nothing guards
 
 - No test runs `send --shift-ns`, `node drain --cancel` or the `rules export` command, or holds `up` to its 1,000 ports.

@@ -131,3 +131,5 @@ ignoring what we know, so that step may be a violation first and inconclusive la
 
 Seed 9400567 left two idle lanes untrimmed for over three minutes. Its shards held 1.3 to 3.2 MB of violations behind a gap, just over the 1 MiB
 that counted as a cheap checkpoint, and so waited 15 minutes. This was the second failure at that cliff. The wait now grows with the size, at 256 KiB a second.
+
+At `af5648e`, the 16,000 seeds from 9,700,000 (6,000) and 9,800,000 (10,000) all pass.
