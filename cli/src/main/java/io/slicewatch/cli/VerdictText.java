@@ -26,7 +26,7 @@ final class VerdictText {
     if (!verdict.path("binding").isEmpty()) {
       out.append(' ').append(pairs(verdict.path("binding")));
     }
-    out.append(verdict.path("shadow").asBoolean(false) ? " (shadow)\n" : "\n");
+    out.append(remarks(verdict)).append('\n');
     for (String member : List.of("message", "reason")) {
       if (!verdict.path(member).asString("").isEmpty()) {
         out.append(INDENT).append(text(verdict.path(member))).append('\n');
@@ -49,6 +49,27 @@ final class VerdictText {
             .map(member -> member + " " + text(verdict.path(member)))
             .collect(Collectors.joining(", "));
     return out.append(INDENT).append(styled("faint", facts)).append("\n\n").toString();
+  }
+
+  /** What sets the verdict apart from others of its kind, each in brackets. */
+  private static String remarks(JsonNode verdict) {
+    StringBuilder out = new StringBuilder();
+    if (verdict.path("suspect").asBoolean(false)) {
+      out.append(" (suspect)");
+    }
+    if (verdict.has("withdraws")) {
+      out.append(" (withdraws ").append(text(verdict.path("withdraws"))).append(')');
+    }
+    if (verdict.has("lost_events")) {
+      out.append(" (mass loss of ").append(text(verdict.path("lost_events"))).append(" events)");
+    }
+    if (verdict.path("old_text").asBoolean(false)) {
+      out.append(" (under the rule's old text)");
+    }
+    if (verdict.path("shadow").asBoolean(false)) {
+      out.append(" (shadow)");
+    }
+    return out.toString();
   }
 
   /** A line for each entry of the evidence. */

@@ -2,6 +2,7 @@ package io.slicewatch.engine;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the engine concluded about one binding of one rule.
@@ -12,6 +13,9 @@ import java.util.Map;
  *     timeNs} only if a gap held it back
  * @param reason why an inconclusive verdict is so; empty for a violation
  * @param gaps the gaps that an inconclusive verdict hangs on
+ * @param suspect whether the slice would have failed with {@code message}, but for a gap or a race
+ * @param withdraws the violation that this verdict takes back, if any
+ * @param lostEvents the size of the mass loss that this verdict stands for, or 0
  */
 public record Verdict(
     VerdictId id,
@@ -23,7 +27,27 @@ public record Verdict(
     String message,
     List<Evidence> evidence,
     String reason,
-    List<Gap> gaps) {
+    List<Gap> gaps,
+    boolean suspect,
+    @Nullable VerdictId withdraws,
+    long lostEvents) {
+
+  /** Makes a verdict that is no suspect, withdrawal or report of mass loss. */
+  public Verdict(
+      VerdictId id,
+      Kind kind,
+      Rule rule,
+      Map<String, String> binding,
+      long timeNs,
+      long decidedNs,
+      String message,
+      List<Evidence> evidence,
+      String reason,
+      List<Gap> gaps) {
+    this(
+        id, kind, rule, binding, timeNs, decidedNs, message, evidence, reason, gaps, false, null,
+        0);
+  }
 
   /** Whether the rule is known to be broken. */
   public enum Kind {
@@ -35,9 +59,22 @@ public record Verdict(
    * The version of the rule that judged. Texts that the rule does not give are empty.
    *
    * @param shadow whether its verdicts are stored but page nobody
+   * @param oldText whether an edit had replaced this version by the time of the verdict
    */
   public record Rule(
-      String name, long version, String owner, String severity, String runbook, boolean shadow) {}
+      String name,
+      long version,
+      String owner,
+      String severity,
+      String runbook,
+      boolean shadow,
+      boolean oldText) {
+    /** Describes a version that is in force. */
+    public Rule(
+        String name, long version, String owner, String severity, String runbook, boolean shadow) {
+      this(name, version, owner, severity, runbook, shadow, false);
+    }
+  }
 
   /**
    * A stretch in which events may be missing.

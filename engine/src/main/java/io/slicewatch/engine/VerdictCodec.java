@@ -8,7 +8,16 @@ import java.util.Map;
  * The binary form of a verdict. It starts with a version. Whatever carries it adds the checksum.
  */
 public final class VerdictCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** Version 1 has no flag but {@link #INCONCLUSIVE}, and is otherwise the same. */
+  private static final int OLDEST_VERSION = 1;
+
+  private static final int INCONCLUSIVE = 1;
+  private static final int SUSPECT = 2;
+  private static final int OLD_TEXT = 4;
+  private static final int WITHDRAWS = 8;
+  private static final int MASS_LOSS = 16;
   private static final int EVENT = 0;
   private static final int DEADLINE = 1;
 
@@ -21,8 +30,14 @@ public final class VerdictCodec {
     out.writeLong(verdict.id().low());
     out.writeLong(verdict.decidedNs());
     out.writeSigned(verdict.decidedNs() - verdict.timeNs());
-    out.writeByte(verdict.isViolation() ? 0 : 1);
     Verdict.Rule rule = verdict.rule();
+    VerdictId withdraws = verdict.withdraws();
+    out.writeByte(
+        (verdict.isViolation() ? 0 : INCONCLUSIVE)
+            | (verdict.suspect() ? SUSPECT : 0)
+            | (rule.oldText() ? OLD_TEXT : 0)
+            | (withdraws != null ? WITHDRAWS : 0)
+            | (verdict.lostEvents() > 0 ? MASS_LOSS : 0));
     out.writeString(rule.name());
     out.writeLong(rule.version());
     out.writeString(rule.owner());
@@ -42,6 +57,13 @@ public final class VerdictCodec {
       out.writeLong(gap.untilNs());
       out.writeString(gap.cause());
     }
+    if (withdraws != null) {
+      out.writeLong(withdraws.high());
+      out.writeLong(withdraws.low());
+    }
+    if (verdict.lostEvents() > 0) {
+      out.writeVarint(verdict.lostEvents());
+    }
     return out.toArray();
   }
 
@@ -52,13 +74,15 @@ public final class VerdictCodec {
    */
   public static Verdict decode(ByteReader in) {
     int version = in.readByte();
-    if (version != VERSION) {
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new IllegalArgumentException("unknown verdict format " + version);
     }
     VerdictId id = new VerdictId(in.readLong(), in.readLong());
     long decidedNs = in.readLong();
     long timeNs = decidedNs - in.readSigned();
-    Verdict.Kind kind = in.readByte() == 0 ? Verdict.Kind.VIOLATION : Verdict.Kind.INCONCLUSIVE;
+    int flags = in.readByte();
+    Verdict.Kind kind =
+        (flags & INCONCLUSIVE) == 0 ? Verdict.Kind.VIOLATION : Verdict.Kind.INCONCLUSIVE;
     Verdict.Rule rule =
         new Verdict.Rule(
             in.readString(),
@@ -66,7 +90,8 @@ public final class VerdictCodec {
             in.readString(),
             in.readString(),
             in.readString(),
-            in.readByte() != 0);
+            in.readByte() != 0,
+            (flags & OLD_TEXT) != 0);
     Map<String, String> binding = readMap(in);
     String message = in.readString();
     List<Evidence> evidence = new ArrayList<>();
@@ -80,7 +105,23 @@ public final class VerdictCodec {
           new Verdict.Gap(
               in.readString(), in.readString(), in.readLong(), in.readLong(), in.readString()));
     }
-    return new Verdict(id, kind, rule, binding, timeNs, decidedNs, message, evidence, reason, gaps);
+    VerdictId withdraws =
+        (flags & WITHDRAWS) == 0 ? null : new VerdictId(in.readLong(), in.readLong());
+    long lostEvents = (flags & MASS_LOSS) == 0 ? 0 : in.readVarint();
+    return new Verdict(
+        id,
+        kind,
+        rule,
+        binding,
+        timeNs,
+        decidedNs,
+        message,
+        evidence,
+        reason,
+        gaps,
+        (flags & SUSPECT) != 0,
+        withdraws,
+        lostEvents);
   }
 
   private static void writeEvidence(ByteWriter out, Evidence entry, long verdictNs) {

@@ -56,10 +56,22 @@ public final class VerdictJson {
     writeMap(json, "binding", verdict.binding(), blanks);
     blanks.time(json, verdict.timeNs(), true);
     json.writeStringProperty("message", verdict.message());
+    if (verdict.suspect()) {
+      json.writeBooleanProperty("suspect", true);
+    }
+    if (verdict.withdraws() != null) {
+      json.writeStringProperty("withdraws", verdict.withdraws().toString());
+    }
+    if (verdict.lostEvents() > 0) {
+      json.writeNumberProperty("lost_events", verdict.lostEvents());
+    }
     writeIfAny(json, "reason", verdict.reason());
     writeGaps(json, verdict.gaps());
     writeEvidence(json, verdict.evidence(), blanks);
     json.writeStringProperty("version", HexFormat.of().toHexDigits(rule.version()));
+    if (rule.oldText()) {
+      json.writeBooleanProperty("old_text", true);
+    }
     writeIfAny(json, "owner", rule.owner());
     writeIfAny(json, "severity", rule.severity());
     writeIfAny(json, "runbook", rule.runbook());

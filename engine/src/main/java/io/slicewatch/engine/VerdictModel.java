@@ -27,7 +27,7 @@ public final class VerdictModel {
     this.model = model;
   }
 
-  /** The model itself. Those like it have its kind, rule, message, reason and gaps. */
+  /** The model itself. Those like it differ only in their ID, time and blanks. */
   public Verdict verdict() {
     return model;
   }
@@ -44,6 +44,9 @@ public final class VerdictModel {
         || !Objects.equals(verdict.rule(), model.rule())
         || !verdict.reason().equals(model.reason())
         || !verdict.gaps().equals(model.gaps())
+        || verdict.suspect() != model.suspect()
+        || !Objects.equals(verdict.withdraws(), model.withdraws())
+        || verdict.lostEvents() != model.lostEvents()
         || !writeValues(verdict.binding(), model.binding(), out)) {
       return false;
     }
@@ -77,7 +80,10 @@ public final class VerdictModel {
         model.message(),
         story,
         model.reason(),
-        model.gaps());
+        model.gaps(),
+        model.suspect(),
+        model.withdraws(),
+        model.lostEvents());
   }
 
   /** Returns the model's JSON, ready to be filled in. */

@@ -34,7 +34,54 @@ public final class Verdicts {
   /** The reason of the verdict for a step whose arithmetic did not fit. */
   public static final String OVERFLOW = "overflow";
 
+  private static final int SUSPECT_OF = 1;
+  private static final int WITHDRAWAL_OF = 2;
+
   private Verdicts() {}
+
+  /**
+   * Turns a would-be violation into its suspect, whose ID follows from the violation's alone.
+   *
+   * @param reason what could have saved the slice
+   * @param gaps the gaps that could have, or none for a race
+   */
+  public static Verdict suspect(Verdict violation, String reason, List<Verdict.Gap> gaps) {
+    return new Verdict(
+        derivedId(violation.id(), SUSPECT_OF),
+        Verdict.Kind.INCONCLUSIVE,
+        violation.rule(),
+        violation.binding(),
+        violation.timeNs(),
+        violation.decidedNs(),
+        violation.message(),
+        violation.evidence(),
+        reason,
+        gaps,
+        true,
+        null,
+        0);
+  }
+
+  /**
+   * Makes the verdict that takes back a reported violation. Its ID follows from the violation's
+   * alone, so a violation has one withdrawal however many late events could have averted it.
+   */
+  public static Verdict withdrawal(Verdict violation, String reason, List<Verdict.Gap> gaps) {
+    return new Verdict(
+        derivedId(violation.id(), WITHDRAWAL_OF),
+        Verdict.Kind.INCONCLUSIVE,
+        violation.rule(),
+        violation.binding(),
+        violation.timeNs(),
+        violation.decidedNs(),
+        violation.message(),
+        violation.evidence(),
+        reason,
+        gaps,
+        false,
+        violation.id(),
+        0);
+  }
 
   /** Returns the ID of a verdict that an event causes. */
   public static VerdictId id(
@@ -148,6 +195,15 @@ public final class Verdicts {
         .putInt(binding.mask())
         .putByteArray(binding.keys())
         .putLong(timeNs);
+  }
+
+  private static VerdictId derivedId(VerdictId from, int relation) {
+    return finish(
+        Hashing.murmur3_128()
+            .hashStream()
+            .putLong(from.high())
+            .putLong(from.low())
+            .putInt(relation));
   }
 
   private static VerdictId finish(HashStream128 stream) {

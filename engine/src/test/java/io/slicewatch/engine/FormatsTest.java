@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.slicewatch.wire.Varints;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -56,6 +57,48 @@ class FormatsTest {
     for (int length = 0; length < bytes.length; length++) {
       byte[] cut = Arrays.copyOf(bytes, length);
       assertThatThrownBy(() -> Verdict.fromBytes(cut)).isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void aVerdictThatTheFirstReleaseStoredIsRead() {
+    String stored =
+        """
+        AQEAAAAAAAAA//////////8GgDEYLY/3GAoBB3NldHRsZWT/AAAAAAAAAAhwYXltZW50cwRwYWdlAAEB
+        BGhvbGQFaCLDvAoEbGF0ZQICBXN0YXJ0BG9wZW4ABGhvbGQEYXV0aAEBbgExAmFiAARvcGVuBGRvbmUB
+        AQdjYXB0dXJlBWEgZ2FwAQFnA3BheQGAMRgtj/cY/////////38Gc2lsZW50
+        """;
+    assertThat(Verdict.fromBytes(Base64.getMimeDecoder().decode(stored))).isEqualTo(VERDICT);
+  }
+
+  @Test
+  void suspectsWithdrawalsAndMassLossAreMarkedInEveryForm() {
+    Verdict suspect = Verdicts.suspect(VERDICT, "a race", List.of());
+    Verdict withdrawal = Verdicts.withdrawal(VERDICT, "a late event", VERDICT.gaps());
+    Verdict.Rule replaced = new Verdict.Rule("settled", 255, "", "", "", false, true);
+    Verdict loss =
+        new Verdict(
+            VERDICT.id(),
+            VERDICT.kind(),
+            replaced,
+            Map.of(),
+            1,
+            1,
+            "",
+            List.of(),
+            "lost",
+            List.of(),
+            false,
+            null,
+            1234);
+
+    assertThat(List.of(VERDICT.id(), suspect.id(), withdrawal.id())).doesNotHaveDuplicates();
+    assertThat(suspect.toJson())
+        .contains("\"message\":\"late\",\"suspect\":true,\"reason\":\"a race\"");
+    assertThat(withdrawal.toJson()).contains("\"withdraws\":\"" + VERDICT.id() + '"');
+    assertThat(loss.toJson()).contains("\"lost_events\":1234", "\"old_text\":true");
+    for (Verdict verdict : List.of(suspect, withdrawal, loss)) {
+      assertThat(Verdict.fromBytes(verdict.toBytes())).isEqualTo(verdict);
     }
   }
 
