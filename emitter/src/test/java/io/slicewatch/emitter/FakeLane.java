@@ -88,7 +88,7 @@ final class FakeLane {
       synchronized (FakeLane.this) {
         long nowNs = clock.getAsLong();
         ClockReading reading =
-            new ClockReading(Request.stampOf(bytes, 0, bytes.length), nowNs, nowNs);
+            new ClockReading(Request.stampOf(bytes, 0, bytes.length), nowNs, nowNs, 0);
         if (lane != 0 || !node.equals(primary)) {
           List<Reply.LaneAddress> lanes = List.of(new Reply.LaneAddress(0, primary, true));
           return List.of(new Reply.Directory(clusterId, version, lanes, nodes, reading));

@@ -64,7 +64,7 @@ final class DiscardingNode implements AutoCloseable {
 
   private @Nullable Reply answer(byte[] bytes, int length) {
     long nowNs = EPOCH_NS + System.nanoTime();
-    var clock = new ClockReading(Request.stampOf(bytes, 0, length), nowNs, nowNs);
+    var clock = new ClockReading(Request.stampOf(bytes, 0, length), nowNs, nowNs, 0);
     if (DataFrame.isData(bytes, 0, length)) {
       DataFrame frame = new DataFrame().read(bytes, 0, length);
       long next = frame.firstSequence() + frame.count();

@@ -9,5 +9,7 @@ public enum DropReason {
   /** Its time or tag was over a second ahead of the cluster. */
   FUTURE,
   /** It was older than what has been judged. */
-  LATE
+  LATE,
+  /** Its time was uncertain by over a second, or its clock was found to have been wrong. */
+  CLOCK
 }

@@ -20,6 +20,9 @@ public final class EventCursor {
 
   private static final DropReason[] REASONS = DropReason.values();
 
+  /** Keeps sums of times and bounds from overflowing. It is over two years. */
+  private static final long MAX_STATED_NS = 1L << 56;
+
   private final int[] fieldOffsets = new int[Protocol.MAX_FIELDS + 1];
   private FieldType[][] layouts = {};
   private byte[] bytes = {};
@@ -34,6 +37,11 @@ public final class EventCursor {
   private int valuesOffset;
   private int reason;
   private long eventCount;
+  private int bodyOffset;
+  private long boundEarlyNs;
+  private long boundLateNs;
+  private long liftNs;
+  private long tagAgeNs;
 
   /** Returns the field types of each schema, for {@link #reset}. Compute it once for a source. */
   public static FieldType[][] layouts(List<EventSchema> schemas) {
@@ -47,6 +55,13 @@ public final class EventCursor {
     this.offset = offset;
     this.limit = offset + length;
     untilNs = 0;
+    return assuming(0);
+  }
+
+  /** Gives a bound, each way, to the records of a block that states none. Call it after a reset. */
+  public EventCursor assuming(long errorNs) {
+    boundEarlyNs = errorNs;
+    boundLateNs = errorNs;
     return this;
   }
 
@@ -69,11 +84,17 @@ public final class EventCursor {
       return false;
     }
     recordOffset = offset;
+    liftNs = 0;
+    tagAgeNs = 0;
+    if (bytes[offset] < 0 && offset + 1 < limit && bytes[offset + 1] == 0) {
+      readTiming(check);
+    }
     long head = varint(check, 4L * layouts.length + BlockWriter.UNKNOWN);
     kind = (int) head & 3;
     schemaIndex = (int) (head >>> 2);
     timeNs = untilNs + varint(check, Long.MAX_VALUE - untilNs);
     untilNs = timeNs;
+    bodyOffset = offset;
     if (kind >= BlockWriter.LOST) {
       reason = (int) varint(check, REASONS.length - 1);
     } else if (kind == BlockWriter.TRACED) {
@@ -88,6 +109,22 @@ public final class EventCursor {
       readValues(check);
     }
     return true;
+  }
+
+  private void readTiming(boolean check) {
+    int flags = Byte.toUnsignedInt(bytes[offset]) - BlockWriter.TIMING;
+    require(flags > 0 && flags < 2 * BlockWriter.HAS_TAG);
+    offset += 2;
+    if ((flags & BlockWriter.HAS_BOUND) != 0) {
+      boundEarlyNs = varint(check, MAX_STATED_NS);
+      boundLateNs = varint(check, MAX_STATED_NS);
+    }
+    if ((flags & BlockWriter.HAS_LIFT) != 0) {
+      liftNs = varint(check, MAX_STATED_NS);
+    }
+    if ((flags & BlockWriter.HAS_TAG) != 0) {
+      tagAgeNs = varint(check, MAX_STATED_NS);
+    }
   }
 
   private void readValues(boolean check) {
@@ -144,6 +181,38 @@ public final class EventCursor {
   /** Returns the end of a stretch, which is part of it, or an event's time. */
   public long untilNs() {
     return untilNs;
+  }
+
+  /** Returns how long before its time the record may truly have happened, its lift included. */
+  public long earlyNs() {
+    return boundEarlyNs + liftNs;
+  }
+
+  /** Returns how long after its time, or a stretch's end, the record may truly have happened. */
+  public long lateNs() {
+    return boundLateNs;
+  }
+
+  /** Returns the causal tag, or {@link Tags#NONE} if there is none that could decide a race. */
+  public long tagNs() {
+    return tagAgeNs == 0 ? Tags.NONE : timeNs - tagAgeNs;
+  }
+
+  /**
+   * Writes the record's timing, head and time as those of a block's first record, in at most {@link
+   * BlockWriter#MAX_OVERHEAD_BYTES}, and returns the offset after them. With the bytes from {@link
+   * #bodyOffset} to any later record's end, that makes a block that stands alone.
+   */
+  public int writeAsFirst(byte[] target, int at) {
+    boolean hasBound = (boundEarlyNs | boundLateNs) != 0;
+    at = BlockWriter.writeTiming(target, at, hasBound, boundEarlyNs, boundLateNs, liftNs, tagAgeNs);
+    int index = kind == BlockWriter.UNKNOWN ? schemaIndex + 1 : schemaIndex;
+    return Varints.write(timeNs, target, Varints.write(index << 2 | kind, target, at));
+  }
+
+  /** Returns the offset after the record's time. */
+  public int bodyOffset() {
+    return bodyOffset;
   }
 
   /** Returns why a record that is not an event was dropped. */

@@ -11,7 +11,13 @@ import java.nio.ByteBuffer;
  */
 public final class Protocol {
   /** {@code 0x89 S W} and the version. No HTTP request or TLS handshake starts like this. */
-  public static final int MAGIC = 0x89535702;
+  public static final int MAGIC = 0x89535703;
+
+  /** Version 2, whose emitters state no error bounds. Nodes still take it. */
+  public static final int MAGIC_V2 = 0x89535702;
+
+  /** The error bound, each way, that a time from an emitter of version 2 is taken to have. */
+  public static final long V2_ERROR_NS = 50_000_000;
 
   public static final int PREAMBLE_BYTES = 8;
 
@@ -37,10 +43,18 @@ public final class Protocol {
   /** A time or tag further ahead of the cluster's time than this is refused. */
   public static final long MAX_AHEAD_NS = 1_000_000_000L;
 
+  /** A record whose time is less certain than this, either way, is a gap. */
+  public static final long MAX_ERROR_NS = 1_000_000_000L;
+
   /** How often a source sends a frame, until its lane asks for another {@link Reply.Cadence}. */
   public static final long PERIOD_NS = 250_000_000;
 
   private Protocol() {}
+
+  /** Returns whether a connection's first four bytes are those of an emitter that nodes take. */
+  public static boolean isEmitter(int magic) {
+    return magic == MAGIC || magic == MAGIC_V2;
+  }
 
   /** Returns the first bytes of a connection to a lane, or to the {@link #DIRECTORY}. */
   public static byte[] preamble(int lane) {

@@ -1,6 +1,8 @@
 package io.slicewatch.wire;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * A message from a node to an emitter.
@@ -173,6 +175,18 @@ public sealed interface Reply {
    * @param takesNew whether a new source may pick it
    */
   record LaneAddress(int id, String primary, boolean takesNew) {}
+
+  /** Returns a reply's payload as protocol 2 has it, where a clock reading states no error. */
+  static byte[] forV2(byte[] payload) {
+    return switch (payload[0]) {
+      case Welcome.TYPE, Ack.TYPE, Move.TYPE, Directory.TYPE -> {
+        byte[] shorter = Arrays.copyOf(payload, payload.length - ClockReading.ERROR_BYTES);
+        Checksums.append(new CRC32C(), shorter, 0, shorter.length - Checksums.BYTES);
+        yield shorter;
+      }
+      default -> payload;
+    };
+  }
 
   /**
    * Reads a payload.

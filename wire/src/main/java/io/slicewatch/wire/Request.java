@@ -13,12 +13,17 @@ public sealed interface Request {
   byte[] encode();
 
   /** Asks for a {@link Reply.Directory}. */
-  record AskDirectory(long stampNs) implements Request {
-    private static final int TYPE = 2;
+  record AskDirectory(long stampNs, boolean v2) implements Request {
+    private static final int TYPE_V2 = 2;
+    private static final int TYPE = 5;
+
+    public AskDirectory(long stampNs) {
+      this(stampNs, false);
+    }
 
     @Override
     public byte[] encode() {
-      return new FrameWriter(TYPE).int64(stampNs).finish();
+      return new FrameWriter(v2 ? TYPE_V2 : TYPE).int64(stampNs).finish();
     }
   }
 
@@ -29,16 +34,40 @@ public sealed interface Request {
    * @param visit numbers the source's stays on lanes. A lane takes each for a source of its own
    * @param firstSequence the lowest sequence number that was never acknowledged, by this lane or by
    *     one that the source has left. The lane expects none before it
-   * @param earliestNs nothing that is still to be sent has an earlier time
+   * @param earliestNs nothing that is still to be sent truly happened earlier, bounds included
+   * @param v2 whether the emitter speaks protocol 2. Its records, its promises and {@code
+   *     earliestNs} then leave out an error of {@link #unstatedErrorNs}
    */
   record Hello(
-      long stampNs, int handle, SourceInfo source, int visit, long firstSequence, long earliestNs)
+      long stampNs,
+      int handle,
+      SourceInfo source,
+      int visit,
+      long firstSequence,
+      long earliestNs,
+      boolean v2)
       implements Request {
-    private static final int TYPE = 3;
+    private static final int TYPE_V2 = 3;
+    private static final int TYPE = 6;
+
+    public Hello(
+        long stampNs,
+        int handle,
+        SourceInfo source,
+        int visit,
+        long firstSequence,
+        long earliestNs) {
+      this(stampNs, handle, source, visit, firstSequence, earliestNs, false);
+    }
+
+    /** Returns the error bound that the lane must add to this source's times. */
+    public long unstatedErrorNs() {
+      return v2 ? Protocol.V2_ERROR_NS : 0;
+    }
 
     @Override
     public byte[] encode() {
-      FrameWriter out = new FrameWriter(TYPE).int64(stampNs).varint(handle);
+      FrameWriter out = new FrameWriter(v2 ? TYPE_V2 : TYPE).int64(stampNs).varint(handle);
       source.write(out);
       return out.varint(visit).varint(firstSequence).varint(earliestNs).finish();
     }
@@ -80,13 +109,25 @@ public sealed interface Request {
     long stampNs = in.int64();
     return in.finish(
         switch (type) {
-          case AskDirectory.TYPE -> new AskDirectory(stampNs);
-          case Hello.TYPE ->
+          case AskDirectory.TYPE, AskDirectory.TYPE_V2 ->
+              new AskDirectory(stampNs, type == AskDirectory.TYPE_V2);
+          case Hello.TYPE, Hello.TYPE_V2 ->
               new Hello(
-                  stampNs, in.index(), SourceInfo.read(in), in.index(), in.count(), in.count());
+                  stampNs,
+                  in.index(),
+                  SourceInfo.read(in),
+                  in.index(),
+                  in.count(),
+                  in.count(),
+                  type == Hello.TYPE_V2);
           case Close.TYPE -> new Close(stampNs, in.index(), in.count(), in.choice(Ending.values()));
           default -> throw new WireException("no request has the type " + type);
         });
+  }
+
+  /** Returns whether a payload is one that a connection of protocol 2 begins with. */
+  static boolean opensV2(byte[] bytes, int offset, int length) {
+    return length > 0 && (bytes[offset] == AskDirectory.TYPE_V2 || bytes[offset] == Hello.TYPE_V2);
   }
 
   /**

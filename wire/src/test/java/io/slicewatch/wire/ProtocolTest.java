@@ -25,7 +25,7 @@ class ProtocolTest {
           new Field("amount", FieldType.DECIMAL),
           new Field("final", FieldType.BOOL));
   private static final FieldType[][] LAYOUTS = EventCursor.layouts(List.of(PAYMENT));
-  private static final ClockReading CLOCK = new ClockReading(-5, 6, 7);
+  private static final ClockReading CLOCK = new ClockReading(-5, 6, 7, 8);
   private static final List<Request> REQUESTS =
       List.of(
           new Request.AskDirectory(-1),

@@ -1,7 +1,22 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.wire.ClockReading;
+
 /** A node's view of cluster time. Any of the node's actors may read it. */
 public interface ClusterClock {
   /** Nanoseconds since the Unix epoch. Never goes back. */
   long nowNs();
+
+  /**
+   * The most that {@link #nowNs} may be wrong by, either way. Read it after the time that it is to
+   * cover. It may be many seconds, as after a suspension, until the node has heard from others.
+   */
+  default long errorNs() {
+    return 0;
+  }
+
+  /** Answers an emitter's stamp, which arrived at {@code receivedNs} by this clock. */
+  default ClockReading reading(long stampNs, long receivedNs) {
+    return new ClockReading(stampNs, receivedNs, nowNs(), errorNs());
+  }
 }

@@ -34,6 +34,11 @@ public final class SlewedClock implements ClusterClock {
     return atNs + offsetAt(atNs);
   }
 
+  @Override
+  public long errorNs() {
+    return remainingNs();
+  }
+
   /** Cluster time less monotonic time, once the slewing is done. */
   public synchronized long targetOffsetNs() {
     return targetOffsetNs;

@@ -57,8 +57,7 @@ public final class Directory implements ClientListener {
 
   static Reply.Directory of(
       ClusterMap map, ClusterClock clock, RandomGenerator random, long stampNs) {
-    long nowNs = clock.nowNs();
-    return of(map, random, new ClockReading(stampNs, nowNs, nowNs));
+    return of(map, random, clock.reading(stampNs, clock.nowNs()));
   }
 
   static Reply.Directory of(ClusterMap map, RandomGenerator random, ClockReading clock) {

@@ -6,7 +6,6 @@ import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventCursor;
 import io.slicewatch.wire.Protocol;
-import io.slicewatch.wire.Varints;
 import io.slicewatch.wire.WireException;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +47,9 @@ final class Intake {
   private int runEnd;
   private int runCount;
   private int runLost;
-  private long runFirstNs;
+  private int runBodyOffset;
+  private final byte[] runOpening = new byte[BlockWriter.MAX_OVERHEAD_BYTES];
+  private int runOpeningLength;
   private long runLastNs;
 
   Intake(Draft draft, Watch watch, SourceGaps gaps) {
@@ -136,7 +137,8 @@ final class Intake {
   private void extendRun(Declarations declared, int schema, long timeNs) {
     if (runCount++ == 0) {
       runOffset = cursor.recordOffset();
-      runFirstNs = timeNs;
+      runBodyOffset = cursor.bodyOffset();
+      runOpeningLength = cursor.writeAsFirst(runOpening, 0);
     }
     runEnd = cursor.recordEnd();
     runLastNs = timeNs;
@@ -168,15 +170,15 @@ final class Intake {
     runLost = 0;
   }
 
-  /** Copies the run with its first time in full, as a block needs it, and gives its length. */
+  /**
+   * Copies the run with its first time and bound in full, as a block needs it, and gives its
+   * length.
+   */
   private int rebase(byte[] bytes) {
     reserve(runEnd - runOffset + BlockWriter.MAX_OVERHEAD_BYTES);
-    int time = runOffset + Varints.length(bytes, runOffset);
-    int body = time + Varints.length(bytes, time);
-    System.arraycopy(bytes, runOffset, scratch, 0, time - runOffset);
-    int at = Varints.write(runFirstNs, scratch, time - runOffset);
-    System.arraycopy(bytes, body, scratch, at, runEnd - body);
-    return at + runEnd - body;
+    System.arraycopy(runOpening, 0, scratch, 0, runOpeningLength);
+    System.arraycopy(bytes, runBodyOffset, scratch, runOpeningLength, runEnd - runBodyOffset);
+    return runOpeningLength + runEnd - runBodyOffset;
   }
 
   private void refuse(Source source, DropReason reason, long nowNs, Refusals refusals) {
@@ -210,6 +212,7 @@ final class Intake {
           case MALFORMED -> Gap.Reason.MALFORMED;
           case FUTURE -> Gap.Reason.FUTURE;
           case LATE -> Gap.Reason.LATE;
+          case CLOCK -> Gap.Reason.CLOCK;
         };
     long fromNs = cursor.timeNs() > wildNs ? source.promiseNs + 1 : cursor.timeNs();
     stretch(

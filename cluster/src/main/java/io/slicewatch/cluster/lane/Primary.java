@@ -168,6 +168,10 @@ final class Primary implements ClientListener {
     return clock.nowNs();
   }
 
+  ClockReading reading(long stampNs, long receivedNs) {
+    return clock.reading(stampNs, receivedNs);
+  }
+
   DataFrame frameView() {
     return frameView;
   }

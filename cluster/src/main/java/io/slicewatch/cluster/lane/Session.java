@@ -192,8 +192,6 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       reply(new Reply.Cadence(periodNs));
     }
     lane.afterCommit(
-        () ->
-            client.send(reply.apply(new ClockReading(stampNs, receivedNs, lane.nowNs())).encode()),
-        awaited);
+        () -> client.send(reply.apply(lane.reading(stampNs, receivedNs)).encode()), awaited);
   }
 }

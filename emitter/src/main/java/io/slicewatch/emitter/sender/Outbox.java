@@ -22,7 +22,8 @@ final class Outbox {
   /** A block stops growing here, so it ends within one more record. */
   static final int BLOCK_BYTES = 128 << 10;
 
-  static final int MAX_BLOCK_BYTES = BLOCK_BYTES + Protocol.MAX_EVENT_BYTES + 64;
+  static final int MAX_BLOCK_BYTES =
+      BLOCK_BYTES + Protocol.MAX_EVENT_BYTES + 2 * BlockWriter.MAX_OVERHEAD_BYTES;
 
   private final Spool spool;
   private final SourceClock clock;

@@ -32,7 +32,8 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
      * Accepted events in the gap may have happened at any earlier moment of it. So no order is
      * certain, even where the types only read.
      */
-    DELAYED("posted events without times while the cluster could not take them promptly");
+    DELAYED("posted events without times while the cluster could not take them promptly"),
+    CLOCK("stamped events with a clock that was wrong, or uncertain by over a second");
 
     private final String phrase;
 

@@ -4,6 +4,8 @@ import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.security.Token;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
 
   private ClientListener.@Nullable Connection accepted;
   private boolean closing;
+  private boolean speaksV2;
 
   EmitterConnection(Listening listening, @Nullable Token token) {
     super(listening.loop, Protocol.MAX_FRAME_BYTES, false);
@@ -51,6 +54,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
   @Override
   final void frame(byte[] bytes, int offset, int length) {
     loop.countFrame();
+    speaksV2 |= Request.opensV2(bytes, offset, length);
     try {
       if (accepted != null) {
         accepted.frame(bytes, offset, length);
@@ -63,7 +67,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
   @Override
   public final void send(byte[] payload) {
     if (!closing) {
-      write(payload);
+      write(speaksV2 ? Reply.forV2(payload) : payload);
     }
   }
 

@@ -84,7 +84,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       takePeer(channel, guard);
     } else if (!seats.hasRoomForClient()) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (magic == Protocol.MAGIC) {
+    } else if (Protocol.isEmitter(magic)) {
       takeEmitter(channel, guard);
     } else if (magic >>> 24 >= 'A' && magic >>> 24 <= 'Z') {
       takeHttp(channel);
@@ -122,7 +122,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     } else if (magic >>> 24 == TLS_HANDSHAKE) {
       awaitsHandshake = true;
       requireNonNull(handshakes).enqueue(channel, () -> startTls(channel, guard));
-    } else if (magic == Protocol.MAGIC) {
+    } else if (Protocol.isEmitter(magic)) {
       refuse(channel, Unpooled.copyInt(Protocol.UNAUTHORIZED));
     } else {
       String head = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: ";

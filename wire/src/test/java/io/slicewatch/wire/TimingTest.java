@@ -1,0 +1,104 @@
+package io.slicewatch.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class TimingTest {
+  private static final long T = 1_800_000_000_000_000_000L;
+  private static final FieldType[][] LAYOUTS = {{}};
+
+  private final byte[] bytes = new byte[400];
+
+  @Test
+  void aBoundLastsUntilItChangesAndALiftAndATagAreOneRecords() {
+    assertThat(walk(cursor(bytes, timedBlock())))
+        .containsExactly("0 -5 +7 none", "1 -35 +7 -2", "2 -5 +7 none", "3 -0 +0 none");
+  }
+
+  @Test
+  void anUnchangedBoundAndAnOldTagTakeNoBytes() {
+    BlockWriter writer = new BlockWriter();
+    int first = writer.bound(5, 7).event(bytes, 0, 0, T);
+    int second = writer.bound(5, 7).cause(0, T - 2_000_000_000).event(bytes, first, 0, T + 1);
+    assertThat(second - first).isEqualTo(2);
+  }
+
+  @Test
+  void aBlockCanBeCutAtAnyRecordAndKeepsAnAssumedBound() {
+    int end = timedBlock();
+    List<String> whole = walk(cursor(bytes, end));
+    EventCursor cursor = cursor(bytes, end);
+    for (int first = 0; cursor.nextChecked(); first++) {
+      assertThat(walk(restFrom(cursor, end))).isEqualTo(whole.subList(first, whole.size()));
+    }
+
+    BlockWriter plain = new BlockWriter();
+    end = plain.event(bytes, plain.event(bytes, 0, 0, T), 0, T + 1);
+    cursor = cursor(bytes, end).assuming(50);
+    cursor.nextChecked();
+    assertThat(walk(restFrom(cursor, end))).containsExactly("0 -50 +50 none", "1 -50 +50 none");
+  }
+
+  @Test
+  void aSignedTagIsTheNextTimeThatNamesItsSource() {
+    Random random = new Random(1);
+    int strangers = 0;
+    for (int i = 0; i < 100_000; i++) {
+      long timeNs = T + random.nextInt(Integer.MAX_VALUE);
+      long incarnation = random.nextLong();
+      long tag = Tags.sign(timeNs, incarnation);
+      assertThat(tag - timeNs).isBetween(0L, 2 * Tags.SIGNING_STEP_NS);
+      assertThat(Tags.isSignedBy(tag, incarnation)).isTrue();
+      assertThat(Tags.sign(tag, incarnation)).isEqualTo(tag);
+      strangers += Tags.isSignedBy(tag, incarnation + 1) ? 1 : 0;
+    }
+    assertThat(strangers).isLessThan(10);
+  }
+
+  @Test
+  void everyFormOfATagReadsAlike() {
+    long tag = T + 123_456_789;
+    assertThat(List.of(Tags.format(tag), Instant.EPOCH.plusNanos(tag).toString(), "" + tag))
+        .allMatch(text -> Tags.parse(text) == tag);
+    assertThat(Tags.parse("2027-01-15T09:00:00.123456789+01:00")).isEqualTo(tag);
+    for (String bad :
+        List.of("", "soon", "0" + Tags.format(tag).substring(1), "9999-01-01T00:00Z")) {
+      assertThatIllegalArgumentException().isThrownBy(() -> Tags.parse(bad));
+    }
+  }
+
+  private int timedBlock() {
+    BlockWriter writer = new BlockWriter();
+    int at = writer.bound(5, 7).event(bytes, 0, 0, T);
+    at = writer.cause(30, T - 2).event(bytes, at, 0, T + 1);
+    at = writer.unknown(bytes, at, -1, T + 2, T + 2, 1, DropReason.CLOCK);
+    return writer.bound(0, 0).event(bytes, at, 0, T + 3);
+  }
+
+  private EventCursor restFrom(EventCursor cursor, int end) {
+    byte[] rest = new byte[bytes.length];
+    int at = cursor.writeAsFirst(rest, 0);
+    System.arraycopy(bytes, cursor.bodyOffset(), rest, at, end - cursor.bodyOffset());
+    return cursor(rest, at + end - cursor.bodyOffset());
+  }
+
+  private static EventCursor cursor(byte[] block, int end) {
+    return new EventCursor().reset(LAYOUTS, block, 0, end);
+  }
+
+  private static List<String> walk(EventCursor cursor) {
+    List<String> records = new ArrayList<>();
+    while (cursor.nextChecked()) {
+      String tag = cursor.tagNs() == Tags.NONE ? "none" : Long.toString(cursor.tagNs() - T);
+      records.add(
+          "%d -%d +%d %s".formatted(cursor.timeNs() - T, cursor.earlyNs(), cursor.lateNs(), tag));
+    }
+    return records;
+  }
+}
