@@ -22,8 +22,15 @@ does not matter. A first design had one final check three seconds after the end,
 **A constant rate with no tail.** Holds at a fixed rate give half the load at first, and need 20 s more at the end.
 Instead each slot takes a settlement if one is due and otherwise a hold, and the last slots settle early.
 
+**Lost is told from late by the cluster's own word.** The first version stopped after 60 s without a new alert, and called
+whatever was absent missing. It now waits until every rule's cut, in every range of keys, is past the run's end.
+
 ## Wrong guesses
 
+- One chain of tags through a story seemed enough. But a tag proves only that its own cause came first, and a rule sees only its
+  own events: a capture tagged by another hold's release is not proved to follow the close. Such events are now played aside.
+- We widened a stall's window only for alerts that had in fact waited for it, which let a slow alert excuse itself. The window now
+  follows from the number of sources.
 - We meant to match a verdict's time to the nanosecond, against the tag taken after `emit`. A tag is only an upper
   bound, because the sender's promise may move the clock meanwhile. The time is matched between two readings.
 - The first run on separate machines stalled for 6 s at each move of a lane, which no run on loopback had shown. Loopback

@@ -17,37 +17,65 @@ record Crowds(Workload workload, Script script, Payments payments, Expectations 
 
   /** Each close takes 30 s from its first hold to its last release. */
   void fanOut() {
-    int holds = fanoutHolds(workload);
     for (long fromNs = workload.warmupNs();
         fromNs + 30 * SECOND_NS <= workload.endNs();
         fromNs += 60 * SECOND_NS) {
-      boolean violates = fromNs == workload.warmupNs();
-      Story story = new Story(payments, expectations, payments.fresh(1));
-      long first = payments.fresh(holds);
-      script.repeat(fromNs, 8 * SECOND_NS, holds, (i, _) -> story.hold(first + i));
-      long closeNs = fromNs + 9 * SECOND_NS;
-      script.at(
-          closeNs,
-          _ -> {
-            Moment deadline = story.close().plus(10 * SECOND_NS);
-            // Each violation is written down with its late release, so that no one step is long.
-            script.repeat(
-                closeNs + (violates ? 13 : 1) * SECOND_NS,
-                6 * SECOND_NS,
-                holds,
-                (i, _) -> {
-                  story.release(first + i);
-                  if (violates) {
-                    story.expect(
-                        Alert.FANOUT,
-                        "holds_end_with_account",
-                        story.ofBoth(first + i),
-                        "still open after the account closed",
-                        deadline,
-                        closeNs + 10 * SECOND_NS);
-                  }
-                });
-          });
+      new FanOut(fromNs, fromNs == workload.warmupNs(), this).open();
+    }
+  }
+
+  /** One account's many holds. No tag can follow them all, so the close keeps its distance. */
+  private static final class FanOut {
+    private final long fromNs;
+    private final boolean violates;
+    private final Script script;
+    private final Payments payments;
+    private final Story story;
+    private final int holds;
+    private final long firstHold;
+    private long lastHoldNs;
+
+    FanOut(long fromNs, boolean violates, Crowds crowds) {
+      this.fromNs = fromNs;
+      this.violates = violates;
+      this.script = crowds.script;
+      this.payments = crowds.payments;
+      this.story = new Story(payments, crowds.expectations, payments.fresh(1), fromNs);
+      this.holds = fanoutHolds(crowds.workload);
+      this.firstHold = payments.fresh(holds);
+    }
+
+    void open() {
+      script.repeat(
+          fromNs,
+          8 * SECOND_NS,
+          holds,
+          (i, _) -> story.aside(() -> lastHoldNs = story.hold(firstHold + i).latestNs()));
+      script.once(fromNs + 10 * SECOND_NS, () -> payments.isWellPast(lastHoldNs), this::close);
+    }
+
+    private void close(long closeNs) {
+      Moment deadline = story.close().plus(10 * SECOND_NS);
+      script.once(
+          closeNs + (violates ? 13 : 1) * SECOND_NS,
+          () -> !violates || payments.isWellPast(deadline.latestNs()),
+          releaseNs ->
+              script.repeat(
+                  releaseNs, 6 * SECOND_NS, holds, (i, _) -> release(i, deadline, closeNs)));
+    }
+
+    /** Each violation is written down with its late release, so that no one step is long. */
+    private void release(int index, Moment deadline, long closeNs) {
+      story.aside(() -> story.release(firstHold + index));
+      if (violates) {
+        story.expect(
+            Alert.FANOUT,
+            "holds_end_with_account",
+            story.ofBoth(firstHold + index),
+            "still open after the account closed",
+            deadline,
+            closeNs + 10 * SECOND_NS);
+      }
     }
   }
 
@@ -73,6 +101,7 @@ record Crowds(Workload workload, Script script, Payments payments, Expectations 
                 new Expectations.Identity("lease_runs_out", binding, "the lease ran out"),
                 new Moment(clusterStartNs + dueNs, clusterStartNs + dueNs),
                 Alert.DEADLINE,
+                dueNs,
                 dueNs);
           }
         });

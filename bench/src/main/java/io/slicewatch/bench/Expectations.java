@@ -26,19 +26,14 @@ final class Expectations {
     private final Moment time;
     private final Alert kind;
     private final long plannedNs;
-    private volatile long storyFromNs;
+    private final long storyFromNs;
     private volatile boolean excused;
 
-    private Expected(Moment time, Alert kind, long plannedNs) {
+    private Expected(Moment time, Alert kind, long storyFromNs, long plannedNs) {
       this.time = time;
       this.kind = kind;
       this.plannedNs = plannedNs;
-      this.storyFromNs = plannedNs;
-    }
-
-    /** Says how long before the violation its story began. */
-    void beganBefore(long ageNs) {
-      storyFromNs = plannedNs - ageNs;
+      this.storyFromNs = storyFromNs;
     }
 
     /** One of its events was dropped, so the cluster cannot be sure of it. */
@@ -53,23 +48,29 @@ final class Expectations {
   private final Map<Identity, Arrival> unexpected = new HashMap<>();
   private final Map<String, Arrival> seenIds = new HashMap<>();
   private final Fingerprints doubted = new Fingerprints();
+  private final Map<String, Long> massLossFromNs = new HashMap<>();
+  private final Map<Integer, Long> longestMsBySecond = new HashMap<>();
   private final Map<Alert, Histogram> latencies = new EnumMap<>(Alert.class);
   private final Histogram recent = Tally.newHistogram();
   private final List<String> oddities = new ArrayList<>();
   private long alerts;
   private long inconclusive;
   private long misstated;
-  private long lastPlannedNs;
+  private long suspects;
+  private long latestNs;
 
   Expectations(long warmupNs, Stalls stalls) {
     this.stalls = stalls;
     this.warmupNs = warmupNs;
   }
 
-  /** Expects a violation whose event or deadline was planned for this time in the run. */
-  synchronized Expected expect(Identity identity, Moment time, Alert kind, long plannedNs) {
-    Expected expected = new Expected(time, kind, plannedNs);
-    lastPlannedNs = Math.max(lastPlannedNs, plannedNs);
+  /**
+   * Expects a violation, given when in the run its story and its event or deadline were planned.
+   */
+  synchronized Expected expect(
+      Identity identity, Moment time, Alert kind, long storyFromNs, long plannedNs) {
+    Expected expected = new Expected(time, kind, storyFromNs, plannedNs);
+    latestNs = Math.max(latestNs, time.latestNs());
     Arrival arrival = unexpected.remove(identity);
     if (arrival == null) {
       awaited.put(identity, expected);
@@ -99,10 +100,16 @@ final class Expectations {
     }
   }
 
-  synchronized void inconclusive(String rule, String binding, String reason) {
+  synchronized void inconclusive(String rule, String binding, boolean suspect, String reason) {
     inconclusive++;
+    suspects += suspect ? 1 : 0;
     doubted.add(rule + " " + binding);
     note("inconclusive: " + rule + " " + binding + ": " + reason);
+  }
+
+  /** After a mass loss, the contract lets a rule list only a sample of its suspects. */
+  synchronized void massLoss(String rule, long fromNs) {
+    massLossFromNs.merge(rule, fromNs, Math::min);
   }
 
   /** The number of violations that must still come. */
@@ -114,8 +121,9 @@ final class Expectations {
     return alerts;
   }
 
-  synchronized long lastPlannedNs() {
-    return lastPlannedNs;
+  /** The cluster's time of the last violation that was planted. */
+  synchronized long latestNs() {
+    return latestNs;
   }
 
   /** The latencies, in microseconds, since this was last called. */
@@ -125,28 +133,44 @@ final class Expectations {
     return taken;
   }
 
-  synchronized void addTo(Tally tally) {
+  /**
+   * Counts an absent alert as missing if the cluster has judged up to its time, or else as late.
+   */
+  synchronized void addTo(Tally tally, long judgedNs) {
+    long lost = lost(judgedNs).count();
     tally.add(Tally.Count.ALERTS, alerts);
     tally.add(Tally.Count.FALSE_ALERTS, unexpected.size() + misstated);
-    tally.add(Tally.Count.MISSING_ALERTS, outstanding());
+    tally.add(Tally.Count.MISSING_ALERTS, lost);
+    tally.add(Tally.Count.UNJUDGED_ALERTS, outstanding() - lost);
+    tally.add(Tally.Count.SUSPECTS, suspects);
+    longestMsBySecond.forEach((second, ms) -> tally.add(Timeline.Series.ALERT_MS, second, ms));
     tally.add(Tally.Count.HELD_BACK_ALERTS, awaited.size() - outstanding());
     tally.add(Tally.Count.INCONCLUSIVE, inconclusive);
     latencies.forEach(tally::add);
   }
 
   /** A few of the things that were wrong or doubtful, for a person to read. */
-  synchronized List<String> examples() {
+  synchronized List<String> examples(long judgedNs) {
     List<String> examples = new ArrayList<>(oddities);
     unexpected.keySet().stream().limit(EXAMPLES).forEach(each -> examples.add("false: " + each));
-    missing().limit(EXAMPLES).forEach(each -> examples.add("missing: " + each));
+    lost(judgedNs).limit(EXAMPLES).forEach(each -> examples.add("missing: " + each));
     return examples;
   }
 
-  private Stream<Identity> missing() {
-    return awaited.entrySet().stream()
-        .filter(each -> !each.getValue().excused)
-        .map(Map.Entry::getKey)
-        .filter(each -> !doubted.contains(each.rule() + " " + each.binding()));
+  private Stream<Map.Entry<Identity, Expected>> missing() {
+    return awaited.entrySet().stream().filter(each -> mustCome(each.getKey(), each.getValue()));
+  }
+
+  private boolean mustCome(Identity identity, Expected expected) {
+    return !expected.excused
+        && !doubted.contains(identity.rule() + " " + identity.binding())
+        && expected.time.latestNs() < massLossFromNs.getOrDefault(identity.rule(), Long.MAX_VALUE);
+  }
+
+  private Stream<Identity> lost(long judgedNs) {
+    return missing()
+        .filter(each -> each.getValue().time.latestNs() <= judgedNs)
+        .map(Map.Entry::getKey);
   }
 
   private void matched(Expected expected, Arrival arrival) {
@@ -156,14 +180,15 @@ final class Expectations {
     }
     long latencyUs = Math.max(0, arrival.arrivedNs - expected.plannedNs) / 1000;
     recent.recordValue(latencyUs);
+    longestMsBySecond.merge(
+        (int) (expected.plannedNs / Workload.SECOND_NS), latencyUs / 1000, Math::max);
     if (expected.plannedNs >= warmupNs) {
       record(expected.kind, latencyUs);
     }
     if (expected.plannedNs >= warmupNs && !stalls.all().isEmpty()) {
-      record(stalls.causeAt(expected.plannedNs, arrival.arrivedNs), latencyUs);
+      record(stalls.causeAt(expected.plannedNs), latencyUs);
       long backNs =
-          stalls.heldUntilNs(
-              arrival.identity.rule(), expected.storyFromNs, expected.plannedNs, arrival.arrivedNs);
+          stalls.heldUntilNs(arrival.identity.rule(), expected.storyFromNs, expected.plannedNs);
       if (backNs < 0) {
         record(Alert.UNAFFECTED, latencyUs);
       } else {

@@ -4,11 +4,13 @@ import static io.slicewatch.bench.Workload.MILLISECOND_NS;
 import static io.slicewatch.bench.Workload.SECOND_NS;
 
 import io.slicewatch.bench.Tally.Count;
+import io.slicewatch.bench.Timeline.Series;
 import io.slicewatch.emitter.EmitterStats;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -19,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class Part {
   private static final long REPORT_NS = 5 * SECOND_NS;
   private static final long POLL_NS = 100 * MILLISECOND_NS;
-  private static final long PATIENCE_NS = 60 * SECOND_NS;
 
   /** A lost settlement shows only at its hold's deadline. Runs of this length wait for the last. */
   private static final int LONG_RUN_SECONDS = 120;
@@ -38,12 +39,14 @@ public final class Part {
   private final Target target;
   private final Consumer<String> log;
   private final List<Team> teams;
+  private final Set<String> rules;
   private final List<Fleet> fleets = new ArrayList<>();
   private final List<Source> sources = new ArrayList<>();
   private final Expectations expectations;
   private final @Nullable Stragglers stragglers;
   private final Tally tally = new Tally();
   private long startNanos;
+  private long clusterStartNs;
 
   /** Connects the part's sources. The first part also applies the rules. */
   public Part(Workload workload, int index, Target target, Consumer<String> log) {
@@ -52,6 +55,7 @@ public final class Part {
     this.target = target;
     this.log = log;
     this.teams = Team.all(workload);
+    this.rules = Team.ruleNames(workload);
     this.expectations = new Expectations(workload.warmupNs(), Stalls.of(workload));
     this.stragglers =
         workload.has(Profile.STRAGGLERS)
@@ -74,10 +78,12 @@ public final class Part {
   public Tally play(Instant start) {
     Duration untilStart = Duration.between(Instant.now(), start);
     startNanos = System.nanoTime() + untilStart.toNanos();
-    long clusterStartNs = sources.getFirst().clusterTimeNs() + untilStart.toNanos();
+    clusterStartNs = sources.getFirst().clusterTimeNs() + untilStart.toNanos();
     List<Player> players = new ArrayList<>();
     List<CompletableFuture<Void>> playing = new ArrayList<>();
-    try (Subscriber subscriber = new Subscriber(target, expectations, index, workload.parts())) {
+    long judgedNs;
+    try (Subscriber subscriber =
+        new Subscriber(target, expectations, rules, index, workload.parts())) {
       subscriber.start(startNanos, clusterStartNs, log);
       for (int i = 0; i < fleets.size(); i++) {
         Ids ids = new Ids(start.toEpochMilli() + workload.seed(), index, workload.parts());
@@ -87,20 +93,22 @@ public final class Part {
         playing.add(inBackground("player-" + i, () -> player.play(startNanos, clusterStartNs)));
       }
       CompletableFuture<Void> metering = inBackground("meter", () -> meter(players));
+      CompletableFuture<Void> watching = inBackground("status", this::watchCluster);
       if (stragglers != null) {
         stragglers.play(startNanos, log);
       }
       probeUntilDone(playing);
       tally.add(Count.MAX_PLAYED_MS, Math.max(workload.endNs(), nowNs()) / MILLISECOND_NS);
       metering.join();
+      watching.join();
       if (stragglers != null) {
         stragglers.finish();
       }
       closeSources();
-      awaitVerdicts();
+      judgedNs = awaitVerdicts(players, subscriber);
     }
-    expectations.addTo(tally);
-    expectations.examples().forEach(log);
+    expectations.addTo(tally, judgedNs);
+    expectations.examples(judgedNs).forEach(log);
     for (Player player : players) {
       tally.add(Count.EMITTED, player.emitted());
       tally.add(Count.MAX_PLAYER_LAG_MS, player.maxLagNs() / MILLISECOND_NS);
@@ -143,39 +151,58 @@ public final class Part {
             .stripTrailing());
   }
 
-  /** Measures this process, and in the first part the cluster, over the measured seconds. */
+  /** Measures this process, its events and its clock's bound. */
   private void meter(List<Player> players) {
-    ServerMeter server = new ServerMeter(target);
-    sleepUntil(workload.warmupNs() - POLL_NS);
-    readServer(server, false);
-    server.startCounting();
-    sleepUntil(workload.warmupNs());
-    long cpuMs = ownCpuMs();
-    long emitted = players.stream().mapToLong(Player::emitted).sum();
-    for (long atNs = workload.warmupNs(); atNs < workload.endNs(); ) {
-      atNs = Math.min(workload.endNs(), atNs + REPORT_NS);
-      sleepUntil(atNs);
-      readServer(server, true);
+    Histogram clockErrorsUs = Tally.newHistogram();
+    long cpuMs = 0;
+    long warmupEvents = 0;
+    long emitted = 0;
+    for (int second = 0; second * SECOND_NS <= workload.endNs(); second++) {
+      sleepUntil(second * SECOND_NS);
+      emitted = players.stream().mapToLong(Player::emitted).sum();
+      tally.add(Series.OFFERED, second, emitted);
+      tally.add(Series.KEPT, second, players.stream().mapToLong(Player::kept).sum());
+      if (second == workload.warmupSeconds()) {
+        cpuMs = ownCpuMs();
+        warmupEvents = emitted;
+      } else if (second > workload.warmupSeconds()) {
+        long errorNs = sources.get(second % sources.size()).stats().clockErrorNs();
+        clockErrorsUs.recordValue(Math.max(0, errorNs / 1000));
+      }
     }
-    tally.add(Count.MEASURED_EVENTS, players.stream().mapToLong(Player::emitted).sum() - emitted);
+    tally.add(Count.MEASURED_EVENTS, emitted - warmupEvents);
     tally.add(Count.EMITTER_CPU_MS, ownCpuMs() - cpuMs);
     tally.add(Count.EMITTER_MEMORY_BYTES, Runtime.getRuntime().totalMemory());
-    tally.add(Count.MAX_CLOCK_ERROR_US, sources.getFirst().stats().clockErrorNs() / 1000);
-    server.addTo(tally);
+    tally.add(Count.MAX_MEDIAN_CLOCK_ERROR_US, clockErrorsUs.getValueAtPercentile(50));
+    tally.add(Count.MAX_CLOCK_ERROR_US, clockErrorsUs.getMaxValue());
   }
 
-  private void readServer(ServerMeter server, boolean show) {
+  /** In the first part, measures the cluster over the measured seconds. */
+  private void watchCluster() {
     if (index != 0) {
       return;
     }
-    try {
-      String reading = server.read();
-      if (show) {
-        log.accept("%4d s  %s".formatted(nowNs() / SECOND_NS, reading));
+    ServerMeter server = new ServerMeter(target, rules, clusterStartNs, tally);
+    int first = workload.warmupSeconds();
+    int last = first + workload.seconds();
+    for (int second = first; second <= last; second++) {
+      boolean shown = (second - first) % (REPORT_NS / SECOND_NS) == 0 || second == last;
+      boolean missed = nowNs() > (second + 1) * SECOND_NS && second != last;
+      if (missed || !(shown || workload.has(Profile.OVERLOAD))) {
+        continue;
       }
-    } catch (RuntimeException unreachable) {
-      log.accept("cannot read the cluster's status: " + unreachable.getMessage());
+      sleepUntil(second * SECOND_NS);
+      try {
+        String reading = server.read(second);
+        server.startCounting();
+        if (shown && second > first) {
+          log.accept("%4d s  %s".formatted(second, reading));
+        }
+      } catch (RuntimeException unreachable) {
+        log.accept("cannot read the cluster's status: " + unreachable.getMessage());
+      }
     }
+    server.finish();
   }
 
   private void closeSources() {
@@ -189,31 +216,69 @@ public final class Part {
     }
   }
 
-  /** Waits for the planted violations as long as any come, and a while longer for false ones. */
-  private void awaitVerdicts() {
+  /** Waits until the cluster has judged the whole run, and returns how far it has judged. */
+  private long awaitVerdicts(List<Player> players, Subscriber subscriber) {
     boolean longRun = workload.warmupSeconds() + workload.seconds() >= LONG_RUN_SECONDS;
-    long lastDeadlineNs = longRun ? workload.endNs() + 30 * SECOND_NS : 0;
-    sleepUntil(Math.max(expectations.lastPlannedNs(), lastDeadlineNs));
-    long alerts = -1;
-    long progressNs = 0;
-    while (expectations.outstanding() > 0 && (alerts < 0 || nowNs() - progressNs < PATIENCE_NS)) {
-      if (expectations.alerts() != alerts) {
-        alerts = expectations.alerts();
-        progressNs = nowNs();
-      }
-      LockSupport.parkNanos(POLL_NS);
+    long lastEventNs = players.stream().mapToLong(Player::latestNs).max().orElse(0);
+    long lastNs = Math.max(expectations.latestNs(), lastEventNs + (longRun ? 30 * SECOND_NS : 0));
+    sleepUntil(lastNs - clusterStartNs);
+    long fromNs = nowNs();
+    Ending ending = new Ending(lastNs, fromNs);
+    while (!ending.isOver(
+        progress(lastNs), expectations.alerts(), expectations.outstanding(), nowNs())) {
+      LockSupport.parkNanos(5 * POLL_NS);
     }
-    sleepUntil(nowNs() + 3 * SECOND_NS / 2);
+    boolean read = readToEnd(subscriber);
+    tally.add(Count.MAX_WAITED_MS, (nowNs() - fromNs) / MILLISECOND_NS);
+    if (!ending.isComplete() || !read) {
+      tally.add(Count.GAVE_UP, 1);
+      tally.add(Count.MAX_BEHIND_MS, ending.behindMs());
+    }
+    return read ? ending.judgedNs() : Progress.UNKNOWN;
   }
 
-  /** Waits for futures as long as more of them complete, and tells whether all did. */
-  private static boolean awaitAll(List<? extends CompletableFuture<?>> futures) {
+  private Progress progress(long lastNs) {
+    if (!target.tellsProgress()) {
+      return expectations.outstanding() == 0 ? new Progress(lastNs, lastNs, 0) : Progress.NONE;
+    }
+    try {
+      return Progress.of(target.status(), rules);
+    } catch (RuntimeException unreachable) {
+      log.accept("cannot read the cluster's status: " + unreachable.getMessage());
+      return Progress.NONE;
+    }
+  }
+
+  /** Waits until the subscriber has every verdict that is stored, and tells whether it has. */
+  private boolean readToEnd(Subscriber subscriber) {
+    // A false verdict may still be on its way to the log.
+    sleepUntil(nowNs() + 3 * SECOND_NS / 2);
+    long end = Long.MAX_VALUE;
+    long cursor = subscriber.cursor();
+    for (long movedNs = nowNs(); cursor < end && nowNs() - movedNs < Ending.PATIENCE_NS; ) {
+      try {
+        end = end == Long.MAX_VALUE ? target.verdictsEnd() : end;
+      } catch (RuntimeException unreachable) {
+        log.accept("cannot find the last verdict, and trying again: " + unreachable.getMessage());
+      }
+      LockSupport.parkNanos(POLL_NS);
+      movedNs = subscriber.cursor() > cursor ? nowNs() : movedNs;
+      cursor = subscriber.cursor();
+    }
+    return cursor >= end;
+  }
+
+  /** Waits for futures while more complete or events are accepted, and tells whether all did. */
+  private boolean awaitAll(List<? extends CompletableFuture<?>> futures) {
     long left = futures.size();
+    long accepted = 0;
     for (long progressNanos = System.nanoTime();
-        left > 0 && System.nanoTime() - progressNanos < PATIENCE_NS; ) {
+        left > 0 && System.nanoTime() - progressNanos < Ending.PATIENCE_NS; ) {
       LockSupport.parkNanos(POLL_NS / 5);
       long now = futures.stream().filter(future -> !future.isDone()).count();
-      progressNanos = now < left ? System.nanoTime() : progressNanos;
+      long acceptedNow = sources.stream().mapToLong(each -> each.stats().accepted()).sum();
+      progressNanos = now < left || acceptedNow > accepted ? System.nanoTime() : progressNanos;
+      accepted = acceptedNow;
       left = now;
     }
     return left == 0 && futures.stream().noneMatch(CompletableFuture::isCompletedExceptionally);

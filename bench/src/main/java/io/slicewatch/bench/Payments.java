@@ -5,6 +5,9 @@ import java.util.random.RandomGenerator;
 
 /** Emits Tallyfin's events for one player. Each method returns a causal tag for its event. */
 final class Payments {
+  /** The contract allows each of two events an error of up to a second. */
+  private static final long SAFE_SPACING_NS = 2 * Workload.SECOND_NS;
+
   private final Fleet fleet;
   private final List<Team> teams;
   private final Ids ids;
@@ -57,6 +60,16 @@ final class Payments {
 
   long clusterTimeNs() {
     return fleet.sources().getFirst().clusterTimeNs();
+  }
+
+  /** Whether the clock is past a time by more than any two clocks' bounds could explain. */
+  boolean isWellPast(long timeNs) {
+    return clusterTimeNs() - timeNs > SAFE_SPACING_NS;
+  }
+
+  /** No event so far is later than this. */
+  long latestNs() {
+    return latestNs;
   }
 
   long emitted() {

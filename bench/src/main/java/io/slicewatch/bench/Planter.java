@@ -7,7 +7,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Plants violations of every kind, and accounts that close. Each story keeps seconds away from any
- * deadline that it does not mean to miss, so a late player changes no verdict.
+ * deadline that it does not mean to miss, and is tagged step to step, so that no verdict hangs on a
+ * race.
  */
 final class Planter {
   private static final double STORIES_PER_SECOND = 100;
@@ -64,7 +65,7 @@ final class Planter {
   }
 
   private void breakHold(long atNs, long roomNs) {
-    Story story = new Story(payments, expectations, accounts.draw(random, atNs));
+    Story story = new Story(payments, expectations, accounts.draw(random, atNs), atNs);
     long hold = payments.fresh(1);
     long firstNs = atNs + within(roomNs / 2);
     long secondNs = firstNs + within(roomNs / 2);
@@ -125,7 +126,7 @@ final class Planter {
   }
 
   private void exceedLimit(long atNs, long secondHoldNs, long releaseNs) {
-    Story story = new Story(payments, expectations, payments.fresh(1));
+    Story story = new Story(payments, expectations, payments.fresh(1), atNs);
     long hold = payments.fresh(2);
     script.at(atNs, _ -> story.hold(hold, Team.LIMIT / 2));
     script.at(
@@ -144,7 +145,7 @@ final class Planter {
 
   /** An account with two open holds closes. One is always released in time. */
   private void closeAccount(long atNs, long roomNs) {
-    Story story = new Story(payments, expectations, payments.fresh(1));
+    Story story = new Story(payments, expectations, payments.fresh(1), atNs);
     long hold = payments.fresh(3);
     long stepNs = Math.min(roomNs / 4, 2 * SECOND_NS);
     long closeNs = atNs + within(stepNs);
@@ -154,19 +155,24 @@ final class Planter {
     int kind = random.nextInt(4);
     script.at(atNs, _ -> story.hold(hold));
     script.at(atNs, _ -> story.hold(hold + 1));
-    script.at(firstNs, _ -> story.release(hold));
+    script.at(firstNs, _ -> story.aside(() -> story.release(hold)));
     if (kind == 0 && roomNs >= 16 * SECOND_NS) {
       script.at(
           closeNs,
-          now ->
-              story.expect(
-                  Alert.DEADLINE,
-                  "holds_end_with_account",
-                  story.ofBoth(hold + 1),
-                  "still open after the account closed",
-                  story.close().plus(CLOSING_NS),
-                  now + CLOSING_NS));
-      script.at(closeNs + CLOSING_NS + 4 * SECOND_NS, _ -> story.release(hold + 1));
+          now -> {
+            Moment deadline = story.close().plus(CLOSING_NS);
+            story.expect(
+                Alert.DEADLINE,
+                "holds_end_with_account",
+                story.ofBoth(hold + 1),
+                "still open after the account closed",
+                deadline,
+                now + CLOSING_NS);
+            script.once(
+                closeNs + CLOSING_NS + 4 * SECOND_NS,
+                () -> payments.isWellPast(deadline.latestNs()),
+                _ -> story.release(hold + 1));
+          });
       return;
     }
     script.at(closeNs, _ -> story.close());
@@ -183,7 +189,7 @@ final class Planter {
                   now));
       return;
     }
-    script.at(firstNs, _ -> story.release(hold + 1));
+    script.at(firstNs, _ -> story.aside(() -> story.release(hold + 1)));
     if (kind == 2) {
       script.at(
           secondNs,

@@ -55,6 +55,16 @@ final class Player {
     return payments.emitted();
   }
 
+  /** The events that emitters did not drop. */
+  long kept() {
+    return payments.emitted() - payments.dropped();
+  }
+
+  /** No event so far is later than this. */
+  long latestNs() {
+    return payments.latestNs();
+  }
+
   /** Plays the whole run, which starts at these readings of the host's and the cluster's clocks. */
   void play(long startNanos, long clusterStartNs) {
     if (workload.has(Profile.FANOUT) && index == 0) {

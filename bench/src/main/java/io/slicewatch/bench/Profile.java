@@ -14,7 +14,7 @@ public enum Profile {
   MOVING_HOT,
   /** 3,000 rules over 1,500 event types, with the same steps for an event. */
   MANY_RULES,
-  /** The rate doubles for the middle third of the run, for at most 60 s. */
+  /** The rate is multiplied in the middle of the run, and events may be dropped. */
   OVERLOAD,
   /** Every account is equally likely. */
   EVEN,

@@ -1,17 +1,44 @@
 package io.slicewatch.bench;
 
 import io.slicewatch.bench.Tally.Count;
+import io.slicewatch.bench.Timeline.Series;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The figures of a whole run. */
 public record Result(Workload workload, Tally tally) {
+  private static final int WINDOW_SECONDS = 10;
+  private static final long PROMPT_MS = 2000;
+
   /** Why the run failed. It passed if there is no reason. */
   public List<String> failures() {
+    List<String> failures = errors();
+    if (tally.get(Count.GAVE_UP) > 0) {
+      long behindMs = tally.get(Count.MAX_BEHIND_MS);
+      failures.add(
+          "gave up waiting for the cluster, which %s; %d alerts were still to come"
+              .formatted(
+                  behindMs == 0
+                      ? "did not say how far it had judged"
+                      : "was " + behindMs + " ms behind",
+                  tally.get(Count.UNJUDGED_ALERTS)));
+    }
+    return failures;
+  }
+
+  /** Whether a verdict was wrong or an event lost, which is worse than a cluster that is late. */
+  public boolean isWrong() {
+    return !errors().isEmpty();
+  }
+
+  private List<String> errors() {
     List<String> failures = new ArrayList<>();
     boolean lossAllowed = workload.has(Profile.OVERLOAD);
     check(failures, workload.parts() - tally.get(Count.PARTS), "parts did not report");
@@ -43,7 +70,14 @@ public record Result(Workload workload, Tally tally) {
     json.put("alerts", alerts);
     json.put("false_alerts", tally.get(Count.FALSE_ALERTS));
     json.put("missing_alerts", tally.get(Count.MISSING_ALERTS));
+    json.put("unjudged_alerts", tally.get(Count.UNJUDGED_ALERTS));
+    json.put("judged_to_end", tally.get(Count.GAVE_UP) == 0);
+    json.put("waited_ms", tally.get(Count.MAX_WAITED_MS));
+    if (tally.get(Count.GAVE_UP) > 0) {
+      json.put("behind_ms", tally.get(Count.MAX_BEHIND_MS));
+    }
     json.put("inconclusive", tally.get(Count.INCONCLUSIVE));
+    json.put("suspects", tally.get(Count.SUSPECTS));
     json.put(
         "conclusive_share",
         alerts == 0 ? 1 : rounded(ratio(alerts, alerts + tally.get(Count.HELD_BACK_ALERTS))));
@@ -60,6 +94,7 @@ public record Result(Workload workload, Tally tally) {
         "events_per_s_per_server_core",
         Math.round(ratio(measured * 1000, tally.get(Count.SERVER_CPU_MS))));
     json.put("busiest_node_over_mean", tally.get(Count.MAX_BUSIEST_NODE_PERMILLE) / 1e3);
+    json.put("moves", tally.get(Count.MOVES));
     putHalves(json, "lag_ms_by_half", Count.EARLY_LAG_MS, Count.LATE_LAG_MS);
     putHalves(json, "memory_bytes_by_half", Count.EARLY_RESIDENT_BYTES, Count.LATE_RESIDENT_BYTES);
     putHalves(json, "disk_bytes_by_half", Count.EARLY_DISK_BYTES, Count.LATE_DISK_BYTES);
@@ -67,6 +102,7 @@ public record Result(Workload workload, Tally tally) {
         "load_cpu_s_per_million", rounded(ratio(tally.get(Count.EMITTER_CPU_MS) * 1000, measured)));
     json.put("load_memory_bytes", tally.get(Count.EMITTER_MEMORY_BYTES));
     json.put("load_lag_max_ms", tally.get(Count.MAX_PLAYER_LAG_MS));
+    json.put("clock_error_p50_us", tally.get(Count.MAX_MEDIAN_CLOCK_ERROR_US));
     json.put("clock_error_max_us", tally.get(Count.MAX_CLOCK_ERROR_US));
     json.put("rate", workload.rate())
         .put("sources", workload.sources())
@@ -81,7 +117,47 @@ public record Result(Workload workload, Tally tally) {
     if (workload.has(Profile.FANOUT)) {
       json.put("fanout_holds", Crowds.fanoutHolds(workload));
     }
+    if (workload.has(Profile.OVERLOAD) && tally.timeline().has(Series.JUDGED_MS)) {
+      putOverload(json, tally.timeline());
+    }
     return json.toString();
+  }
+
+  private void putOverload(ObjectNode json, Timeline line) {
+    int from = (int) (workload.overloadFromNs() / Workload.SECOND_NS);
+    int until = from + workload.overload().seconds();
+    int end = workload.warmupSeconds() + workload.seconds();
+    IntToLongFunction checked =
+        at -> Math.round((line.checked(at + WINDOW_SECONDS) - line.checked(at)) / WINDOW_SECONDS);
+    json.putObject("overload")
+        .put("factor", workload.overload().factor())
+        .put("from_s", from)
+        .put("until_s", until)
+        .put(
+            "offered_per_s",
+            Math.round(
+                ratio(
+                    line.at(Series.OFFERED, until) - line.at(Series.OFFERED, from), until - from)))
+        .put(
+            "checked_per_s",
+            Math.round((line.checked(until) - line.checked(from)) / Math.max(1, until - from)))
+        .put("least_checked_per_s", windows(from, until).mapToLong(checked).min().orElse(0))
+        .put("recovered_after_s", line.secondsToRecover(until, end, PROMPT_MS));
+    ObjectNode byWindow = json.putObject("every_10_s");
+    BiConsumer<String, IntToLongFunction> put =
+        (name, figure) ->
+            windows(workload.warmupSeconds(), end)
+                .mapToLong(figure)
+                .forEach(byWindow.putArray(name)::add);
+    put.accept("checked_per_s", checked);
+    put.accept("lag_ms", at -> line.lagMs(at + WINDOW_SECONDS));
+    put.accept("memory_mib", at -> line.peak(Series.RESIDENT_BYTES, at, at + WINDOW_SECONDS) >> 20);
+    put.accept("disk_mib", at -> line.peak(Series.DISK_BYTES, at, at + WINDOW_SECONDS) >> 20);
+  }
+
+  /** The first second of each whole window in a stretch. */
+  private static IntStream windows(int from, int until) {
+    return IntStream.iterate(from, at -> at + WINDOW_SECONDS <= until, at -> at + WINDOW_SECONDS);
   }
 
   private void putHalves(ObjectNode json, String name, Count early, Count late) {

@@ -2,9 +2,12 @@ package io.slicewatch.bench;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 
-/** A player's planned events other than its ordinary holds. Each step emits one event. */
+/** A player's planned events other than its ordinary holds. Each step emits at most one event. */
 final class Script {
+  private static final long RETRY_NS = 50 * Workload.MILLISECOND_NS;
+
   /** Emits one event, and is told when that was planned, in ns since the start of the run. */
   interface Step {
     void play(long plannedNs);
@@ -20,6 +23,22 @@ final class Script {
   void at(long atNs, Step step) {
     stepsLeft++;
     cues.add(new Cue(atNs, added++, step));
+  }
+
+  /**
+   * Plays a step at its planned time, or as soon after as a condition holds. A late player makes up
+   * for lost time, so a step that must be far from another in real time waits for the clock.
+   */
+  void once(long atNs, BooleanSupplier ready, Step step) {
+    at(
+        atNs,
+        plannedNs -> {
+          if (ready.getAsBoolean()) {
+            step.play(plannedNs);
+          } else {
+            once(plannedNs + RETRY_NS, ready, step);
+          }
+        });
   }
 
   /** Plays a step many times, evenly over a stretch, and tells it which time it is. */

@@ -1,17 +1,24 @@
 package io.slicewatch.bench;
 
 import io.slicewatch.bench.Tally.Count;
+import io.slicewatch.bench.Timeline.Series;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Follows the cluster's status. It adds up CPU time also across nodes that die or start again. */
 final class ServerMeter {
   private final Target target;
+  private final Set<String> rules;
+  private final long clusterStartNs;
+  private final Tally tally;
+  private final Set<String> placements = new HashSet<>();
   private final Map<Integer, Double> lastSeconds = new HashMap<>();
   private final Map<Integer, Double> usedSeconds = new HashMap<>();
   private final List<Long> lag = new ArrayList<>();
@@ -19,13 +26,17 @@ final class ServerMeter {
   private final List<Long> disk = new ArrayList<>();
   private @Nullable JsonNode fullest;
   private boolean counting;
+  private int lastSecond;
 
-  ServerMeter(Target target) {
+  ServerMeter(Target target, Set<String> rules, long clusterStartNs, Tally tally) {
+    this.rules = rules;
+    this.clusterStartNs = clusterStartNs;
+    this.tally = tally;
     this.target = target;
   }
 
-  /** Reads the status, and describes the cluster, with its CPU time since the last reading. */
-  String read() {
+  /** Reads the status at a second of the run, and describes the cluster. */
+  String read(int second) {
     JsonNode status = target.status();
     double sum = 0;
     long residentBytes = 0;
@@ -47,18 +58,47 @@ final class ServerMeter {
     if (fullest == null || status.path("instances").asLong(0) >= instances()) {
       fullest = status;
     }
+    double cores = sum / Math.max(1, second - lastSecond);
+    lastSecond = second;
+    countMoves(status);
+    Progress progress = Progress.of(status, rules);
+    if (progress.judgedNs() != Progress.UNKNOWN) {
+      // The answer may have come late, when the cluster had got further than at this second.
+      long lateNs = Math.max(0, progress.nowNs() - clusterStartNs - second * Workload.SECOND_NS);
+      long judgedNs = progress.judgedNs() - clusterStartNs - lateNs;
+      tally.add(Series.JUDGED_MS, second, judgedNs / Workload.MILLISECOND_NS);
+    }
+    tally.add(Series.RESIDENT_BYTES, second, residentBytes);
+    tally.add(Series.DISK_BYTES, second, diskBytes);
     long lagMs = status.path("lag_ms").asLong(0);
     if (counting) {
       lag.add(lagMs);
       resident.add(residentBytes);
       disk.add(diskBytes);
     }
-    return "servers used %.1f CPU s; %,d instances, lag %d ms, memory %,d MiB, disk %,d MiB"
+    return "servers use %.1f cores; %,d instances, lag %d ms, memory %,d MiB, disk %,d MiB, %d moves"
         .formatted(
-            sum, status.path("instances").asLong(0), lagMs, residentBytes >> 20, diskBytes >> 20);
+            cores,
+            status.path("instances").asLong(0),
+            lagMs,
+            residentBytes >> 20,
+            diskBytes >> 20,
+            tally.get(Count.MOVES));
   }
 
-  /** Counts the CPU time after the last reading. */
+  /** A move is a new copy of a shard, so a split is several, or a lane on other nodes. */
+  private void countMoves(JsonNode status) {
+    Set<String> now = new HashSet<>();
+    status.path("shards").forEach(copy -> now.add("copy " + copy.path("id")));
+    status.path("lanes").forEach(lane -> now.add("lane " + lane.path("id") + lane.path("nodes")));
+    if (counting && !placements.isEmpty()) {
+      tally.add(Count.MOVES, now.stream().filter(each -> !placements.contains(each)).count());
+    }
+    placements.clear();
+    placements.addAll(now);
+  }
+
+  /** Counts the CPU time and the moves after the last reading. */
   void startCounting() {
     counting = true;
   }
@@ -68,7 +108,7 @@ final class ServerMeter {
     return fullest == null ? 0 : fullest.path("instances").asLong(0);
   }
 
-  void addTo(Tally tally) {
+  void finish() {
     double sum = usedSeconds.values().stream().mapToDouble(Double::doubleValue).sum();
     double most = usedSeconds.values().stream().mapToDouble(Double::doubleValue).max().orElse(0);
     tally.add(Count.SERVER_CPU_MS, Math.round(sum * 1e3));

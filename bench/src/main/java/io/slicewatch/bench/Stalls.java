@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * When sources straggle, and which violations that holds up. It follows from the seed alone, so
+ * When sources straggle, and which violations that holds up. It follows from the plan alone, so
  * every part knows the stalls of the others.
  */
 final class Stalls {
-  static final Stalls NONE = new Stalls(List.of());
+  static final Stalls NONE = new Stalls(List.of(), 0);
 
   private static final long MINUTE_NS = 60 * SECOND_NS;
   private static final double CLOSING_SHARE = 0.01;
@@ -21,10 +21,9 @@ final class Stalls {
   /** A source is overdue from its last frame, which left up to this long before the stall. */
   private static final long FRAME_INTERVAL_NS = 250 * MILLISECOND_NS;
 
-  /**
-   * A lane with many sources asks for frames this far apart. Only an alert that did wait for a
-   * stall's end is taken to have been after so early a frame.
-   */
+  /** A lane with this many sources asks for frames less often. */
+  private static final int CROWD = 200;
+
   private static final long CROWDED_FRAME_INTERVAL_NS = 500 * MILLISECOND_NS;
 
   /** What a stalled source emits. */
@@ -55,18 +54,14 @@ final class Stalls {
     long untilNs() {
       return fromNs + cause.lengthNs;
     }
-
-    /** Whether the source was overdue at a time, going by an alert that came at another. */
-    boolean covers(long atNs, long arrivedNs) {
-      long intervalNs = arrivedNs >= untilNs() ? CROWDED_FRAME_INTERVAL_NS : FRAME_INTERVAL_NS;
-      return atNs >= fromNs - intervalNs && atNs <= untilNs();
-    }
   }
 
   private final List<Stall> stalls;
+  private final long frameIntervalNs;
 
-  private Stalls(List<Stall> stalls) {
+  private Stalls(List<Stall> stalls, int sources) {
     this.stalls = stalls;
+    this.frameIntervalNs = sources >= CROWD ? CROWDED_FRAME_INTERVAL_NS : FRAME_INTERVAL_NS;
   }
 
   static Stalls of(Workload workload) {
@@ -90,7 +85,7 @@ final class Stalls {
     }
     stalls.removeIf(stall -> stall.untilNs() > workload.endNs());
     stalls.sort(Comparator.comparingLong(Stall::fromNs));
-    return new Stalls(stalls);
+    return new Stalls(stalls, workload.sources());
   }
 
   List<Stall> all() {
@@ -98,9 +93,9 @@ final class Stalls {
   }
 
   /** Names the longest kind of stall under way at a time, whether or not it matters. */
-  Alert causeAt(long atNs, long arrivedNs) {
+  Alert causeAt(long atNs) {
     return stalls.stream()
-        .filter(stall -> stall.covers(atNs, arrivedNs))
+        .filter(stall -> covers(stall, atNs))
         .map(Stall::cause)
         .max(Comparator.naturalOrder())
         .map(cause -> cause.alerts)
@@ -112,14 +107,18 @@ final class Stalls {
    *
    * @param storyFromNs when the first event that led to it was planned
    */
-  long heldUntilNs(String rule, long storyFromNs, long plannedNs, long arrivedNs) {
+  long heldUntilNs(String rule, long storyFromNs, long plannedNs) {
     return stalls.stream()
         .filter(stall ->
-            stall.covers(plannedNs, arrivedNs)
-                && couldChange(stall, rule, stall.covers(storyFromNs, arrivedNs)))
+            covers(stall, plannedNs) && couldChange(stall, rule, covers(stall, storyFromNs)))
         .mapToLong(Stall::untilNs)
         .max()
         .orElse(-1);
+  }
+
+  /** Whether the stalled source was overdue at a planned time. */
+  private boolean covers(Stall stall, long atNs) {
+    return atNs >= stall.fromNs() - frameIntervalNs && atNs <= stall.untilNs();
   }
 
   /** Reasons from each rule's text, for a source that may hold any events of its types. */

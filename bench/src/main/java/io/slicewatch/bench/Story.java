@@ -5,25 +5,30 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * The events of one account, or of one hold, in a causal chain, and the verdicts that they must
- * raise. What is expected comes from what each rule says in English, and owes nothing to the
- * engine.
+ * The events of one account, or of one hold, and the verdicts that they must raise. What is
+ * expected comes from what each rule says in English, and owes nothing to the engine.
+ *
+ * <p>Each event carries the tag of the story's last step, taken from that step's own emitter. A tag
+ * proves only that one step came first, so the steps must be events that the broken rule sees under
+ * one binding. Any other event is played {@link #aside}.
  */
 final class Story {
   private final Payments payments;
   private final Expectations expectations;
   private final int team;
   private final long account;
+  private final long fromNs;
   private final List<Expectations.Expected> expected = new ArrayList<>();
-  private long firstNs;
-  private long lastNs;
+  private long lastStepTag;
   private boolean damaged;
 
-  Story(Payments payments, Expectations expectations, long account) {
+  /** A story whose first event is planned for {@code fromNs} in the run. */
+  Story(Payments payments, Expectations expectations, long account, long fromNs) {
     this.payments = payments;
     this.expectations = expectations;
     this.team = payments.anyTeam();
     this.account = account;
+    this.fromNs = fromNs;
   }
 
   Moment hold(long hold) {
@@ -31,24 +36,31 @@ final class Story {
   }
 
   Moment hold(long hold, long amount) {
-    return played(() -> payments.hold(team, account, hold, amount, lastNs));
+    return played(() -> payments.hold(team, account, hold, amount, lastStepTag));
   }
 
   Moment capture(long hold, long extra) {
     return played(
-        () -> payments.capture(team, account, hold, Payments.amountOf(hold) + extra, lastNs));
+        () -> payments.capture(team, account, hold, Payments.amountOf(hold) + extra, lastStepTag));
   }
 
   Moment release(long hold) {
-    return played(() -> payments.release(team, account, hold, lastNs));
+    return played(() -> payments.release(team, account, hold, lastStepTag));
   }
 
   Moment close() {
-    return played(() -> payments.close(team, account, lastNs));
+    return played(() -> payments.close(team, account, lastStepTag));
   }
 
   Moment reopen() {
-    return played(() -> payments.reopen(team, account, lastNs));
+    return played(() -> payments.reopen(team, account, lastStepTag));
+  }
+
+  /** Plays an event that follows the last step, but that the next step does not follow. */
+  void aside(Runnable event) {
+    long tag = lastStepTag;
+    event.run();
+    lastStepTag = tag;
   }
 
   String ofHold(long hold) {
@@ -68,8 +80,8 @@ final class Story {
     Alert counted = account < 0 ? Alert.HOT_KEY : kind;
     Expectations.Identity identity =
         new Expectations.Identity(rule + payments.suffixOf(team), binding, message);
-    Expectations.Expected violation = expectations.expect(identity, time, counted, plannedNs);
-    violation.beganBefore(time.latestNs() - firstNs);
+    Expectations.Expected violation =
+        expectations.expect(identity, time, counted, fromNs, plannedNs);
     expected.add(violation);
     if (damaged) {
       violation.excuse();
@@ -80,12 +92,11 @@ final class Story {
   private Moment played(LongSupplier emit) {
     long droppedBefore = payments.dropped();
     long earliestNs = payments.clusterTimeNs();
-    lastNs = emit.getAsLong();
-    firstNs = firstNs == 0 ? lastNs : firstNs;
+    lastStepTag = emit.getAsLong();
     if (payments.dropped() > droppedBefore && !damaged) {
       damaged = true;
       expected.forEach(Expectations.Expected::excuse);
     }
-    return new Moment(earliestNs, lastNs);
+    return new Moment(earliestNs, lastStepTag);
   }
 }

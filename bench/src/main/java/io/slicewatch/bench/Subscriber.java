@@ -1,10 +1,9 @@
 package io.slicewatch.bench;
 
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -20,33 +19,36 @@ import tools.jackson.databind.json.JsonMapper;
 final class Subscriber implements AutoCloseable {
   private final Target target;
   private final Expectations expectations;
+  private final Set<String> rules;
   private final int part;
   private final int parts;
   private final ExecutorService checker =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("checker").factory());
+  private volatile long cursor;
   private volatile boolean closed;
 
-  Subscriber(Target target, Expectations expectations, int part, int parts) {
+  Subscriber(Target target, Expectations expectations, Set<String> rules, int part, int parts) {
+    this.rules = rules;
     this.target = target;
     this.expectations = expectations;
     this.part = part;
     this.parts = parts;
   }
 
-  /** Starts at the end of what is stored, and ignores verdicts about times before the run. */
+  /** Starts at the end of what is stored, and ignores verdicts of other rules or earlier times. */
   void start(long startNanos, long clusterStartNs, Consumer<String> log) {
-    long end = target.verdictsEnd();
+    cursor = target.verdictsEnd();
     Thread.ofPlatform()
         .daemon()
         .name("subscriber")
         .start(() -> {
-          for (long cursor = end; !closed; ) {
+          while (!closed) {
             try {
               Target.Page page = target.verdicts(cursor);
               long arrivedNs = System.nanoTime() - startNanos;
-              cursor = page.next();
               checker.execute(
                   () -> check(page.lines(), arrivedNs, clusterStartNs - Workload.SECOND_NS));
+              cursor = page.next();
             } catch (RuntimeException unreachable) {
               if (!closed) {
                 log.accept("cannot read verdicts, and trying again: " + unreachable.getMessage());
@@ -54,6 +56,11 @@ final class Subscriber implements AutoCloseable {
             }
           }
         });
+  }
+
+  /** Every verdict before this cursor has arrived. */
+  long cursor() {
+    return cursor;
   }
 
   /** Stops following, and checks what has arrived. */
@@ -77,13 +84,17 @@ final class Subscriber implements AutoCloseable {
         .properties()
         .forEach(key -> keys.put(key.getKey(), key.getValue().asString()));
     String owning = keys.isEmpty() ? "" : List.copyOf(keys.values()).getLast();
-    long timeNs =
-        Duration.between(Instant.EPOCH, Instant.parse(verdict.required("time").asString()))
-            .toNanos();
-    if (Ids.ownerOf(owning, parts) != part || timeNs < earliestNs) {
+    long timeNs = Progress.epochNs(verdict.required("time").asString());
+    String rule = verdict.required("rule").asString();
+    if (!rules.contains(rule) || timeNs < earliestNs) {
       return;
     }
-    String rule = verdict.required("rule").asString();
+    if (keys.isEmpty() && verdict.has("dropped")) {
+      expectations.massLoss(rule, timeNs);
+    }
+    if (Ids.ownerOf(owning, parts) != part) {
+      return;
+    }
     String binding =
         keys.entrySet().stream().map(Object::toString).collect(Collectors.joining(","));
     if (verdict.required("verdict").asString().equals("violation")) {
@@ -94,7 +105,8 @@ final class Subscriber implements AutoCloseable {
           timeNs,
           arrivedNs);
     } else {
-      expectations.inconclusive(rule, binding, verdict.path("reason").asString(""));
+      boolean suspect = verdict.path("suspect").asBoolean(false);
+      expectations.inconclusive(rule, binding, suspect, verdict.path("reason").asString(""));
     }
   }
 }

@@ -22,15 +22,24 @@ public final class Tally {
     REFUSED,
     ALERTS,
     FALSE_ALERTS,
+    /** Absent, though the cluster said that it had judged past their time. */
     MISSING_ALERTS,
+    /** Absent, and the cluster had not judged that far when the run gave up. */
+    UNJUDGED_ALERTS,
+    /** The parts that stopped waiting before the cluster had judged the whole run. */
+    GAVE_UP,
+    MAX_BEHIND_MS,
+    MAX_WAITED_MS,
     /** Planted, but reported as inconclusive, or spoilt by a drop. */
     HELD_BACK_ALERTS,
     INCONCLUSIVE,
+    SUSPECTS,
     EMITTER_CPU_MS,
     EMITTER_MEMORY_BYTES,
     MEASURED_EVENTS,
     // Only the first part measures the cluster.
     SERVER_CPU_MS,
+    MOVES,
     LIVE_INSTANCES,
     INSTANCE_COPIES,
     INSTANCE_BYTES,
@@ -44,6 +53,7 @@ public final class Tally {
     MAX_PLAYER_LAG_MS,
     MAX_PLAYED_MS,
     MAX_ACCEPT_MS,
+    MAX_MEDIAN_CLOCK_ERROR_US,
     MAX_CLOCK_ERROR_US;
 
     boolean isGreatest() {
@@ -53,6 +63,8 @@ public final class Tally {
 
   private final Map<Count, Long> counts = new EnumMap<>(Count.class);
   private final Map<Alert, Histogram> latencies = new EnumMap<>(Alert.class);
+
+  private final Timeline timeline = new Timeline();
 
   static Histogram newHistogram() {
     return new Histogram(3);
@@ -64,6 +76,7 @@ public final class Tally {
     part.required("counts")
         .properties()
         .forEach(count -> add(Count.valueOf(count.getKey()), count.getValue().asLong()));
+    timeline.addAll(part.path("timeline"));
     for (Map.Entry<String, JsonNode> each : part.required("latencies").properties()) {
       ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(each.getValue().asString()));
       try {
@@ -86,11 +99,20 @@ public final class Tally {
       histograms.put(
           kind.name(), Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), length)));
     });
+    timeline.writeTo(line.putObject("timeline"));
     return line.toString();
   }
 
   synchronized void add(Count count, long value) {
     counts.merge(count, value, count.isGreatest() ? Math::max : Long::sum);
+  }
+
+  synchronized void add(Timeline.Series series, int second, long value) {
+    timeline.add(series, second, value);
+  }
+
+  Timeline timeline() {
+    return timeline;
   }
 
   void add(Alert kind, Histogram latenciesUs) {

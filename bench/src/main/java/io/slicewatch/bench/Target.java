@@ -22,10 +22,15 @@ public interface Target {
     throw new UnsupportedOperationException("this target takes no Slicewatch emitters");
   }
 
-  /** Makes this file the cluster's rules, with no past. */
+  /** Adds this file to the cluster's rules, with no past. */
   void applyRules(String text);
 
   JsonNode status();
+
+  /** Whether {@link #status} says how far each rule has been judged. */
+  default boolean tellsProgress() {
+    return true;
+  }
 
   /** The cursor after the newest stored verdict. */
   long verdictsEnd();

@@ -3,7 +3,10 @@ package io.slicewatch.bench;
 import io.slicewatch.emitter.EventType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * One set of Tallyfin's event types and rules. With many rules there are 300, told apart by a
@@ -148,6 +151,15 @@ record Team(
       text.append(LEASE_RULE);
     }
     return text.toString();
+  }
+
+  /** The names of the rules in that file. */
+  static Set<String> ruleNames(Workload workload) {
+    return Pattern.compile("(?m)^rule (\\w+)")
+        .matcher(rules(workload))
+        .results()
+        .map(match -> match.group(1))
+        .collect(Collectors.toSet());
   }
 
   private static void declare(EventType type, StringBuilder text) {

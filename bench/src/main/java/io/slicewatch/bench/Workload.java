@@ -8,6 +8,7 @@ import java.util.Set;
  * @param rate events a second
  * @param warmupSeconds played before the measured seconds. Its verdicts are checked too
  * @param parts the number of load processes
+ * @param overload counts only with {@link Profile#OVERLOAD}
  */
 public record Workload(
     long rate,
@@ -16,7 +17,8 @@ public record Workload(
     int warmupSeconds,
     long seed,
     Set<Profile> profiles,
-    int parts) {
+    int parts,
+    Overload overload) {
   static final long SECOND_NS = 1_000_000_000L;
   static final long MILLISECOND_NS = 1_000_000L;
 
@@ -28,7 +30,33 @@ public record Workload(
   /** One that holds, one that settles and one that closes accounts. */
   private static final int LEAST_SOURCES = 3;
 
+  /** The rate is multiplied by a factor for some seconds in the middle of the measured time. */
+  public record Overload(double factor, int seconds) {
+    /** Twice the rate for a third of the measured time, and at most a minute. */
+    public static Overload usual(int measuredSeconds) {
+      return new Overload(2, Math.min(60, measuredSeconds / 3));
+    }
+  }
+
+  /** A workload with the usual overload, if any. */
+  public Workload(
+      long rate,
+      int sources,
+      int seconds,
+      int warmupSeconds,
+      long seed,
+      Set<Profile> profiles,
+      int parts) {
+    this(rate, sources, seconds, warmupSeconds, seed, profiles, parts, Overload.usual(seconds));
+  }
+
   public Workload {
+    if (!(overload.factor > 0 && overload.factor <= 1000)) {
+      throw new IllegalArgumentException("the overload's factor must be above 0, and at most 1000");
+    }
+    if (overload.seconds < 0 || overload.seconds > Math.max(0, seconds)) {
+      throw new IllegalArgumentException("the overload must fit in the measured seconds");
+    }
     if (rate < 1 || seconds < 1 || warmupSeconds < 0) {
       throw new IllegalArgumentException("the rate and the seconds must be above 0");
     }
@@ -59,7 +87,8 @@ public record Workload(
   }
 
   int playersPerPart() {
-    long wanted = Math.ceilDiv(rate / parts + 1, EVENTS_PER_SECOND_PER_PLAYER);
+    double peak = rate * (has(Profile.OVERLOAD) ? Math.max(1, overload.factor) : 1);
+    long wanted = Math.ceilDiv((long) peak / parts + 1, EVENTS_PER_SECOND_PER_PLAYER);
     return Math.clamp(wanted, 1, Math.max(1, sources / parts / LEAST_SOURCES));
   }
 
@@ -84,11 +113,17 @@ public record Workload(
     return warmupNs() + seconds * SECOND_NS;
   }
 
+  long overloadFromNs() {
+    return warmupNs() + (seconds - overload.seconds) / 2 * SECOND_NS;
+  }
+
+  long overloadUntilNs() {
+    return overloadFromNs() + overload.seconds * SECOND_NS;
+  }
+
   /** The time between a player's events, at a time in the run. */
   double periodNs(long atNs) {
-    long fromNs = warmupNs() + seconds * SECOND_NS / 3;
-    long lengthNs = Math.min(60 * SECOND_NS, seconds * SECOND_NS / 3);
-    boolean doubled = has(Profile.OVERLOAD) && atNs >= fromNs && atNs < fromNs + lengthNs;
-    return SECOND_NS / ratePerPlayer() / (doubled ? 2 : 1);
+    boolean raised = has(Profile.OVERLOAD) && atNs >= overloadFromNs() && atNs < overloadUntilNs();
+    return SECOND_NS / ratePerPlayer() / (raised ? overload.factor : 1);
   }
 }

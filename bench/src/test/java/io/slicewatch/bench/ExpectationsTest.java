@@ -14,9 +14,17 @@ class ExpectationsTest {
   private final Expectations expectations = new Expectations(0, Stalls.NONE);
 
   private List<String> failures() {
+    return failures(Long.MAX_VALUE);
+  }
+
+  private List<String> failures(long judgedNs) {
     Tally part = new Tally();
     part.add(Tally.Count.PARTS, 1);
-    expectations.addTo(part);
+    expectations.addTo(part, judgedNs);
+    if (judgedNs < Long.MAX_VALUE) {
+      part.add(Tally.Count.GAVE_UP, 1);
+      part.add(Tally.Count.MAX_BEHIND_MS, 27_000);
+    }
     Tally merged = new Tally();
     merged.addLine(part.toLine());
     return new Result(new Workload(1, 1, 1, 0, 0, Set.of(), 1), merged).failures();
@@ -24,7 +32,7 @@ class ExpectationsTest {
 
   @BeforeEach
   void plant() {
-    expectations.expect(PLANTED, new Moment(10, 20), Alert.EVENT, 0);
+    expectations.expect(PLANTED, new Moment(10, 20), Alert.EVENT, 0, 0);
   }
 
   @Test
@@ -48,6 +56,23 @@ class ExpectationsTest {
   }
 
   @Test
+  void anAlertIsLostOnlyOnceTheClusterHasJudgedPastIt() {
+    assertThat(failures(19))
+        .containsExactly(
+            "gave up waiting for the cluster, which was 27000 ms behind; 1 alerts were still to come");
+    assertThat(failures(20)).contains("1 alerts never came");
+  }
+
+  @Test
+  void massLossExcusesOnlyLaterAlertsOfItsRule() {
+    expectations.massLoss("rule", 21);
+    expectations.massLoss("other", 0);
+    assertThat(failures()).containsExactly("1 alerts never came");
+    expectations.massLoss("rule", 5);
+    assertThat(failures()).isEmpty();
+  }
+
+  @Test
   void wrongTimeIsFalse() {
     expectations.violation("1", PLANTED, 21, 100);
     assertThat(failures()).containsExactly("1 alerts were false");
@@ -55,7 +80,7 @@ class ExpectationsTest {
 
   @Test
   void inconclusiveFailsARunThatLostNothing() {
-    expectations.inconclusive("rule", "hold=a", "a gap");
+    expectations.inconclusive("rule", "hold=a", false, "a gap");
     assertThat(failures()).containsExactly("1 verdicts were inconclusive though nothing was lost");
   }
 }

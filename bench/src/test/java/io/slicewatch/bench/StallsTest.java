@@ -25,25 +25,42 @@ class StallsTest {
     // No pause is under way at these times. Holds are cut off from 20 s, and settlements from 80 s.
     long noHoldsNs = 61 * SECOND_NS / 2;
     long noSettlementsNs = 181 * SECOND_NS / 2;
-    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noHoldsNs, noHoldsNs)).isEqualTo(-1);
-    assertThat(stalls.heldUntilNs("capture_within_hold", 15 * SECOND_NS, noHoldsNs, noHoldsNs))
-        .isEqualTo(-1);
-    assertThat(stalls.heldUntilNs("capture_within_hold", 25 * SECOND_NS, noHoldsNs, noHoldsNs))
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noHoldsNs)).isEqualTo(-1);
+    assertThat(stalls.heldUntilNs("capture_within_hold", 15 * SECOND_NS, noHoldsNs)).isEqualTo(-1);
+    assertThat(stalls.heldUntilNs("capture_within_hold", 25 * SECOND_NS, noHoldsNs))
         .isEqualTo(40 * SECOND_NS);
-    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noSettlementsNs, noSettlementsNs))
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, noSettlementsNs))
         .isEqualTo(100 * SECOND_NS);
-    assertThat(stalls.heldUntilNs("no_hold_on_closed_account", 0, noSettlementsNs, noSettlementsNs))
-        .isEqualTo(-1);
+    assertThat(stalls.heldUntilNs("no_hold_on_closed_account", 0, noSettlementsNs)).isEqualTo(-1);
   }
 
   @Test
-  void aSourcesLastFrameMayHaveLeftHalfASecondBeforeItsStall() {
+  void aStallCountsFromTheLastFrameThatThePlansLanesCouldHaveAskedFor() {
+    Stalls crowded = Stalls.of(new Workload(1000, 200, 600, 0, 1, Set.of(Profile.STRAGGLERS), 3));
     long backNs = 100 * SECOND_NS;
     long plannedNs = 80 * SECOND_NS - SECOND_NS * 4 / 10;
-    assertThat(stalls.heldUntilNs("hold_settled_once", 0, plannedNs, backNs)).isEqualTo(backNs);
-    assertThat(stalls.heldUntilNs("hold_settled_once", 0, plannedNs, backNs - 1))
+    assertThat(crowded.heldUntilNs("hold_settled_once", 0, plannedNs)).isEqualTo(backNs);
+    assertThat(stalls.heldUntilNs("hold_settled_once", 0, plannedNs)).isLessThan(backNs);
+    assertThat(crowded.heldUntilNs("hold_settled_once", 0, plannedNs - SECOND_NS / 5))
         .isLessThan(backNs);
-    assertThat(stalls.heldUntilNs("hold_settled_once", 0, plannedNs - SECOND_NS / 5, backNs))
-        .isLessThan(backNs);
+  }
+
+  @Test
+  void anAlertThatNoStallExcusesIsNotExcusedByComingLate() {
+    Expectations expectations = new Expectations(0, stalls);
+    Expectations.Identity planted =
+        new Expectations.Identity("hold_settled_once", "hold=a", "late");
+    // Settlements are cut off from 80 s to 100 s.
+    long plannedNs = 80 * SECOND_NS - SECOND_NS * 4 / 10;
+    expectations.expect(planted, new Moment(1, 1), Alert.EVENT, 0, plannedNs);
+    expectations.violation("1", planted, 1, 100 * SECOND_NS);
+    Tally tally = new Tally();
+    expectations.addTo(tally, Long.MAX_VALUE);
+
+    long slowestUs =
+        Math.max(
+            tally.latency(Alert.UNAFFECTED).getMaxValue(),
+            tally.latency(Alert.AFTER_RETURN).getMaxValue());
+    assertThat(slowestUs).isGreaterThan(19_000_000);
   }
 }

@@ -14,14 +14,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 import tools.jackson.core.JacksonException;
@@ -31,14 +30,26 @@ import tools.jackson.core.JacksonException;
     name = "bench",
     description = {
       "Drive synthetic Tallyfin load, and check every verdict.",
-      "It replaces the cluster's rules with its own, and with no --cluster starts a local one. The"
-          + " last line is the result as JSON. Exit status 1 means a wrong verdict or a lost event."
+      "It starts a local cluster, unless --cluster is on the command line. There it adds its rules as"
+          + " bench.rules. The last line is the result as JSON. Exit status 1 means a wrong verdict"
+          + " or a lost event, and 3 that the cluster did not finish judging the run."
     },
     sortOptions = false)
 final class BenchCommand implements Callable<Integer> {
   private static final Duration START_DELAY = Duration.ofMillis(700);
 
-  @Mixin ClusterOption cluster;
+  @Option(
+      names = "--cluster",
+      paramLabel = "HOST:PORT,...",
+      description = "A running cluster to load. $SLICEWATCH_CLUSTER is ignored.")
+  @Nullable String cluster;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "FILE",
+      defaultValue = "${env:SLICEWATCH_CREDENTIALS}",
+      description = "Credentials for that cluster. Default: $SLICEWATCH_CREDENTIALS.")
+  @Nullable Path credentials;
 
   @Option(
       names = "--rate",
@@ -76,6 +87,18 @@ final class BenchCommand implements Callable<Integer> {
   Set<Profile> profiles = EnumSet.noneOf(Profile.class);
 
   @Option(
+      names = "--overload-factor",
+      paramLabel = "X",
+      description = "What the overload profile multiplies the rate by. Default: 2.")
+  @Nullable Double overloadFactor;
+
+  @Option(
+      names = "--overload-seconds",
+      paramLabel = "S",
+      description = "For how long. Default: a third of --seconds, and at most 60.")
+  @Nullable Integer overloadSeconds;
+
+  @Option(
       names = "--nodes",
       paramLabel = "N",
       description = "The size of the local cluster. Default: ${DEFAULT-VALUE}.")
@@ -111,7 +134,10 @@ final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Workload workload = workload();
     if (part != null) {
-      Part playing = connect(workload, part, cluster.endpoints());
+      if (cluster == null) {
+        throw CommandFailure.badInput("--part needs --cluster on the command line");
+      }
+      Part playing = connect(workload, part, ClusterOption.parse(cluster));
       System.out.println(
           play(playing, startAt == null ? BenchParts.awaitStart() : startAt).toLine());
       return 0;
@@ -119,10 +145,19 @@ final class BenchCommand implements Callable<Integer> {
     Result result = new Result(workload, merge.isEmpty() ? playAll(workload) : merged());
     result.failures().forEach(failure -> System.err.println("FAILED: " + failure));
     System.out.println(result.toLine());
-    return result.failures().isEmpty() ? 0 : 1;
+    if (result.failures().isEmpty()) {
+      return 0;
+    }
+    return result.isWrong() ? 1 : CommandFailure.UNFINISHED;
   }
 
   private Workload workload() {
+    if ((overloadFactor != null || overloadSeconds != null)
+        && !profiles.contains(Profile.OVERLOAD)) {
+      throw CommandFailure.badInput(
+          "--overload-factor and --overload-seconds need --profile overload");
+    }
+    Workload.Overload usual = Workload.Overload.usual(seconds);
     try {
       Workload workload =
           new Workload(
@@ -132,7 +167,10 @@ final class BenchCommand implements Callable<Integer> {
               warmup,
               seed,
               profiles,
-              parts == null ? Workload.partsFor(sources) : parts);
+              parts == null ? Workload.partsFor(sources) : parts,
+              new Workload.Overload(
+                  Objects.requireNonNullElse(overloadFactor, usual.factor()),
+                  Objects.requireNonNullElse(overloadSeconds, usual.seconds())));
       if (part != null && (part < 0 || part >= workload.parts())) {
         throw new IllegalArgumentException("--part must be below --parts");
       }
@@ -143,8 +181,8 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Tally playAll(Workload workload) throws IOException {
-    if (cluster.given()) {
-      return playAll(workload, cluster.endpoints());
+    if (cluster != null) {
+      return playAll(workload, ClusterOption.parse(cluster));
     }
     try (ScratchCluster local = new ScratchCluster(nodes, LocalCluster.freePorts(nodes))) {
       return playAll(workload, local.cluster().endpoints());
@@ -153,7 +191,9 @@ final class BenchCommand implements Callable<Integer> {
 
   private Tally playAll(Workload workload, List<String> endpoints) throws IOException {
     Supplier<Instant> start = () -> startAt == null ? Instant.now().plus(START_DELAY) : startAt;
-    if (workload.parts() == 1) {
+    // An emitter would take another cluster's credentials from this process's environment.
+    boolean foreignCredentials = cluster == null && credentials != null;
+    if (workload.parts() == 1 && !foreignCredentials) {
       return play(connect(workload, 0, endpoints), start.get());
     }
     List<String> arguments =
@@ -162,8 +202,13 @@ final class BenchCommand implements Callable<Integer> {
     arguments.addAll(
         List.of("--warmup=" + warmup, "--seed=" + seed, "--parts=" + workload.parts()));
     profiles.forEach(profile -> arguments.add("--profile=" + profile));
-    Optional.ofNullable(cluster.credentials())
-        .ifPresent(file -> arguments.add("--credentials=" + file));
+    if (profiles.contains(Profile.OVERLOAD)) {
+      arguments.add("--overload-factor=" + workload.overload().factor());
+      arguments.add("--overload-seconds=" + workload.overload().seconds());
+    }
+    if (cluster != null && credentials != null) {
+      arguments.add("--credentials=" + credentials);
+    }
     try (BenchParts children = new BenchParts(workload.parts(), arguments)) {
       return children.play(start);
     }
@@ -175,7 +220,7 @@ final class BenchCommand implements Callable<Integer> {
       return new Part(
           workload,
           index,
-          new BenchTarget(endpoints, cluster.credentials()),
+          new BenchTarget(endpoints, credentials),
           line -> System.err.println(prefix + Terminal.safe(line)));
     } catch (Part.CannotStart cause) {
       throw CommandFailure.unfinished(String.valueOf(cause.getMessage()));

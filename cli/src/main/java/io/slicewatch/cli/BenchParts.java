@@ -1,6 +1,7 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.bench.Tally;
+import io.slicewatch.emitter.Credentials;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
@@ -25,8 +26,9 @@ final class BenchParts implements AutoCloseable {
       List<String> command = JavaCommand.of("batch.options");
       command.addAll(arguments);
       command.add("--part=" + part);
-      children.add(
-          new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start());
+      ProcessBuilder child = new ProcessBuilder(command);
+      child.environment().remove(Credentials.VARIABLE);
+      children.add(child.redirectError(ProcessBuilder.Redirect.INHERIT).start());
     }
   }
 

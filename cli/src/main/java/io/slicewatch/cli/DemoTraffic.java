@@ -1,18 +1,20 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.emitter.Emitter;
-import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.Event;
 import io.slicewatch.emitter.EventType;
+import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.HostSenders;
+import io.slicewatch.emitter.sender.Sender;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Three Tallyfin services that mostly behave, with a planted mistake every few seconds. */
 final class DemoTraffic implements AutoCloseable {
@@ -44,17 +46,14 @@ final class DemoTraffic implements AutoCloseable {
 
   DemoTraffic(String cluster, Path spools, Consumer<String> narrator) {
     this.narrator = narrator;
-    Function<String, EmitterBuilder> service =
-        name ->
-            Emitter.builder(name)
-                .cluster(cluster)
-                .credentials(null)
-                .spoolDirectory(spools)
-                .closeOnExit(false)
-                .connectWait(Duration.ofSeconds(30));
-    auth = service.apply("auth").declare(HOLD).connect();
-    payments = service.apply("payments").declare(CAPTURE, RELEASE).connect();
-    accounts = service.apply("accounts").declare(CLOSE, REOPEN).connect();
+    // A builder would take another cluster's credentials from the environment.
+    Sender sender = HostSenders.of(new Destination(ClusterOption.parse(cluster), null, spools));
+    auth = Emitter.builder("auth").declare(HOLD).start(sender);
+    payments = Emitter.builder("payments").declare(CAPTURE, RELEASE).start(sender);
+    accounts = Emitter.builder("accounts").declare(CLOSE, REOPEN).start(sender);
+    CompletableFuture.allOf(auth.connected(), payments.connected(), accounts.connected())
+        .orTimeout(30, TimeUnit.SECONDS)
+        .join();
   }
 
   void play(int seconds, Runnable killNode) {

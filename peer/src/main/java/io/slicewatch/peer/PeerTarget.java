@@ -60,6 +60,11 @@ final class PeerTarget implements Target {
   }
 
   @Override
+  public boolean tellsProgress() {
+    return false;
+  }
+
+  @Override
   public long verdictsEnd() {
     return 0;
   }

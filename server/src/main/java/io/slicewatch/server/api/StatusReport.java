@@ -90,7 +90,8 @@ record StatusReport(
       @Nullable Long lagMs,
       long events,
       long instances,
-      long instanceBytes) {}
+      long instanceBytes,
+      long unpublishedVerdicts) {}
 
   static StatusReport of(Survey survey, int node) {
     ClusterMap map = survey.map();
@@ -212,7 +213,7 @@ record StatusReport(
     ShardStatus shard = survey.shards().get(copy.id());
     return shard == null
         ? new ShardRow(
-            copy.id(), copy.node(), first, last, copy.live(), "not answering", null, 0, 0, 0)
+            copy.id(), copy.node(), first, last, copy.live(), "not answering", null, 0, 0, 0, 0)
         : new ShardRow(
             copy.id(),
             copy.node(),
@@ -223,6 +224,7 @@ record StatusReport(
             lagMs(survey, shard),
             shard.events(),
             shard.rows(),
-            shard.bytes());
+            shard.bytes(),
+            shard.unpublishedVerdicts());
   }
 }

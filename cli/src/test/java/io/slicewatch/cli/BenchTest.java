@@ -1,0 +1,49 @@
+package io.slicewatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the commands that start their own cluster in a shell that is set up for another. */
+class BenchTest {
+  @TempDir Path folder;
+
+  private String runBesideAnotherCluster(String... words) throws IOException {
+    try (ServerSocketChannel other = ServerSocketChannel.open()) {
+      other
+          .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+          .configureBlocking(false);
+      ProcessBuilder command = Processes.command(words);
+      command.environment().put("SLICEWATCH_CLUSTER", "127.0.0.1:" + other.socket().getLocalPort());
+      command
+          .environment()
+          .put("SLICEWATCH_CREDENTIALS", folder.resolve("other.credentials").toString());
+      Processes.Ended ended = Processes.run(command, "");
+      assertThat(other.accept()).as("a connection to the other cluster").isNull();
+      return ended.outIfOk();
+    }
+  }
+
+  @Test
+  void benchUsesItsOwnClusterAndWaitsUntilTheRunIsJudged() throws IOException {
+    String out =
+        runBesideAnotherCluster("bench", "--rate=500", "--sources=6", "--seconds=2", "--seed=3");
+
+    JsonNode result = JsonMapper.shared().readTree(out.lines().toList().getLast());
+    assertThat(result.path("accepted").asLong()).isGreaterThan(900);
+    assertThat(result.path("judged_to_end").asBoolean()).isTrue();
+  }
+
+  @Test
+  void demoUsesItsOwnCluster() throws IOException {
+    runBesideAnotherCluster("demo", "--seconds=1", "--port=" + LocalCluster.freePorts(3));
+  }
+}
