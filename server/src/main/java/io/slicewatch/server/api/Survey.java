@@ -102,19 +102,28 @@ record Survey(
 
   /** One answer for each stretch of positions, so that sums count no twin twice. */
   List<ShardStatus> oneCopyOfEachRange() {
-    return cover(map.shards().stream().filter(copy -> shards.containsKey(copy.id())).toList())
-        .stream()
+    List<ShardCopy> furthestFirst =
+        map.shards().stream()
+            .filter(copy -> shards.containsKey(copy.id()))
+            .sorted(Comparator.comparingLong(this::leastCutNs).reversed())
+            .toList();
+    return cover(furthestFirst).stream()
         .map(copy -> requireNonNull(shards.get(copy.id())))
         .toList();
   }
 
-  /** As many of these copies as cover their positions once, preferring live ones. */
+  private long leastCutNs(ShardCopy copy) {
+    return requireNonNull(shards.get(copy.id())).rules().stream()
+        .mapToLong(ShardStatus.RuleStatus::cutNs)
+        .min()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  /** As many of these copies as cover their positions once, preferring live and earlier ones. */
   static List<ShardCopy> cover(List<ShardCopy> copies) {
     List<ShardCopy> sorted = new ArrayList<>(copies);
     sorted.removeIf(copy -> !copy.live() && !copy.founding());
-    sorted.sort(
-        Comparator.comparing(ShardCopy::firstPosition, Long::compareUnsigned)
-            .thenComparingLong(ShardCopy::id));
+    sorted.sort(Comparator.comparing(ShardCopy::firstPosition, Long::compareUnsigned));
     List<ShardCopy> cover = new ArrayList<>();
     for (ShardCopy copy : sorted) {
       if (cover.isEmpty()
