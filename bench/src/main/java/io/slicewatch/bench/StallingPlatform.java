@@ -123,6 +123,11 @@ final class StallingPlatform implements Platform {
   }
 
   @Override
+  public long wallNs() {
+    return real.wallNs();
+  }
+
+  @Override
   public long randomLong() {
     return real.randomLong();
   }

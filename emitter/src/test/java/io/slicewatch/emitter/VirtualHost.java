@@ -31,6 +31,7 @@ final class VirtualHost implements Platform {
   final Set<String> silent = new HashSet<>();
 
   long hopNs = 200_000;
+  long wallErrorNs;
   int laneConnections;
 
   /** Whether even a silent node's host accepts connections, as a busy one's does. */
@@ -97,6 +98,11 @@ final class VirtualHost implements Platform {
   public long monotonicNs() {
     long nowNs = elapsedNs;
     return nowNs + nowNs * driftPerMillion / 1_000_000 - 5_000 * MS;
+  }
+
+  @Override
+  public long wallNs() {
+    return trueTimeNs() + wallErrorNs;
   }
 
   @Override

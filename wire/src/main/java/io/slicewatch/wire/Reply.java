@@ -128,6 +128,31 @@ public sealed interface Reply {
     }
   }
 
+  /** Answers a {@link Request.AskTime}. */
+  record Time(ClockReading clock) implements Reply {
+    private static final int TYPE = 0x2A;
+
+    @Override
+    public byte[] encode() {
+      FrameWriter out = new FrameWriter(TYPE);
+      clock.write(out);
+      return out.finish();
+    }
+  }
+
+  /**
+   * From a node that has restarted and does not know the time yet, in place of a directory. An
+   * emitter that knows it answers with a {@link Request.Time} that has this stamp.
+   */
+  record AskTime(long stampNs) implements Reply {
+    private static final int TYPE = 0x2B;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).int64(stampNs).finish();
+    }
+  }
+
   /**
    * Where the lanes are. The directory answers any frame with this, and so does a node that is not
    * the primary of the lane that the preamble named.
@@ -208,6 +233,8 @@ public sealed interface Reply {
           case Closed.TYPE -> new Closed(in.index());
           case Move.TYPE -> new Move(in.index(), in.index(), Directory.read(in));
           case Cadence.TYPE -> new Cadence(in.count());
+          case Time.TYPE -> new Time(ClockReading.read(in));
+          case AskTime.TYPE -> new AskTime(in.int64());
           case Directory.TYPE -> Directory.read(in);
           default -> throw new WireException("no reply has the type " + type);
         });

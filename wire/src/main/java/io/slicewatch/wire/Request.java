@@ -27,6 +27,27 @@ public sealed interface Request {
     }
   }
 
+  /** Asks a lane for a {@link Reply.Time}, which it sends at once. */
+  record AskTime(long stampNs) implements Request {
+    private static final int TYPE = 7;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).int64(stampNs).finish();
+    }
+  }
+
+  /** Answers a {@link Reply.AskTime} with the time that the emitter has kept for a cluster. */
+  record Time(long stampNs, String clusterId, long nowNs, long errorNs) implements Request {
+    private static final int TYPE = 8;
+
+    @Override
+    public byte[] encode() {
+      FrameWriter out = new FrameWriter(TYPE).int64(stampNs).text(clusterId);
+      return out.varint(nowNs).varint(errorNs).finish();
+    }
+  }
+
   /**
    * Introduces a source, on each new connection. The answer is {@link Reply.Welcome} or {@link
    * Reply.Rejected}, and the emitter sends nothing else for the source until then.
@@ -120,6 +141,8 @@ public sealed interface Request {
                   in.count(),
                   in.count(),
                   type == Hello.TYPE_V2);
+          case AskTime.TYPE -> new AskTime(stampNs);
+          case Time.TYPE -> new Time(stampNs, in.name(), in.count(), in.count());
           case Close.TYPE -> new Close(stampNs, in.index(), in.count(), in.choice(Ending.values()));
           default -> throw new WireException("no request has the type " + type);
         });

@@ -29,6 +29,8 @@ class ProtocolTest {
   private static final List<Request> REQUESTS =
       List.of(
           new Request.AskDirectory(-1),
+          new Request.AskTime(-2),
+          new Request.Time(-3, "c", 4, 5),
           new Request.Hello(
               2, 3, new SourceInfo("né", -4, "h", 5, true, List.of(PAYMENT)), 8, 6, 7),
           new Request.Close(1, 2, 3, Request.Ending.UNKNOWN_TAIL));
@@ -42,6 +44,8 @@ class ProtocolTest {
           new Reply.Refused(1, 2, 3, DropReason.LATE),
           new Reply.Backpressure(1, 2, 3),
           new Reply.Closed(1),
+          new Reply.Time(CLOCK),
+          new Reply.AskTime(-1),
           new Reply.Directory(
               "c", 9, List.of(new Reply.LaneAddress(1, "a:1", true)), List.of("a:1"), CLOCK));
 

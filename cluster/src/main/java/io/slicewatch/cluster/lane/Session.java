@@ -104,6 +104,9 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     long nowNs = lane.nowNs();
     switch (request) {
       case Request.AskDirectory ask -> client.send(lane.directory(ask.stampNs()).encode());
+      case Request.AskTime ask ->
+          client.send(new Reply.Time(lane.reading(ask.stampNs(), nowNs)).encode());
+      case Request.Time _ -> throw new WireException("a lane never asks for the time");
       case Request.Hello hello -> hello(hello, nowNs);
       case Request.Close close -> close(close);
     }

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.runtime;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** All that an actor knows of the world. Only that actor's thread may use it. */
 public interface Context {
@@ -18,6 +19,11 @@ public interface Context {
 
   /** This machine's wall clock, which may be wrong and may jump. Only cluster time reads it. */
   long wallNs();
+
+  /** How long this machine has been up, or null if it does not say. Only cluster time reads it. */
+  default @Nullable Uptime uptime() {
+    return null;
+  }
 
   /** CPU time that the calling thread has used, for measuring load. Never affects a verdict. */
   long cpuNs();

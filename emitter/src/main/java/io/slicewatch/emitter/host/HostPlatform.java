@@ -8,6 +8,8 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,11 @@ final class HostPlatform implements Platform {
   @Override
   public long monotonicNs() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long wallNs() {
+    return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
   }
 
   @Override

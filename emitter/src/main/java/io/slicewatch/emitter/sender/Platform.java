@@ -45,6 +45,9 @@ public interface Platform extends Spool.Allocator {
   /** Reads a clock that never jumps, and that all processes on the host share. Any thread. */
   long monotonicNs();
 
+  /** Reads the host's wall clock, in ns since 1970. It may be wrong, and may jump. Any thread. */
+  long wallNs();
+
   /** Any thread. */
   long randomLong();
 

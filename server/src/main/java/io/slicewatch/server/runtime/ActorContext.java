@@ -10,6 +10,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.runtime.RepeatingTimer;
+import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.server.net.IoLoop;
 import io.slicewatch.server.net.Listening;
@@ -131,6 +132,11 @@ final class ActorContext implements Context {
   @Override
   public long wallNs() {
     return Instant.EPOCH.until(Instant.now(), java.time.temporal.ChronoUnit.NANOS);
+  }
+
+  @Override
+  public @Nullable Uptime uptime() {
+    return MachineUptime.read();
   }
 
   @Override

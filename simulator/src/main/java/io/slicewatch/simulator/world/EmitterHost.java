@@ -94,6 +94,11 @@ public final class EmitterHost implements Platform {
   }
 
   @Override
+  public long wallNs() {
+    return host.wallNs();
+  }
+
+  @Override
   public long randomLong() {
     return random.nextLong();
   }
