@@ -1,5 +1,7 @@
 package io.slicewatch.server;
 
+import io.slicewatch.server.security.LocalUser;
+import io.slicewatch.server.http.HttpBudget;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.node.NodeAgent;
@@ -69,10 +71,23 @@ public final class Node {
               + " is not a loopback address, so the node needs --credentials."
               + " Make them with 'slicewatch credentials create DIR'");
     }
+    if (key == null && !LocalUser.isSupported()) {
+      throw new IllegalArgumentException(
+          "this system does not say which user owns a connection, so the node needs --credentials");
+    }
     this.folder = folder;
     this.settings = settings;
     this.guard = key == null ? null : new Guard(key);
-    this.port = new Port(address, settings.asMember(0).cores(), Machine.openFileLimit());
+    this.port = new Port(address, settings.asMember(0).cores(), maxConnections(key != null));
+  }
+
+  /**
+   * Each connection takes a descriptor and some memory, and more with TLS. At this limit they take
+   * about a fifth of the heap, and with TLS as much as a heap again outside it.
+   */
+  private static long maxConnections(boolean secured) {
+    long heapPerConnection = secured ? 48 << 10 : 16 << 10;
+    return Math.min(Machine.openFileLimit(), Runtime.getRuntime().maxMemory() / heapPerConnection);
   }
 
   /** A node's routes, less the console's. A test compares them with {@code openapi.json}. */
@@ -111,7 +126,7 @@ public final class Node {
         context -> new ProcessKeeper(context, runtime, folder, port, guard, membership, follow));
     HttpService http =
         new HttpService(
-            Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(), guard);
+            Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(), guard, HttpBudget.forNode(self.memoryBytes()));
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",

@@ -7,7 +7,50 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** A request that has arrived whole, and has passed the node's checks. */
-public record Call(Map<String, List<String>> query, HttpHeaders headers, byte[] body) {
+public final class Call {
+  private final Map<String, List<String>> query;
+  private final HttpHeaders headers;
+  private final byte[] body;
+  private final HttpBudget.Lease memory;
+
+  Call(Map<String, List<String>> query, HttpHeaders headers, byte[] body, HttpBudget.Lease memory) {
+    this.query = query;
+    this.headers = headers;
+    this.body = body;
+    this.memory = memory;
+  }
+
+  public Map<String, List<String>> query() {
+    return query;
+  }
+
+  public HttpHeaders headers() {
+    return headers;
+  }
+
+  public byte[] body() {
+    return body;
+  }
+
+  /**
+   * Takes memory for making the answer from the node's budget, until the answer has been sent. It
+   * waits a moment for room, and then refuses the call with a 429. Reserve all at once, since calls
+   * that each hold some and wait for more hold each other up.
+   */
+  public void reserve(long bytes) {
+    memory.reserve(bytes);
+  }
+
+  /** Gives back all that has been reserved, as before a long wait. */
+  public void unreserve() {
+    memory.keepReserved(0);
+  }
+
+  /** The most that one call should plan to use. More is not counted. */
+  public long maxReservableBytes() {
+    return memory.maxReservableBytes();
+  }
+
   public @Nullable String parameter(String name) {
     List<String> values = query.get(name);
     return values == null ? null : values.getLast();

@@ -1,5 +1,7 @@
 package io.slicewatch.server.http;
 
+import io.slicewatch.server.security.LocalUser;
+import io.netty.handler.codec.http.HttpMethod;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -34,64 +36,79 @@ import org.jspecify.annotations.Nullable;
 /**
  * One HTTP connection, which takes one request at a time.
  *
- * <p>A request is checked by its head, before its body takes any memory. Half-sent bodies and
- * unread answers count among the loop's {@link HeldBytes}, and a client gets a minute for each
- * step.
+ * <p>A request is checked by its head, before its body takes any memory. From then on, whatever the
+ * connection holds is counted in one share or another of the {@link HttpBudget}. A client gets a
+ * minute for each step.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final long PATIENCE_SECONDS = 60;
+  private static final int MAX_PARAMETERS = 64;
 
   /** The body of a refused request is read and dropped, so that its sender gets to see why. */
   private static final long MAX_SKIPPED_BYTES = 1L << 30;
 
+  /** How long an unread answer counts as a call's memory, before it is a slow client's. */
+  private static final long READING_SECONDS = 2;
+
   private final HttpService service;
-  private final HeldBytes.Holder holder;
-  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+  private final HttpBudget budget;
+  private final Channel channel;
+  private final RequestDecoder decoder = new RequestDecoder(this::countWhileWaiting);
+  private final HeldBytes.Holder closer;
+  private final HeldBytes.Holder bodyDropper = this::dropBody;
+  private ByteBuf body = Unpooled.EMPTY_BUFFER;
   private @Nullable HttpRequest request;
   private @Nullable Route route;
   private @Nullable HttpFailure refusal;
+  private HttpBudget.@Nullable Lease lease;
   private Map<String, List<String>> query = Map.of();
   private long bodyBytes;
+  private LocalUser user = LocalUser.UNKNOWN;
   private @Nullable Future<?> timeout;
 
-  HttpConnection(HttpService service, Channel channel) {
+  HttpConnection(HttpService service, HttpBudget budget, Channel channel) {
     this.service = service;
-    this.holder = () -> Sockets.abort(channel);
+    this.budget = budget;
+    this.channel = channel;
+    this.closer = () -> Sockets.abort(channel);
+  }
+
+  RequestDecoder decoder() {
+    return decoder;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    restartTimeout(context.channel());
+    restartTimeout();
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-    Channel channel = context.channel();
+    
     if (part.decoderResult().isFailure()) {
-      refuseAndClose(
-          channel, HttpFailure.badRequest("this is not valid HTTP, or its head is over 16 KiB"));
+      refuseAndClose(HttpFailure.badRequest("this is not valid HTTP, or its head is over 16 KiB"));
       return;
     }
     if (part instanceof HttpRequest head) {
-      begin(channel, head);
+      begin(head);
     }
     if (part instanceof HttpContent content && request != null) {
-      take(channel, content.content());
+      take(content.content());
     }
     if (part instanceof LastHttpContent && request != null) {
-      finish(channel, request);
+      finish(request);
     }
   }
 
-  private void begin(Channel channel, HttpRequest head) {
-    restartTimeout(channel);
+  private void begin(HttpRequest head) {
+    restartTimeout();
     request = head;
     refusal = null;
     bodyBytes = 0;
     try {
-      QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+      QueryStringDecoder uri = QueryStringDecoder.builder().maxParams(MAX_PARAMETERS).build(head.uri());
       query = uri.parameters();
-      route = service.admit(head, uri.path());
+      route = service.admit(head, uri.path(), this::isTrustedUser);
       checkSize(HttpUtil.getContentLength(head, 0L));
     } catch (IllegalArgumentException malformed) {
       refusal = HttpFailure.badRequest("the address is malformed");
@@ -100,7 +117,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (HttpUtil.is100ContinueExpected(head)) {
       if (refusal != null) {
-        refuseAndClose(channel, refusal);
+        refuseAndClose(refusal);
       } else {
         var _ =
             channel.writeAndFlush(
@@ -109,16 +126,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void take(Channel channel, ByteBuf bytes) {
+  private void take(ByteBuf bytes) {
     bodyBytes += bytes.readableBytes();
     if (refusal == null) {
       checkSize(bodyBytes);
     }
     if (refusal == null && bytes.isReadable()) {
-      body.writeBytes(ByteBufUtil.getBytes(bytes));
-      IoLoop.of(channel).held().hold(holder, bodyBytes);
+      body = body.isReadable() ? body : Unpooled.buffer(bytes.readableBytes());
+      budget.transfers.hold(bodyDropper, channel.eventLoop(), body.writeBytes(bytes).capacity());
     } else if (refusal != null && bodyBytes > MAX_SKIPPED_BYTES) {
-      refuseAndClose(channel, refusal);
+      refuseAndClose(refusal);
     }
   }
 
@@ -131,50 +148,112 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void finish(Channel channel, HttpRequest head) {
-    channel.config().setAutoRead(false);
-    cancelTimeout();
-    Call call = new Call(query, head.headers(), body.toByteArray());
-    request = null;
-    body = new ByteArrayOutputStream(0);
-    IoLoop.of(channel).held().release(holder);
-    Consumer<Answer> done =
-        answer -> channel.eventLoop().execute(() -> respond(channel, head, answer));
-    if (refusal != null) {
-      done.accept(refusal.answer());
-    } else {
-      service.run(requireNonNull(route), call, done);
+  private boolean isTrustedUser() {
+    if (user == LocalUser.UNKNOWN) {
+      user = LocalUser.atOtherEndOf(channel);
+    }
+    return user == LocalUser.TRUSTED;
+  }
+
+  /** While a call runs, its lease counts the connection instead. */
+  private void countWhileWaiting() {
+    if (lease == null && channel.isActive()) {
+      budget.connections.hold(closer, channel.eventLoop(), decoder.heldBytes());
     }
   }
 
-  private void respond(Channel channel, HttpRequest head, Answer answer) {
+  /** Newer bodies need the room. The rest of this one is skipped, and its sender told to retry. */
+  private void dropBody() {
+    refusal = HttpBudget.busy();
+    releaseBody();
+  }
+
+  private void releaseBody() {
+    body.release();
+    body = Unpooled.EMPTY_BUFFER;
+    budget.transfers.release(bodyDropper);
+  }
+
+  private void finish(HttpRequest head) {
+    decoder.pause(channel.pipeline());
+    cancelTimeout();
+    byte[] bytes = ByteBufUtil.getBytes(body);
+    request = null;
+    releaseBody();
+    Consumer<Answer> done = answer -> channel.eventLoop().execute(() -> respond(head, answer));
+    if (refusal != null) {
+      done.accept(refusal.answer());
+      return;
+    }
+    try {
+      lease = budget.admit(requireNonNull(route), decoder.heldBytes() + CallCosts.ofRequest(bytes));
+      budget.connections.release(closer);
+      service.run(route, new Call(query, head.headers(), bytes, lease), done);
+    } catch (HttpFailure noRoom) {
+      done.accept(noRoom.answer());
+    }
+  }
+
+  private void respond(HttpRequest head, Answer answer) {
     if (!channel.isActive()) {
+      endLease();
       return;
     }
     FullHttpResponse response = toResponse(answer);
+    if (head.method().equals(HttpMethod.HEAD)) {
+      response = response.replace(Unpooled.EMPTY_BUFFER);
+    }
     boolean keepAlive = HttpUtil.isKeepAlive(head);
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
-    restartTimeout(channel);
-    HeldBytes held = IoLoop.of(channel).held();
+    restartTimeout();
     ChannelFuture written = channel.writeAndFlush(response);
     if (!written.isDone()) {
-      held.hold(holder, answer.body().length);
+      countUnread(written, answer.body().length);
     }
     Sockets.when(
         written,
         whole -> {
-          held.release(holder);
+          endLease();
+          budget.transfers.release(closer);
+          budget.connections.release(closer);
           if (whole && keepAlive) {
-            channel.config().setAutoRead(true);
+            query = Map.of();
+            decoder.resume(channel.pipeline());
           } else {
             Sockets.abort(channel);
           }
         });
   }
 
-  private void refuseAndClose(Channel channel, HttpFailure failure) {
+  /** A reader that keeps up holds new calls back. One that does not may be closed for them. */
+  private void countUnread(ChannelFuture written, int bytes) {
+    if (lease != null) {
+      lease.keepReserved(bytes);
+    }
+    Runnable countAsSlow =
+        () -> {
+          endLease();
+          budget.transfers.hold(closer, channel.eventLoop(), bytes + decoder.heldBytes());
+        };
+    if (lease == null || !lease.covers(bytes)) {
+      countAsSlow.run();
+    } else {
+      Future<?> later = channel.eventLoop().schedule(countAsSlow, READING_SECONDS, SECONDS);
+      Sockets.when(written, _ -> later.cancel(false));
+    }
+  }
+
+  private void endLease() {
+    if (lease != null) {
+      lease.end();
+      lease = null;
+    }
+  }
+
+  private void refuseAndClose(HttpFailure failure) {
     request = null;
-    channel.config().setAutoRead(false);
+    releaseBody();
+    decoder.pause(channel.pipeline());
     FullHttpResponse response = toResponse(failure.answer());
     HttpUtil.setKeepAlive(response, false);
     Sockets.writeLast(channel, response);
@@ -195,7 +274,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return response;
   }
 
-  private void restartTimeout(Channel channel) {
+  private void restartTimeout() {
     cancelTimeout();
     timeout = channel.eventLoop().schedule(() -> Sockets.abort(channel), PATIENCE_SECONDS, SECONDS);
   }
@@ -209,11 +288,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     cancelTimeout();
-    IoLoop.of(context.channel()).held().release(holder);
+    releaseBody();
+    budget.connections.release(closer);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    Sockets.abort(context.channel());
+    Sockets.abort(channel);
   }
 }

@@ -1,5 +1,7 @@
 package io.slicewatch.server.http;
 
+import java.util.function.BooleanSupplier;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ChannelPipeline;
@@ -27,8 +29,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's routes, and the checks that come before any of them.
  *
- * <p>A node without credentials listens on loopback, where the danger is a browser that some other
- * site steers. So it refuses a foreign {@code Origin}, and a {@code Host} that is not a loopback
+ * <p>A node without credentials listens on loopback. There the dangers are the machine's other
+ * users, and a browser that some other site steers. So it asks the kernel who is calling, and
+ * refuses a foreign {@code Origin}, and a {@code Host} that is not a loopback
  * name, which is how a rebound DNS name shows. A secured node asks for a token instead of the
  * {@code Host}.
  */
@@ -38,39 +41,26 @@ public final class HttpService {
       Pattern.compile(
           "(localhost\\.?|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?", Pattern.CASE_INSENSITIVE);
   private static final String BEARER = "Bearer ";
-  private static final int MAX_LINE_BYTES = 16 << 10;
-  private static final int MAX_HEADER_BYTES = 16 << 10;
-
-  /** Each call in progress takes a KiB for each of its body, and this many more. */
-  private static final int CALL_KIB = 32;
-
-  private static final int ROUTE_BUDGET_KIB = 64 << 10;
 
   private final List<Route> routes;
-  private final Map<Route, Semaphore> budgets = new HashMap<>();
   private final @Nullable Guard guard;
+  private final HttpBudget budget;
+  private final CallCosts costs = new CallCosts();
 
-  public HttpService(List<Route> routes, @Nullable Guard guard) {
+  public HttpService(List<Route> routes, @Nullable Guard guard, HttpBudget budget) {
     this.routes = List.copyOf(routes);
     this.guard = guard;
-    routes.forEach(route -> budgets.put(route, new Semaphore(ROUTE_BUDGET_KIB)));
+    this.budget = budget;
   }
 
   /** Makes a connection speak HTTP. */
   public void install(ChannelPipeline pipeline) {
-    HttpDecoderConfig limits =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setMaxChunkSize(64 << 10);
-    pipeline.addLast(
-        new HttpServerCodec(limits),
-        new FlowControlHandler(),
-        new HttpConnection(this, pipeline.channel()));
+    HttpConnection connection = new HttpConnection(this, budget, pipeline.channel());
+    pipeline.addLast(connection.decoder(), new HttpResponseEncoder(), connection);
   }
 
   /** Finds the route of a request whose body has yet to come, or refuses it. */
-  Route admit(HttpRequest request, String path) {
+  Route admit(HttpRequest request, String path, BooleanSupplier isTrustedUser) {
     checkSite(request.headers());
     List<Route> atPath = routes.stream().filter(route -> route.path().equals(path)).toList();
     if (atPath.isEmpty()) {
@@ -87,31 +77,29 @@ public final class HttpService {
                     "this path takes "
                         + atPath.stream().map(Route::method).collect(Collectors.joining(" or "))));
     checkToken(request.headers(), route.role());
+    if (guard == null && !route.isForEveryLocalUser() && !isTrustedUser.getAsBoolean()) {
+      throw new HttpFailure(
+          403,
+          "a node without credentials serves this only to the user who runs it, and to root."
+              + " For other users, secure the cluster: see 'slicewatch credentials create'");
+    }
     return route;
   }
 
-  /**
-   * Runs a route's handler in the background. Each route has its own bound on calls in progress.
-   */
+  /** Runs a route's handler in the background. */
   void run(Route route, Call call, Consumer<Answer> done) {
-    int cost = CALL_KIB + (call.body().length >> 10);
-    Semaphore budget = requireNonNull(budgets.get(route));
-    if (!budget.tryAcquire(cost)) {
-      done.accept(new HttpFailure(429, "too many of these requests are in progress").answer());
-      return;
-    }
-    Thread.startVirtualThread(() -> {
-      try {
-        done.accept(answer(route, call));
-      } finally {
-        budget.release(cost);
-      }
-    });
+    Thread.startVirtualThread(() -> done.accept(answer(route, call)));
   }
 
-  private static Answer answer(Route route, Call call) {
+  private Answer answer(Route route, Call call) {
     try {
-      return route.handler().handle(call);
+      if (route.reservesItself()) {
+        return route.handler().handle(call);
+      }
+      call.reserve(costs.ofAnswer(route));
+      Answer answer = route.handler().handle(call);
+      costs.answered(route, answer);
+      return answer;
     } catch (HttpFailure refusal) {
       return refusal.answer();
     } catch (RuntimeException | StackOverflowError bug) {

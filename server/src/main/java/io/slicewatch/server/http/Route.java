@@ -1,5 +1,6 @@
 package io.slicewatch.server.http;
 
+import java.util.Set;
 import io.slicewatch.server.security.Role;
 import org.jspecify.annotations.Nullable;
 
@@ -7,15 +8,33 @@ import org.jspecify.annotations.Nullable;
  * One method on one path.
  *
  * @param role what a token must allow on a secured node, or null if none is needed
+ * @param reservesItself whether the handler calls {@link Call#reserve} for any large answer.
+ *     Otherwise room for one like its recent answers is reserved before it runs
  */
 public record Route(
-    String method, String path, @Nullable Role role, int maxBodyBytes, Handler handler) {
+    String method, String path, @Nullable Role role, int maxBodyBytes, Handler handler, boolean reservesItself) {
   /** Runs on a virtual thread, so it may block. It refuses by throwing {@link HttpFailure}. */
   public interface Handler {
     Answer handle(Call call);
   }
 
   private static final int SMALL_BODY_BYTES = 4 << 20;
+  private static final Set<String> MONITORING_PATHS = Set.of("/metrics", "/healthz", "/readyz");
+
+  /** Health, the console's files and the receipts of events are small, and need no reservation. */
+  public Route(String method, String path, @Nullable Role role, int maxBodyBytes, Handler handler) {
+    this(method, path, role, maxBodyBytes, handler, role == null || role == Role.EMIT);
+  }
+
+  /** The same route, for a handler that waits long or knows the size of its answers. */
+  public Route reservingItself() {
+    return new Route(method, path, role, maxBodyBytes, handler, true);
+  }
+
+  /** Whether a node without credentials serves this to every user of its machine. */
+  boolean isForEveryLocalUser() {
+    return role == Role.EMIT || MONITORING_PATHS.contains(path);
+  }
 
   public static Route open(String path, Handler handler) {
     return new Route("GET", path, null, 0, handler);

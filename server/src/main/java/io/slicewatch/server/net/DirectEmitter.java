@@ -88,6 +88,8 @@ final class DirectEmitter extends EmitterConnection implements EpollIoHandle {
     } catch (SSLException broken) {
       abort();
     }
+    // The channel's pipeline keeps this buffer for as long as the connection lasts.
+    unread.clear().capacity(0);
   }
 
   private void take(ByteBuf arrived) throws SSLException {

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 abstract class EmitterConnection extends FrameSplitter implements ClientListener.Client {
   private static final int MAX_UNREAD_BYTES = 4 << 20;
 
+  /** The half-sent frames and unread replies of all emitters, on whatever loops. */
+  private static final HeldBytes HELD =
+      new HeldBytes(Math.min(Runtime.getRuntime().maxMemory() / 8, 128L << 20));
+
   private final Listening listening;
   private final @Nullable Token token;
 
@@ -27,7 +31,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
   private boolean speaksV2;
 
   EmitterConnection(Listening listening, @Nullable Token token) {
-    super(listening.loop, Protocol.MAX_FRAME_BYTES, false);
+    super(listening.loop, Protocol.MAX_FRAME_BYTES, HELD);
     this.listening = listening;
     this.token = token;
   }
@@ -83,11 +87,11 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
   /** Records how much the socket has no room for. */
   final void setUnreadBytes(long bytes) {
     if (bytes == 0) {
-      loop.held().release(unreadReplies);
+      HELD.release(unreadReplies);
     } else if (bytes > MAX_UNREAD_BYTES) {
       abort();
     } else {
-      loop.held().hold(unreadReplies, bytes);
+      HELD.hold(unreadReplies, loop, bytes);
     }
   }
 

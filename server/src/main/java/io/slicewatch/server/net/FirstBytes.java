@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import io.slicewatch.server.security.LocalUser;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -33,7 +34,11 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   private static final String NEEDS_TLS =
       "{\"error\":\"this node is secured: use https, or pass --credentials\"}\n";
 
+  /** What clients have sent while they wait their turn for a TLS handshake. */
+  private static final HeldBytes QUEUED_HELLOS = new HeldBytes(Runtime.getRuntime().maxMemory() / 16);
+
   private final Port.Services services;
+  private final HeldBytes.Holder closer;
   private final IoLoop httpLoop;
   private final @Nullable Handshakes handshakes;
   private final Seats seats;
@@ -43,12 +48,12 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   private boolean awaitsHandshake;
   private boolean decided;
 
-  FirstBytes(
-      Port.Services services, IoLoop httpLoop, @Nullable Handshakes handshakes, Seats seats) {
+  FirstBytes(Channel channel, Port.Services services, IoLoop httpLoop, @Nullable Handshakes handshakes, Seats seats) {
     this.httpLoop = httpLoop;
     this.handshakes = handshakes;
     this.services = services;
     this.seats = seats;
+ this.closer = () -> Sockets.abort(channel);
   }
 
   @Override
@@ -70,6 +75,9 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     received.writeBytes(in);
     in.release();
     Channel channel = context.channel();
+    if (awaitsHandshake) {
+      QUEUED_HELLOS.hold(closer, context.executor(), received.capacity());
+    }
     if (awaitsHandshake && received.readableBytes() > MAX_CLIENT_HELLO_BYTES) {
       Sockets.abort(channel);
     }
@@ -107,6 +115,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
 
   private void startTls(Channel channel, Guard guard) {
     awaitsHandshake = false;
+ QUEUED_HELLOS.release(closer);
     tls = guard.newServerHandler(channel.alloc());
     tls.setHandshakeTimeout(PATIENCE_SECONDS, SECONDS);
     channel.pipeline().addFirst(tls);
@@ -149,7 +158,10 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       return;
     }
     PeerHello hello = PeerHello.read(received);
-    if (hello != null) {
+    if (hello != null && guard == null && LocalUser.atOtherEndOf(channel) != LocalUser.TRUSTED) {
+      services.peers().warn(channel.remoteAddress() + " is not a process of this node's user");
+      refuse(channel, Unpooled.EMPTY_BUFFER);
+    } else if (hello != null) {
       seats.reserve(channel);
       IoLoop loop = services.peers().admit(hello);
       if (loop == null) {
@@ -231,6 +243,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
 
   private void decide() {
     decided = true;
+ QUEUED_HELLOS.release(closer);
     if (timeout != null) {
       timeout.cancel(false);
     }

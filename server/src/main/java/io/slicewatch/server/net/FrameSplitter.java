@@ -16,26 +16,29 @@ abstract class FrameSplitter implements HeldBytes.Holder {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final byte[] NONE = new byte[0];
-  private static final int MAX_KEPT_BYTES = 2 << 20;
+  
 
   final IoLoop loop;
   private final int maxFrameBytes;
-  private final boolean trusted;
+  private final HeldBytes held;
   private byte[] partial = NONE;
   private int partialBytes;
   private boolean stopped;
 
-  /**
-   * A trusted connection keeps its buffer between frames, and is not among the loop's held bytes.
-   */
-  FrameSplitter(IoLoop loop, int maxFrameBytes, boolean trusted) {
+  /** Makes a splitter whose half-read frames count among {@code held}. */
+  FrameSplitter(IoLoop loop, int maxFrameBytes, HeldBytes held) {
     this.loop = loop;
     this.maxFrameBytes = maxFrameBytes;
-    this.trusted = trusted;
+    this.held = held;
   }
 
   /** Takes one payload, which is valid only during the call. */
   abstract void frame(byte[] bytes, int offset, int length);
+
+  /** The largest buffer that is kept between frames, which saves making the next. */
+  long maxKeptBytes() {
+    return 0;
+  }
 
   /** Hands over no more frames. */
   final void stopReading() {
@@ -45,7 +48,8 @@ abstract class FrameSplitter implements HeldBytes.Holder {
   /** The connection has ended. */
   void ended() {
     stopReading();
-    loop.held().release(this);
+ partial = NONE;
+ held.release(this);
   }
 
   /** Takes all of the buffer's bytes, and keeps no reference to it. */
@@ -87,9 +91,9 @@ abstract class FrameSplitter implements HeldBytes.Holder {
     if (partialBytes == wantedBytes() && !stopped) {
       frame(partial, Integer.BYTES, partialBytes - Integer.BYTES);
       partialBytes = 0;
-      if (!trusted || partial.length > MAX_KEPT_BYTES) {
+      held.release(this);
+      if (partial.length > maxKeptBytes()) {
         partial = NONE;
-        loop.held().release(this);
       }
     }
   }
@@ -114,8 +118,8 @@ abstract class FrameSplitter implements HeldBytes.Holder {
       partial =
           Arrays.copyOf(
               partial, Math.max(bytes, Math.min(2 * bytes, maxFrameBytes + Integer.BYTES)));
-      if (!trusted && !stopped) {
-        loop.held().hold(this, partial.length);
+      if (!stopped) {
+        held.hold(this, loop, partial.length);
       }
     }
   }

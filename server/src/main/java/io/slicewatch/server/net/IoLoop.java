@@ -39,7 +39,7 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   private static final long MAX_TASKS_BETWEEN_READS_MS = 10;
   private static final int READ_BYTES = 128 << 10;
 
-  private final HeldBytes held = new HeldBytes();
+  
   private final List<Channel> unflushed = new ArrayList<>();
   private byte @Nullable [] scratch;
   private @Nullable ByteBuf readBuffer;
@@ -90,10 +90,7 @@ public final class IoLoop extends SingleThreadIoEventLoop {
     return channel;
   }
 
-  /** The memory that this loop holds for clients. */
-  public HeldBytes held() {
-    return held;
-  }
+  
 
   /** Ends the thread, and closes its sockets. */
   public void stop() {

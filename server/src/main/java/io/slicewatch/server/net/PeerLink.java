@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import io.slicewatch.server.security.LocalUser;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -82,8 +83,16 @@ final class PeerLink {
     } else if (!draining) {
       draining = true;
       while (open.isWritable() && !queue.isEmpty()) {
-        Sockets.write(open, gather());
-        open.flush();
+        ByteBuf out = gather();
+        int bytes = out.readableBytes();
+        Sockets.when(
+            open.writeAndFlush(out),
+            written -> {
+              count(-bytes);
+              if (!written) {
+                Sockets.abort(open);
+              }
+            });
       }
       draining = false;
     }
@@ -100,7 +109,6 @@ final class PeerLink {
     for (Envelope.Encoded frame : frames) {
       out.writeBytes(frame.head()).writeBytes(frame.body());
     }
-    count(-bytes);
     peers.sentBytes.add(bytes);
     return out;
   }
@@ -156,15 +164,37 @@ final class PeerLink {
       Sockets.write(open, Unpooled.copyInt(PeerHello.BEFORE_TLS));
       open.pipeline().addFirst(guard.newPeerHandler(open.alloc()));
     }
-    channel = open;
     Sockets.when(open.closeFuture(), _ -> lost());
     if (address.equals(open.localAddress())) {
       // TCP can connect to itself when a local peer is down, and would then hold that peer's port.
       Sockets.abort(open);
       return;
     }
-    Sockets.write(open, hello.encode());
-    drain();
+    greetIfTrusted(open, System.nanoTime() + MILLISECONDS.toNanos(UNANSWERED_TIMEOUT_MS), 1);
+  }
+
+  /**
+   * Any user can listen on the port of a node that is down. So without TLS nothing is sent until
+   * the kernel says whose the other end is, which it can once the connection has been accepted.
+   */
+  private void greetIfTrusted(Channel open, long giveUpNs, long pauseMs) {
+    if (!open.isActive()) {
+      return;
+    }
+    LocalUser user = peers.guard() != null ? LocalUser.TRUSTED : LocalUser.atOtherEndOf(open);
+    if (user == LocalUser.TRUSTED) {
+      channel = open;
+      Sockets.write(open, hello.encode());
+      drain();
+    } else if (user == LocalUser.OTHER) {
+      peers.warn("another user listens at " + open.remoteAddress());
+      Sockets.abort(open);
+    } else if (System.nanoTime() - giveUpNs > 0) {
+      Sockets.abort(open);
+    } else {
+      Runnable again = () -> greetIfTrusted(open, giveUpNs, Math.min(2 * pauseMs, RETRY_MS));
+      var _ = loop.schedule(again, pauseMs, MILLISECONDS);
+    }
   }
 
   private void lost() {

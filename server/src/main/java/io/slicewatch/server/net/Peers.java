@@ -19,8 +19,9 @@ import org.slf4j.LoggerFactory;
  * A node's links to and from the other members.
  *
  * <p>Control traffic has a loop of its own, and the rest shares a few. A message is dropped when
- * its link's queue is full, or, control traffic aside, when all queues together hold a quarter of
- * the heap.
+ * its link's queue is full, or when all queues together hold a quarter of the heap, or for control
+ * traffic a little more. Half-read messages may take another quarter, and then the link that has
+ * been slowest is closed.
  */
 public final class Peers implements AutoCloseable {
   /** Takes the messages that arrive, on a link's thread. */
@@ -36,6 +37,13 @@ public final class Peers implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MAX_QUEUED_CONTROL_BYTES = MAX_QUEUED_BYTES * 5 / 4;
+  private static final HeldBytes HALF_READ = new HeldBytes(Runtime.getRuntime().maxMemory() / 4);
+
+  // A link keeps its read buffer between messages, as long as all of them together stay small.
+  private static final long MAX_KEPT_BYTES = 2 << 20;
+  private static final long ALL_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private static final long WARNING_PAUSE_NS = 10_000_000_000L;
 
   final AtomicLong queuedBytes = new AtomicLong();
@@ -69,7 +77,7 @@ public final class Peers implements AutoCloseable {
   /** Encodes on the calling thread, and sends in the background. */
   public void send(Envelope envelope) {
     LinkId id = new LinkId(envelope.to().node(), Traffic.of(envelope));
-    boolean room = id.traffic() == Traffic.CONTROL || queuedBytes.get() < MAX_QUEUED_BYTES;
+    boolean room = queuedBytes.get() < (id.traffic() == Traffic.CONTROL ? MAX_QUEUED_CONTROL_BYTES : MAX_QUEUED_BYTES);
     if (!room || !outgoing.computeIfAbsent(id, this::newLink).offer(envelope.encode())) {
       droppedMessages.increment();
     }
@@ -131,7 +139,12 @@ public final class Peers implements AutoCloseable {
       Sockets.abort(before);
     }
     return new FramePipe(
-        new FrameSplitter(IoLoop.of(channel), Envelope.MAX_BYTES, true) {
+        new FrameSplitter(IoLoop.of(channel), Envelope.MAX_BYTES, HALF_READ) {
+          @Override
+          long maxKeptBytes() {
+            return Math.min(MAX_KEPT_BYTES, ALL_KEPT_BYTES / incoming.size());
+          }
+
           @Override
           public void abort() {
             Sockets.abort(channel);

@@ -1,5 +1,6 @@
 package io.slicewatch.server.runtime;
 
+import io.slicewatch.server.http.HttpBudget;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.map.Member;
@@ -30,6 +31,7 @@ final class TestNode implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
   static final int OPEN_FILES = 400;
+  static final long HTTP_BYTES = 256 << 20;
 
   final NodeRuntime runtime;
   final Port port;
@@ -57,7 +59,7 @@ final class TestNode implements AutoCloseable {
             (_, cause) -> failures.add(cause));
     port.serve(
         new Port.Services(
-            runtime.peers(), runtime.listeners(), new HttpService(routes, guard)::install, guard));
+            runtime.peers(), runtime.listeners(), new HttpService(routes, guard, new HttpBudget(HTTP_BYTES))::install, guard));
   }
 
   String endpoint() {

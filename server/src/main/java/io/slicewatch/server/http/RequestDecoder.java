@@ -1,0 +1,98 @@
+package io.slicewatch.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import java.util.List;
+
+/**
+ * Decodes one request at a time, and knows how much memory it holds. Pipelined requests wait as
+ * bytes, since decoded they would take thirty times as much.
+ */
+final class RequestDecoder extends HttpRequestDecoder {
+  private static final int MAX_LINE_BYTES = 16 << 10;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+  private static final int MAX_WAITING_BYTES = 1 << 20;
+
+  /** A socket, its pipeline and their handlers. */
+  private static final int CONNECTION_BYTES = 3 << 10;
+
+  /** A header of any length becomes an entry and two strings. */
+  private static final int BYTES_PER_LINE = 160;
+
+  /** A head cannot have more lines than this, though a chunked body can. */
+  private static final int MAX_LINES = MAX_HEADER_BYTES / 2;
+
+  private final Runnable afterRead;
+  private boolean paused;
+  private int headLines;
+  private int headBytes;
+  private int largestHeadBytes;
+
+  RequestDecoder(Runnable afterRead) {
+    super(
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(64 << 10));
+    this.afterRead = afterRead;
+  }
+
+  /** Stops reading and decoding. */
+  void pause(ChannelPipeline pipeline) {
+    paused = true;
+    pipeline.channel().config().setAutoRead(false);
+  }
+
+  /** Goes on to the next request, which may have arrived already. */
+  void resume(ChannelPipeline pipeline) {
+    paused = false;
+    headLines = 0;
+    headBytes = 0;
+    pipeline.channel().config().setAutoRead(true);
+    try {
+      channelRead(pipeline.context(this), Unpooled.EMPTY_BUFFER);
+    } catch (Exception e) {
+      pipeline.fireExceptionCaught(e);
+    }
+  }
+
+  /** The connection's memory, but for a body. Netty keeps a buffer as large as the longest line. */
+  long heldBytes() {
+    return CONNECTION_BYTES
+        + internalBuffer().capacity()
+        + 2L * (headBytes + largestHeadBytes)
+        + (long) BYTES_PER_LINE * headLines;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    super.channelRead(context, message);
+    if (actualReadableBytes() > MAX_WAITING_BYTES) {
+      throw new TooLongFrameException("too many requests were sent ahead");
+    }
+    afterRead.run();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+      throws Exception {
+    if (paused) {
+      return;
+    }
+    int start = in.readerIndex();
+    super.decode(context, in, out);
+    boolean wasBody =
+        !out.isEmpty() && out.getLast() instanceof HttpContent part && part.content().isReadable();
+    for (int at = start; !wasBody && at < in.readerIndex(); at++) {
+      headLines = Math.min(MAX_LINES, headLines + (in.getByte(at) == '\n' ? 1 : 0));
+      headBytes = Math.min(MAX_LINE_BYTES + MAX_HEADER_BYTES, headBytes + 1);
+    }
+    largestHeadBytes = Math.max(largestHeadBytes, headBytes);
+  }
+}
