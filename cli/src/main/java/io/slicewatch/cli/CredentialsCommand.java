@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
 import io.slicewatch.server.security.Token;
@@ -126,6 +127,7 @@ final class CredentialsCommand {
   private static String writeSecret(Path file, String text) throws IOException {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    return Files.writeString(file, text, StandardOpenOption.SYNC).toString();
+    DataFolder.syncPathTo(Files.writeString(file, text, StandardOpenOption.SYNC));
+ return file.toString();
   }
 }

@@ -208,7 +208,7 @@ final class LocalCluster implements AutoCloseable {
     Optional.ofNullable(plan.memoryBytes())
         .ifPresent(bytes -> record.put("memory", bytes.toString()));
     folder.write(FILE, record);
-    Files.createDirectories(folder.path().resolve("logs"));
+    var _ = folder.logs();
 
     Map<Integer, Integer> idByIndex = new HashMap<>();
     SortedMap<Integer, String> endpoints = new TreeMap<>();

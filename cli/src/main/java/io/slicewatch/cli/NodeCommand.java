@@ -1,5 +1,7 @@
 package io.slicewatch.cli;
 
+import static java.util.Objects.requireNonNull;
+import java.net.UnknownHostException;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.SpoolAgent;
@@ -85,7 +87,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--machine",
       paramLabel = "NAME",
-      description = "Equal for nodes that can fail together. Default: the host's name.")
+      description = "Equal for nodes that can fail together. Default: equal for all on one host, in containers or not.")
   @Nullable String machine;
 
   @Option(
@@ -129,6 +131,9 @@ final class NodeCommand implements Callable<Integer> {
       try {
         key = settings.credentials() == null ? null : ClusterKey.read(settings.credentials());
         node = new Node(folder, settings, key);
+      } catch (UnknownHostException e) {
+        // Names may not resolve yet at boot, and a supervisor restarts after this status.
+        throw CommandFailure.unfinished("this node's name does not resolve: " + e.getMessage());
       } catch (IllegalArgumentException e) {
         throw CommandFailure.badInput(String.valueOf(e.getMessage()));
       }
@@ -202,12 +207,12 @@ final class NodeCommand implements Callable<Integer> {
     }
     if (join != null) {
       return new Node.Entry(
-          join(ClusterOption.parse(join), settings.asMember(0), key), null, false);
+          join(ClusterOption.parse(join), settings.asMember(0, requireNonNull(data)), key), null, false);
     }
     long clusterId = new SecureRandom().nextLong();
     return new Node.Entry(
         new Membership(clusterId, 0, Map.of(0, settings.endpoint()), Set.of()),
-        foundingOptions.founding(clusterId, List.of(settings.asMember(0))),
+        foundingOptions.founding(clusterId, List.of(settings.asMember(0, requireNonNull(data)))),
         false);
   }
 
@@ -216,7 +221,7 @@ final class NodeCommand implements Callable<Integer> {
     if (stored != null && stored.clusterId() != place.clusterId()) {
       throw CommandFailure.badInput(data + " belongs to another cluster");
     }
-    Member self = settings.asMember(place.node());
+    Member self = settings.asMember(place.node(), requireNonNull(data));
     List<Member> members = new ArrayList<>();
     place
         .endpoints()

@@ -62,9 +62,6 @@ public final class Node {
   public Node(DataFolder folder, NodeSettings settings, @Nullable ClusterKey key)
       throws IOException {
     InetSocketAddress address = settings.listenAddress();
-    if (address.isUnresolved()) {
-      throw new IllegalArgumentException("the host " + address.getHostString() + " is unknown");
-    }
     if (key == null && !address.getAddress().isLoopbackAddress()) {
       throw new IllegalArgumentException(
           address.getHostString()
@@ -78,7 +75,7 @@ public final class Node {
     this.folder = folder;
     this.settings = settings;
     this.guard = key == null ? null : new Guard(key);
-    this.port = new Port(address, settings.asMember(0).cores(), maxConnections(key != null));
+    this.port = new Port(address, settings.asMember(0, folder.path()).cores(), maxConnections(key != null));
   }
 
   /**
@@ -105,7 +102,7 @@ public final class Node {
     if (guard != null) {
       guard.setRevoked(membership.revokedTokens());
     }
-    Member self = settings.asMember(membership.node());
+    Member self = settings.asMember(membership.node(), folder.path());
     FileDisk disk = new FileDisk(folder.state(), Fatal::stop);
     NodeRuntime runtime = new NodeRuntime(membership.clusterId(), self, disk, guard, Fatal::stop);
     if (entry.seedsAreCurrent()) {

@@ -1,5 +1,9 @@
 package io.slicewatch.server;
 
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import io.netty.util.NetUtil;
+import java.util.regex.Pattern;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.process.Machine;
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host the name or address that others reach it at
  * @param bind the address that it listens on, if that is not {@code host}
- * @param machine null for the host's name
+ * @param machine null to work it out, with {@link Machine#nameFor}
  * @param cores its share of the machine's cores, or null for all
  * @param memoryBytes its share of the machine's memory, or null for all
  * @param credentials the file with the cluster's key, or null on a cluster that is not secured
@@ -32,6 +36,8 @@ public record NodeSettings(
     @Nullable Long memoryBytes,
     @Nullable Path credentials) {
   private static final String FILE = "settings";
+  private static final Pattern LOOPBACK_NAME =
+      Pattern.compile("(?i)(.*[.-])?(localhost|loopback)[46]?(\\.localdomain[46]?)?\\.?");
 
   /** The settings that a folder last ran with, or null if it has never run. */
   public static @Nullable NodeSettings read(Path folder) throws IOException {
@@ -70,16 +76,31 @@ public record NodeSettings(
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 
-  public InetSocketAddress listenAddress() {
-    return new InetSocketAddress(bind != null ? bind : host, port);
+  /**
+   * Where to listen. Debian maps a machine's own name to 127.0.1.1, on that machine alone. So a
+   * secured node whose name is a loopback address here listens on every address.
+   *
+   * @throws UnknownHostException if the name does not resolve, which it may later
+   */
+  public InetSocketAddress listenAddress() throws UnknownHostException {
+    InetAddress address = InetAddress.getByName(bind != null ? bind : host);
+    boolean everywhere =
+        bind == null && credentials != null && address.isLoopbackAddress() && isMachineName(host);
+    return everywhere ? new InetSocketAddress(port) : new InetSocketAddress(address, port);
   }
 
-  /** The node as the cluster map will describe it. */
-  public Member asMember(int id) {
+  private static boolean isMachineName(String host) {
+    return !NetUtil.isValidIpV4Address(host)
+        && !NetUtil.isValidIpV6Address(host)
+        && !LOOPBACK_NAME.matcher(host).matches();
+  }
+
+  /** The node in this folder, as the cluster map will describe it. */
+  public Member asMember(int id, Path folder) {
     return Member.of(
         id,
         endpoint(),
-        machine != null ? machine : Machine.name(),
+        machine != null ? machine : Machine.nameFor(folder),
         cores != null ? cores : Machine.cores(),
         memoryBytes != null ? memoryBytes : Machine.memoryBytes());
   }

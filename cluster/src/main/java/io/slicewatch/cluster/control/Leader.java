@@ -179,8 +179,24 @@ final class Leader {
     draft.set(draft.map().with(now));
     if (now.bootId() != known.bootId()) {
       checkpoints.forget(draft.map(), now.id());
+      followReboot(known.machine(), now);
       if (draft.map().voters().contains(now.id())) {
         draft.set(upkeep.seatVoters(draft.map()));
+      }
+    }
+  }
+
+  /**
+   * A machine that is named by its kernel has a new name after a reboot. Its members that have not
+   * come back get that name too, or they would seem to be on another machine, which the cluster
+   * would wait for. One that is in fact elsewhere says so in its first heartbeat.
+   */
+  private void followReboot(String oldName, Member rebooted) {
+    if (rebooted.machine().startsWith(Member.KERNEL_PREFIX) && !rebooted.machine().equals(oldName)) {
+      for (Member other : draft.map().members()) {
+        if (other.machine().equals(oldName) && !liveness.heardLately(other.id())) {
+          draft.set(draft.map().with(other.withMachine(rebooted.machine())));
+        }
       }
     }
   }

@@ -24,6 +24,9 @@ public record Member(
 
   public static final long NO_BOOT = 0;
 
+  /** Starts the name of a machine that is known by its running kernel, until it next boots. */
+  public static final String KERNEL_PREFIX = "kernel-";
+
   /** A member that is up and takes work. */
   public static Member of(int id, String endpoint, String machine, int cores, long memoryBytes) {
     return new Member(id, endpoint, machine, cores, memoryBytes, NO_BOOT, true, false);
@@ -35,6 +38,10 @@ public record Member(
 
   public Member withBoot(long newBootId) {
     return new Member(id, endpoint, machine, cores, memoryBytes, newBootId, up, draining);
+  }
+
+  public Member withMachine(String name) {
+    return new Member(id, endpoint, name, cores, memoryBytes, bootId, up, draining);
   }
 
   /** Whether new work may be placed here. */

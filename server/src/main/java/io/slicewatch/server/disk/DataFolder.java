@@ -49,23 +49,14 @@ public final class DataFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  /** Creates the folder if need be, locks it, and records this process's ID in it. */
+  /** Creates the folder if need be, locks it, closes it to other users, and records this process's ID in it. */
   public static DataFolder open(Path path) throws IOException {
     Path root = path.toAbsolutePath().normalize();
     if (Files.exists(root) && !Files.isDirectory(root)) {
       throw new Unusable(path + " is not a folder");
     }
-    if (!Files.exists(root)) {
-      Files.createDirectories(root);
-      Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
-      for (Path above = root.getParent();
-          above != null && Files.isReadable(above);
-          above = above.getParent()) {
-        if (Files.getFileStore(above).equals(Files.getFileStore(root))) {
-          FileOperations.syncFolder(above);
-        }
-      }
-    }
+    PrivateFolder.create(root);
+    syncPathTo(root);
     FileChannel lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (!Predecessor.outwait(() -> lock.tryLock() != null)) {
@@ -78,8 +69,23 @@ public final class DataFolder implements AutoCloseable {
                   ? "process " + Files.readString(pid).strip()
                   : "another process"));
     }
-    recordPid(root);
-    return new DataFolder(root, lock);
+    PrivateFolder.close(root);
+ recordPid(root);
+ return new DataFolder(root, lock);
+  }
+
+  /**
+   * Makes the names that lead to a file or folder durable. Whoever made them, perhaps a moment ago,
+   * may not have.
+   */
+  public static void syncPathTo(Path path) throws IOException {
+    Path real = path.toRealPath();
+    Object device = Files.getAttribute(real, "unix:dev");
+    for (Path above = real.getParent(); above != null; above = above.getParent()) {
+      if (Files.isReadable(above) && device.equals(Files.getAttribute(above, "unix:dev"))) {
+        FileOperations.syncFolder(above);
+      }
+    }
   }
 
   /** A node must start on a full disk too, since only it can trim its logs. */
@@ -101,8 +107,22 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /** Where the actors' files are. */
-  public Path state() {
-    return root.resolve("state");
+  public Path state() throws IOException {
+    return subfolder("state");
+  }
+
+  /** Where a local cluster's nodes write their logs. */
+  public Path logs() throws IOException {
+    return subfolder("logs");
+  }
+
+  /** Nothing inside a folder survives a loss of power unless the folder's own name does. */
+  private Path subfolder(String name) throws IOException {
+    Path folder = root.resolve(name);
+    PrivateFolder.create(folder);
+    PrivateFolder.close(root);
+    FileOperations.syncFolder(root);
+    return folder;
   }
 
   /** The values in a settings file, or null if there is no such file. */
@@ -145,6 +165,7 @@ public final class DataFolder implements AutoCloseable {
     byte[] bytes = text.getBytes(UTF_8);
     if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), bytes)) {
       new FileOperations(root, Fatal::stop).replace(file, bytes);
+ PrivateFolder.restrict(file);
     }
   }
 

@@ -28,6 +28,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
 
   private ClientListener.@Nullable Connection accepted;
   private boolean closing;
+  private boolean hasSpoken;
   private boolean speaksV2;
 
   EmitterConnection(Listening listening, @Nullable Token token) {
@@ -58,7 +59,10 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
   @Override
   final void frame(byte[] bytes, int offset, int length) {
     loop.countFrame();
-    speaksV2 |= Request.opensV2(bytes, offset, length);
+    if (!hasSpoken) {
+      hasSpoken = true;
+      speaksV2 = Request.opensV2(bytes, offset, length);
+    }
     try {
       if (accepted != null) {
         accepted.frame(bytes, offset, length);

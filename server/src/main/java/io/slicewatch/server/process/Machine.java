@@ -1,5 +1,9 @@
 package io.slicewatch.server.process;
 
+import java.util.Set;
+import java.nio.file.FileStore;
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.map.Member;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
@@ -14,15 +18,46 @@ public final class Machine {
   private static final OperatingSystemMXBean SYSTEM =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final Set<String> NETWORK_FILE_SYSTEMS = Set.of("nfs", "nfs4", "cifs", "smb3");
+
   private Machine() {}
 
-  /** A name that is equal for processes that lose power together: the host's name. */
-  public static String name() {
+  /**
+   * A name that is equal for nodes whose copies could be lost together.
+   *
+   * <p>For a folder on a file server that is the server. Otherwise it is the running kernel, which
+   * all of a host's containers share, whatever host names and mounts they are given. Nothing that
+   * outlasts a reboot will do: containers have their own machine IDs, and machines cloned from one
+   * image have the same file system IDs.
+   */
+  public static String nameFor(Path dataFolder) {
     try {
-      Path linux = Path.of("/proc/sys/kernel/hostname");
-      return Files.exists(linux)
-          ? Files.readString(linux).strip()
-          : InetAddress.getLocalHost().getHostName();
+      FileStore store = Files.getFileStore(dataFolder);
+      String server = fileServer(store.type(), store.name());
+      if (server != null) {
+        return server;
+      }
+    } catch (IOException notInTheMountTable) {
+      // Then it is a local folder in a chroot.
+    }
+    try {
+      return Member.KERNEL_PREFIX + Files.readString(BOOT_ID).replace("-", "").substring(0, 12);
+    } catch (IOException notLinux) {
+      return hostName();
+    }
+  }
+
+  /** The server in a mount's source, such as {@code nas:/data}, or null for a local file system. */
+  static @Nullable String fileServer(String type, String source) {
+    return NETWORK_FILE_SYSTEMS.contains(type)
+        ? "server-" + source.replaceFirst("^/+", "").replaceFirst(":?/.*", "")
+        : null;
+  }
+
+  private static String hostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
     } catch (IOException unknown) {
       return "localhost";
     }

@@ -87,6 +87,13 @@ final class ControlRig implements AutoCloseable {
     host(node).spawn(Address.agent(node), context -> new NodeAgent(context, config));
   }
 
+  /** Starts a node that gives its machine another name than before. */
+  void bootOn(int node, String machine) {
+    NodeConfig old = Objects.requireNonNull(configs.get(node));
+    configs.put(node, new NodeConfig(CLUSTER_ID, member(node, machine), old.seeds(), null));
+    boot(node);
+  }
+
   void restartWith(int node, FakeDisk.Image disk) {
     host(node).losePower();
     host(node).disk().restore(disk);
