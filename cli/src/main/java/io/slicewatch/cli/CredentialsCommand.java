@@ -128,6 +128,6 @@ final class CredentialsCommand {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     DataFolder.syncPathTo(Files.writeString(file, text, StandardOpenOption.SYNC));
- return file.toString();
+    return file.toString();
   }
 }

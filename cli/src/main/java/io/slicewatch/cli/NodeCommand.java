@@ -1,7 +1,7 @@
 package io.slicewatch.cli;
 
 import static java.util.Objects.requireNonNull;
-import java.net.UnknownHostException;
+
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.SpoolAgent;
@@ -13,6 +13,7 @@ import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -87,7 +88,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--machine",
       paramLabel = "NAME",
-      description = "Equal for nodes that can fail together. Default: equal for all on one host, in containers or not.")
+      description =
+          "Equal for nodes that can fail together. Default: equal for all on one host, in containers or not.")
   @Nullable String machine;
 
   @Option(
@@ -207,7 +209,9 @@ final class NodeCommand implements Callable<Integer> {
     }
     if (join != null) {
       return new Node.Entry(
-          join(ClusterOption.parse(join), settings.asMember(0, requireNonNull(data)), key), null, false);
+          join(ClusterOption.parse(join), settings.asMember(0, requireNonNull(data)), key),
+          null,
+          false);
     }
     long clusterId = new SecureRandom().nextLong();
     return new Node.Entry(

@@ -77,7 +77,8 @@ class NodeHostTest {
   }
 
   private ProcessBuilder withHosts(String lines, ProcessBuilder node) throws IOException {
-    node.command().add(1, "-Djdk.net.hosts.file=" + Files.writeString(folder.resolve("hosts"), lines));
+    node.command()
+        .add(1, "-Djdk.net.hosts.file=" + Files.writeString(folder.resolve("hosts"), lines));
     return node;
   }
 

@@ -1,7 +1,5 @@
 package io.slicewatch.server;
 
-import io.slicewatch.server.security.LocalUser;
-import io.slicewatch.server.http.HttpBudget;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.node.NodeAgent;
@@ -15,6 +13,7 @@ import io.slicewatch.server.delivery.Couriers;
 import io.slicewatch.server.delivery.DestinationRoutes;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.disk.FileDisk;
+import io.slicewatch.server.http.HttpBudget;
 import io.slicewatch.server.http.HttpService;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.net.Port;
@@ -23,6 +22,7 @@ import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.runtime.NodeRuntime;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
+import io.slicewatch.server.security.LocalUser;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -75,7 +75,8 @@ public final class Node {
     this.folder = folder;
     this.settings = settings;
     this.guard = key == null ? null : new Guard(key);
-    this.port = new Port(address, settings.asMember(0, folder.path()).cores(), maxConnections(key != null));
+    this.port =
+        new Port(address, settings.asMember(0, folder.path()).cores(), maxConnections(key != null));
   }
 
   /**
@@ -123,7 +124,9 @@ public final class Node {
         context -> new ProcessKeeper(context, runtime, folder, port, guard, membership, follow));
     HttpService http =
         new HttpService(
-            Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(), guard, HttpBudget.forNode(self.memoryBytes()));
+            Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),
+            guard,
+            HttpBudget.forNode(self.memoryBytes()));
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",

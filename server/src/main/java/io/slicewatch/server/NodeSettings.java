@@ -1,20 +1,20 @@
 package io.slicewatch.server;
 
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import io.netty.util.NetUtil;
-import java.util.regex.Pattern;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.process.Machine;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

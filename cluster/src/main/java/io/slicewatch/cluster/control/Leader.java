@@ -192,7 +192,8 @@ final class Leader {
    * would wait for. One that is in fact elsewhere says so in its first heartbeat.
    */
   private void followReboot(String oldName, Member rebooted) {
-    if (rebooted.machine().startsWith(Member.KERNEL_PREFIX) && !rebooted.machine().equals(oldName)) {
+    if (rebooted.machine().startsWith(Member.KERNEL_PREFIX)
+        && !rebooted.machine().equals(oldName)) {
       for (Member other : draft.map().members()) {
         if (other.machine().equals(oldName) && !liveness.heardLately(other.id())) {
           draft.set(draft.map().with(other.withMachine(rebooted.machine())));

@@ -45,7 +45,7 @@ final class VerdictRoutes {
   }
 
   List<Route> routes() {
-    return List.of(Route.read("/v1/verdicts", this::page));
+    return List.of(Route.read("/v1/verdicts", this::page).reservingItself());
   }
 
   private Answer page(Call call) {

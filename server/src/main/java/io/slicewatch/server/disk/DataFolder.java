@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,7 +48,10 @@ public final class DataFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  /** Creates the folder if need be, locks it, closes it to other users, and records this process's ID in it. */
+  /**
+   * Creates the folder if need be, locks it, closes it to other users, and records this process's
+   * ID in it.
+   */
   public static DataFolder open(Path path) throws IOException {
     Path root = path.toAbsolutePath().normalize();
     if (Files.exists(root) && !Files.isDirectory(root)) {
@@ -70,8 +72,8 @@ public final class DataFolder implements AutoCloseable {
                   : "another process"));
     }
     PrivateFolder.close(root);
- recordPid(root);
- return new DataFolder(root, lock);
+    recordPid(root);
+    return new DataFolder(root, lock);
   }
 
   /**
@@ -165,7 +167,7 @@ public final class DataFolder implements AutoCloseable {
     byte[] bytes = text.getBytes(UTF_8);
     if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), bytes)) {
       new FileOperations(root, Fatal::stop).replace(file, bytes);
- PrivateFolder.restrict(file);
+      PrivateFolder.restrict(file);
     }
   }
 

@@ -26,7 +26,9 @@ final class PrivateFolder {
 
   private PrivateFolder() {}
 
-  /** Creates a folder for its owner alone, unless it exists. Folders above it get the usual mode. */
+  /**
+   * Creates a folder for its owner alone, unless it exists. Folders above it get the usual mode.
+   */
   static void create(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       Files.createDirectories(folder.toAbsolutePath().getParent());

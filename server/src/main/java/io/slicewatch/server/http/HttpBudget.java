@@ -14,7 +14,8 @@ import java.util.concurrent.Semaphore;
  * bodies that are arriving and answers that stay unread. Clients decide how long those are held, so
  * there the oldest gives way. Three eighths are for requests in progress, and a quarter for making
  * their answers. Those end by themselves, so there the newest is refused with a 429. No stage waits
- * for room in a share of which it holds some, so a flood slows requests down but cannot stop them all.
+ * for room in a share of which it holds some, so a flood slows requests down but cannot stop them
+ * all.
  */
 public final class HttpBudget {
   private static final long RESERVE_PATIENCE_MS = 1000;

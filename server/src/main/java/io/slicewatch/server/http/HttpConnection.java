@@ -1,7 +1,5 @@
 package io.slicewatch.server.http;
 
-import io.slicewatch.server.security.LocalUser;
-import io.netty.handler.codec.http.HttpMethod;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,6 +14,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -24,9 +23,8 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.slicewatch.server.net.HeldBytes;
-import io.slicewatch.server.net.IoLoop;
 import io.slicewatch.server.net.Sockets;
-import java.io.ByteArrayOutputStream;
+import io.slicewatch.server.security.LocalUser;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -84,7 +82,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-    
+
     if (part.decoderResult().isFailure()) {
       refuseAndClose(HttpFailure.badRequest("this is not valid HTTP, or its head is over 16 KiB"));
       return;
@@ -106,7 +104,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     refusal = null;
     bodyBytes = 0;
     try {
-      QueryStringDecoder uri = QueryStringDecoder.builder().maxParams(MAX_PARAMETERS).build(head.uri());
+      QueryStringDecoder uri =
+          QueryStringDecoder.builder().maxParams(MAX_PARAMETERS).build(head.uri());
       query = uri.parameters();
       route = service.admit(head, uri.path(), this::isTrustedUser);
       checkSize(HttpUtil.getContentLength(head, 0L));

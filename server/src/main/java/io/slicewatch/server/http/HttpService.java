@@ -1,24 +1,16 @@
 package io.slicewatch.server.http;
 
-import java.util.function.BooleanSupplier;
-import io.netty.handler.codec.http.HttpResponseEncoder;
-import static java.util.Objects.requireNonNull;
-
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
 import io.slicewatch.server.security.Token;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -31,9 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node without credentials listens on loopback. There the dangers are the machine's other
  * users, and a browser that some other site steers. So it asks the kernel who is calling, and
- * refuses a foreign {@code Origin}, and a {@code Host} that is not a loopback
- * name, which is how a rebound DNS name shows. A secured node asks for a token instead of the
- * {@code Host}.
+ * refuses a foreign {@code Origin}, and a {@code Host} that is not a loopback name, which is how a
+ * rebound DNS name shows. A secured node asks for a token instead of the {@code Host}.
  */
 public final class HttpService {
   private static final Logger LOG = LoggerFactory.getLogger(HttpService.class);

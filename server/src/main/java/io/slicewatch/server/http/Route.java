@@ -1,7 +1,7 @@
 package io.slicewatch.server.http;
 
-import java.util.Set;
 import io.slicewatch.server.security.Role;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  *     Otherwise room for one like its recent answers is reserved before it runs
  */
 public record Route(
-    String method, String path, @Nullable Role role, int maxBodyBytes, Handler handler, boolean reservesItself) {
+    String method,
+    String path,
+    @Nullable Role role,
+    int maxBodyBytes,
+    Handler handler,
+    boolean reservesItself) {
   /** Runs on a virtual thread, so it may block. It refuses by throwing {@link HttpFailure}. */
   public interface Handler {
     Answer handle(Call call);

@@ -1,6 +1,5 @@
 package io.slicewatch.server.net;
 
-import io.slicewatch.server.security.LocalUser;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -14,6 +13,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.slicewatch.server.security.Guard;
+import io.slicewatch.server.security.LocalUser;
 import io.slicewatch.server.security.Role;
 import io.slicewatch.server.security.Token;
 import io.slicewatch.wire.Protocol;
@@ -35,7 +35,8 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       "{\"error\":\"this node is secured: use https, or pass --credentials\"}\n";
 
   /** What clients have sent while they wait their turn for a TLS handshake. */
-  private static final HeldBytes QUEUED_HELLOS = new HeldBytes(Runtime.getRuntime().maxMemory() / 16);
+  private static final HeldBytes QUEUED_HELLOS =
+      new HeldBytes(Runtime.getRuntime().maxMemory() / 16);
 
   private final Port.Services services;
   private final HeldBytes.Holder closer;
@@ -48,12 +49,17 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   private boolean awaitsHandshake;
   private boolean decided;
 
-  FirstBytes(Channel channel, Port.Services services, IoLoop httpLoop, @Nullable Handshakes handshakes, Seats seats) {
+  FirstBytes(
+      Channel channel,
+      Port.Services services,
+      IoLoop httpLoop,
+      @Nullable Handshakes handshakes,
+      Seats seats) {
     this.httpLoop = httpLoop;
     this.handshakes = handshakes;
     this.services = services;
     this.seats = seats;
- this.closer = () -> Sockets.abort(channel);
+    this.closer = () -> Sockets.abort(channel);
   }
 
   @Override
@@ -115,7 +121,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
 
   private void startTls(Channel channel, Guard guard) {
     awaitsHandshake = false;
- QUEUED_HELLOS.release(closer);
+    QUEUED_HELLOS.release(closer);
     tls = guard.newServerHandler(channel.alloc());
     tls.setHandshakeTimeout(PATIENCE_SECONDS, SECONDS);
     channel.pipeline().addFirst(tls);
@@ -243,7 +249,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
 
   private void decide() {
     decided = true;
- QUEUED_HELLOS.release(closer);
+    QUEUED_HELLOS.release(closer);
     if (timeout != null) {
       timeout.cancel(false);
     }

@@ -16,7 +16,6 @@ abstract class FrameSplitter implements HeldBytes.Holder {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final byte[] NONE = new byte[0];
-  
 
   final IoLoop loop;
   private final int maxFrameBytes;
@@ -48,8 +47,8 @@ abstract class FrameSplitter implements HeldBytes.Holder {
   /** The connection has ended. */
   void ended() {
     stopReading();
- partial = NONE;
- held.release(this);
+    partial = NONE;
+    held.release(this);
   }
 
   /** Takes all of the buffer's bytes, and keeps no reference to it. */

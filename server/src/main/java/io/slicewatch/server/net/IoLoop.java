@@ -39,7 +39,6 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   private static final long MAX_TASKS_BETWEEN_READS_MS = 10;
   private static final int READ_BYTES = 128 << 10;
 
-  
   private final List<Channel> unflushed = new ArrayList<>();
   private byte @Nullable [] scratch;
   private @Nullable ByteBuf readBuffer;
@@ -89,8 +88,6 @@ public final class IoLoop extends SingleThreadIoEventLoop {
     channel.config().setTcpUserTimeout(timeoutMs);
     return channel;
   }
-
-  
 
   /** Ends the thread, and closes its sockets. */
   public void stop() {

@@ -1,6 +1,5 @@
 package io.slicewatch.server.net;
 
-import io.slicewatch.server.security.LocalUser;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -15,6 +14,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.slicewatch.server.security.Guard;
+import io.slicewatch.server.security.LocalUser;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;

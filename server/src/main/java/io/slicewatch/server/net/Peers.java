@@ -77,7 +77,9 @@ public final class Peers implements AutoCloseable {
   /** Encodes on the calling thread, and sends in the background. */
   public void send(Envelope envelope) {
     LinkId id = new LinkId(envelope.to().node(), Traffic.of(envelope));
-    boolean room = queuedBytes.get() < (id.traffic() == Traffic.CONTROL ? MAX_QUEUED_CONTROL_BYTES : MAX_QUEUED_BYTES);
+    boolean room =
+        queuedBytes.get()
+            < (id.traffic() == Traffic.CONTROL ? MAX_QUEUED_CONTROL_BYTES : MAX_QUEUED_BYTES);
     if (!room || !outgoing.computeIfAbsent(id, this::newLink).offer(envelope.encode())) {
       droppedMessages.increment();
     }

@@ -102,7 +102,9 @@ public final class Port implements AutoCloseable {
       }
 
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-      channel.pipeline().addLast(new FirstBytes(channel, requireNonNull(services), loop, handshakes, seats));
+      channel
+          .pipeline()
+          .addLast(new FirstBytes(channel, requireNonNull(services), loop, handshakes, seats));
       var _ = loop.register(channel);
       seats.take(channel);
     }

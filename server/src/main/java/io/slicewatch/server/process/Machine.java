@@ -1,17 +1,17 @@
 package io.slicewatch.server.process;
 
-import java.util.Set;
-import java.nio.file.FileStore;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.cluster.map.Member;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.slicewatch.cluster.map.Member;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machine, or the container, that this process runs in. */
 public final class Machine {

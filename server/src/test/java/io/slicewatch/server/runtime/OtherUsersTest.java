@@ -1,21 +1,21 @@
 package io.slicewatch.server.runtime;
 
-import io.slicewatch.cluster.runtime.Actor;
-import io.slicewatch.cluster.runtime.Message;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.security.Role;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -99,9 +99,18 @@ class OtherUsersTest {
   void theyCannotSpeakAsANode() throws Exception {
     BlockingQueue<Long> heard = new LinkedBlockingQueue<>();
     try (TestNode node = new TestNode(folder, 1, 1, 0, null, List.of())) {
-      node.runtime.spawn(RECEIVER, _ -> new Actor() {
- @Override public void start() {}
- @Override public void receive(Address from, Message message) { heard.add(((Publish) message).number()); } });
+      node.runtime.spawn(
+          RECEIVER,
+          _ ->
+              new Actor() {
+                @Override
+                public void start() {}
+
+                @Override
+                public void receive(Address from, Message message) {
+                  heard.add(((Publish) message).number());
+                }
+              });
 
       callAsStranger(node, wordsOfANode(7));
       try (Socket own = node.connect()) {
@@ -158,7 +167,8 @@ class OtherUsersTest {
   private Process perlAsStranger(String script, String... arguments) throws IOException {
     List<String> words =
         new ArrayList<>(
-            List.of(SETPRIV.toString(), "--reuid", STRANGER, "--regid", STRANGER, "--clear-groups"));
+            List.of(
+                SETPRIV.toString(), "--reuid", STRANGER, "--regid", STRANGER, "--clear-groups"));
     words.addAll(List.of(PERL.toString(), "-MIO::Socket::INET", "-e", script));
     words.addAll(List.of(arguments));
     started.add(new ProcessBuilder(words).redirectErrorStream(true).start());

@@ -1,6 +1,5 @@
 package io.slicewatch.server.runtime;
 
-import io.slicewatch.server.http.HttpBudget;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.map.Member;
@@ -9,6 +8,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.disk.FileDisk;
+import io.slicewatch.server.http.HttpBudget;
 import io.slicewatch.server.http.HttpService;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.net.Port;
@@ -59,7 +59,10 @@ final class TestNode implements AutoCloseable {
             (_, cause) -> failures.add(cause));
     port.serve(
         new Port.Services(
-            runtime.peers(), runtime.listeners(), new HttpService(routes, guard, new HttpBudget(HTTP_BYTES))::install, guard));
+            runtime.peers(),
+            runtime.listeners(),
+            new HttpService(routes, guard, new HttpBudget(HTTP_BYTES))::install,
+            guard));
   }
 
   String endpoint() {
