@@ -31,17 +31,24 @@ public final class Interpreter {
   private record Step(@Nullable Instance result, boolean keepsCopy) {}
 
   private final Rule rule;
-  private final Set<Set<String>> levels = new HashSet<>();
+  private final Set<Set<String>> levels;
   private final Map<Map<String, String>, Instance> instances = new LinkedHashMap<>();
   private final List<Finding> findings = new ArrayList<>();
+  private final List<Transition> linesTaken = new ArrayList<>();
   private boolean makesFreshInstances = true;
+  private @Nullable Map<String, String> slice;
 
   public Interpreter(Rule rule) {
-    this.rule = rule;
+    this(rule, new HashSet<>());
     levels.add(Set.copyOf(rule.parameters()));
     for (Transition line : rule.states().getFirst().on()) {
       line.triggers().forEach(trigger -> levels.add(trigger.fieldByParameter().keySet()));
     }
+  }
+
+  private Interpreter(Rule rule, Set<Set<String>> levels) {
+    this.rule = rule;
+    this.levels = levels;
   }
 
   /**
@@ -63,14 +70,59 @@ public final class Interpreter {
     return findings;
   }
 
+  /** An interpreter that keeps only one binding and those inside it, which decide its verdicts. */
+  public static Interpreter ofSlice(Rule rule, Map<String, String> binding) {
+    Interpreter interpreter = new Interpreter(rule);
+    interpreter.slice = binding;
+    return interpreter;
+  }
+
+  /** An interpreter with the same instances, and no findings yet. */
+  public Interpreter copy() {
+    Interpreter copy = new Interpreter(rule, levels);
+    copy.instances.putAll(instances);
+    copy.makesFreshInstances = makesFreshInstances;
+    copy.slice = slice;
+    return copy;
+  }
+
+  /** A value that is equal for two interpreters of a rule exactly when their instances are. */
+  public Object state() {
+    return Map.copyOf(instances);
+  }
+
   /** Applies the next event of a trace that is in order and has its effective times. */
   public void apply(TraceEvent event) {
     advance(event.timeNs() - 1);
+    applyBeforeTimers(event);
+  }
+
+  /** Applies an event, and leaves pending any deadline that is before it. */
+  public void applyBeforeTimers(TraceEvent event) {
     for (Trigger trigger : rule.triggers()) {
-      if (trigger.event().equals(event.type())) {
+      if (trigger.event().equals(event.type())
+          && (slice == null || contains(slice, event.binding(trigger)))) {
         apply(event, trigger);
       }
     }
+  }
+
+  /** The deadline of each instance that has one. */
+  public Map<Map<String, String>, Long> deadlines() {
+    Map<Map<String, String>, Long> deadlines = new LinkedHashMap<>();
+    instances.forEach((binding, instance) -> deadlines.put(binding, instance.deadlineNs));
+    deadlines.values().removeIf(deadlineNs -> deadlineNs == NO_DEADLINE);
+    return deadlines;
+  }
+
+  /** Fires the deadline of one instance, whatever other deadlines are pending. */
+  public void fire(Map<String, String> binding) {
+    instances.computeIfPresent(binding, this::timeOut);
+  }
+
+  /** Every line that a step has taken, in order. */
+  public List<Transition> linesTaken() {
+    return Collections.unmodifiableList(linesTaken);
   }
 
   /**
@@ -124,8 +176,7 @@ public final class Interpreter {
         .removeIf(entry -> {
           Instance now = entry.getValue();
           while (now != null && now.deadlineNs != NO_DEADLINE && now.deadlineNs <= timeNs) {
-            List<Transition> lines = rule.states().get(now.state).after();
-            now = step(entry.getKey(), now, lines, Map.of(), now.deadlineNs).result;
+            now = timeOut(entry.getKey(), now);
           }
           if (now != null) {
             entry.setValue(now);
@@ -141,6 +192,11 @@ public final class Interpreter {
 
   public List<Finding> findings() {
     return Collections.unmodifiableList(findings);
+  }
+
+  private @Nullable Instance timeOut(Map<String, String> binding, Instance due) {
+    return step(binding, due, rule.states().get(due.state).after(), Map.of(), due.deadlineNs)
+        .result;
   }
 
   private List<Map<String, String>> matching(Map<String, String> binding) {
@@ -198,6 +254,7 @@ public final class Interpreter {
       for (Transition line : lines) {
         Expr guard = line.guard();
         if (guard == null || before.holds(guard)) {
+          linesTaken.add(line);
           return take(line, binding, old, before);
         }
       }

@@ -81,6 +81,11 @@ public final class RandomTraces {
     };
   }
 
+  /** Returns one of the keys from a given one on, so that a caller can move on to new keys. */
+  public String keyFrom(int first) {
+    return key(first + random.nextInt(keysPerField));
+  }
+
   /** Keys take turns among the forms that are packed differently. */
   private static String key(int number) {
     return switch (number % 6) {

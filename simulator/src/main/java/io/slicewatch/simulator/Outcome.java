@@ -2,6 +2,7 @@ package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.simulator.oracle.Tally;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * How one run ended.
  *
  * @param broken the invariant that it broke, or null if it passed
- * @param exactVerdicts how many verdicts were held to the reference's, one for one
  * @param faults how often each was tried
  * @param fingerprint of every message's type, ends and time: equal for equal runs
  */
@@ -20,7 +20,7 @@ public record Outcome(
     String detail,
     long virtualNs,
     int events,
-    int exactVerdicts,
+    Tally tally,
     Map<Fault, Integer> faults,
     long fingerprint) {
   public long seed() {
@@ -37,11 +37,11 @@ public record Outcome(
     return passed()
         ? String.format(
             Locale.ROOT,
-            "seed %d passed at %.3f s: %d events, %d exact verdicts, fingerprint %016x",
+            "seed %d passed at %.3f s: %d events, %s, fingerprint %016x",
             seed(),
             seconds,
             events,
-            exactVerdicts,
+            tally,
             fingerprint)
         : String.format(
             Locale.ROOT,

@@ -34,7 +34,9 @@ final class Replay {
     }
     Outcome outcome = simulation.run();
     if (shown.contains("events")) {
-      simulation.tenants().forEach(tenant -> tenant.trace().forEach(System.out::println));
+      simulation
+          .tenants()
+          .forEach(tenant -> tenant.history().emissions().forEach(System.out::println));
     }
     if (shown.contains("verdicts")) {
       simulation.subscriber().verdicts().forEach(verdict -> System.out.println(verdict.toJson()));

@@ -1,6 +1,7 @@
 package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
+import io.slicewatch.simulator.oracle.Tally;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -126,7 +127,7 @@ public final class Simulate implements Callable<Integer> {
   private static void summarize(List<Outcome> outcomes, long tookNs) {
     System.out.printf(
         Locale.ROOT,
-        "%d of %d seeds passed in %.0f s: %.1f simulated hours, %d faults, %d events, %d exact verdicts%n",
+        "%d of %d seeds passed in %.0f s: %.1f simulated hours, %d faults, %d events, %s%n",
         outcomes.stream().filter(Outcome::passed).count(),
         outcomes.size(),
         tookNs / 1e9,
@@ -136,7 +137,7 @@ public final class Simulate implements Callable<Integer> {
             .mapToLong(n -> n)
             .sum(),
         outcomes.stream().mapToLong(Outcome::events).sum(),
-        outcomes.stream().mapToLong(Outcome::exactVerdicts).sum());
+        outcomes.stream().map(Outcome::tally).reduce(Tally.NONE, Tally::plus));
     Map<String, List<Long>> failed = new TreeMap<>();
     outcomes.stream()
         .filter(outcome -> !outcome.passed())

@@ -3,7 +3,6 @@ package io.slicewatch.simulator;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
@@ -16,9 +15,11 @@ import io.slicewatch.simulator.invariants.Recovery;
 import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import io.slicewatch.simulator.invariants.SyncedOnTwoDisks;
 import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
-import io.slicewatch.simulator.invariants.VerdictsMatchReference;
-import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.oracle.ClockLimits;
+import io.slicewatch.simulator.oracle.Oracle;
+import io.slicewatch.simulator.oracle.Tally;
 import io.slicewatch.simulator.world.Network;
 import io.slicewatch.simulator.world.World;
 import java.io.PrintWriter;
@@ -63,8 +64,9 @@ public final class Simulation {
   private final Recovery recovery;
   private final Dismissals dismissals;
   private final SameVerdictEverywhere sameVerdicts;
+  private final ClockLimits limits;
   private long fingerprint;
-  private int exactVerdicts;
+  private Tally tally = Tally.NONE;
 
   /**
    * @param history takes a line for each fault and each phase
@@ -85,8 +87,9 @@ public final class Simulation {
     Operator operator = new Operator(cluster);
     this.dismissals = new Dismissals(cluster, operator, subscriber);
     this.sameVerdicts = new SameVerdictEverywhere(cluster);
+    this.limits = new ClockLimits(world::trueTimeNs);
     this.nemesis =
-        new Nemesis(cluster, operator, dismissals, tenants, recipe.faults(), this.history);
+        new Nemesis(cluster, operator, dismissals, tenants, limits, recipe.faults(), this.history);
     this.recovery = new Recovery(cluster, operator);
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
@@ -140,27 +143,15 @@ public final class Simulation {
   }
 
   private void recover() {
-    List<Application> applications =
-        tenants.stream().flatMap(tenant -> tenant.applications().stream()).toList();
-    await(
-        Invariant.PROGRESS,
-        () -> lacking(applications, Application::isWatched, " is not connected"));
+    List<Client> clients = tenants.stream().flatMap(tenant -> tenant.clients().stream()).toList();
+    await(Invariant.PROGRESS, () -> lacking(clients, Client::isConnected, " is not connected"));
     world.runFor(LOOK_EVERY);
     tenants.forEach(Tenant::stop);
-    applications.forEach(Application::close);
-    history.accept("the sources close");
     long closedNs = world.elapsedNs();
-    await(
-        Invariant.PROGRESS,
-        () -> lacking(applications, Application::isFinished, " has events unaccepted"));
-
-    long lastNs =
-        applications.stream()
-            .flatMap(application -> application.emitted().stream())
-            .mapToLong(TraceEvent::timeNs)
-            .max()
-            .orElseThrow();
-    long untilNs = lastNs + AFTERMATH.toNanos();
+    long untilNs = latestTimeNs(clients) + AFTERMATH.toNanos();
+    clients.forEach(Client::close);
+    history.accept("the sources close");
+    await(Invariant.PROGRESS, () -> lacking(clients, Client::isFinished, " has events unaccepted"));
     await(Invariant.PROGRESS, () -> recovery.shortfalls(untilNs + 1));
     world.runFor(DELIVERY_WITHIN);
     awaitDismissals(untilNs - closedNs);
@@ -168,7 +159,7 @@ public final class Simulation {
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
     for (Tenant tenant : tenants) {
-      exactVerdicts += new VerdictsMatchReference(tenant, cluster, untilNs).check(verdicts);
+      tally = tally.plus(Oracle.judge(tenant, cluster, limits, verdicts, untilNs));
     }
 
     await(Invariant.SYNCED_ON_TWO_DISKS, recovery::damage);
@@ -186,7 +177,7 @@ public final class Simulation {
    * @param aheadNs more than the cluster's time is ahead of the time elapsed
    */
   private void awaitDismissals(long aheadNs) {
-    if (tenants.stream().anyMatch(Tenant::mayHaveEmptyGaps)) {
+    if (tenants.stream().anyMatch(tenant -> !tenant.history().possibleGaps().isEmpty())) {
       do {
         await(Invariant.PROGRESS, dismissals::waiting);
         long dismissedNs = world.elapsedNs() + aheadNs;
@@ -196,12 +187,17 @@ public final class Simulation {
     }
   }
 
-  private List<String> lacking(
-      List<Application> applications, Predicate<Application> fine, String otherwise) {
-    return applications.stream()
-        .filter(fine.negate())
-        .map(application -> application.name() + otherwise)
-        .toList();
+  /** A time of the cluster's that no event so far is later than. */
+  private static long latestTimeNs(List<Client> clients) {
+    return clients.stream()
+        .filter(Client::isConnected)
+        .mapToLong(client -> client.tag().timeNs())
+        .max()
+        .orElseThrow();
+  }
+
+  private List<String> lacking(List<Client> clients, Predicate<Client> fine, String otherwise) {
+    return clients.stream().filter(fine.negate()).map(client -> client.name() + otherwise).toList();
   }
 
   private void await(Invariant invariant, Supplier<List<String>> shortfalls) {
@@ -228,15 +224,8 @@ public final class Simulation {
   }
 
   private Outcome outcome(@Nullable Invariant broken, String detail) {
-    int events = tenants.stream().mapToInt(tenant -> tenant.trace().size()).sum();
+    int events = tenants.stream().mapToInt(tenant -> tenant.history().emissions().size()).sum();
     return new Outcome(
-        recipe,
-        broken,
-        detail,
-        world.elapsedNs(),
-        events,
-        exactVerdicts,
-        nemesis.struck(),
-        fingerprint);
+        recipe, broken, detail, world.elapsedNs(), events, tally, nemesis.struck(), fingerprint);
   }
 }

@@ -19,7 +19,7 @@ class SeedsTest {
   @ValueSource(longs = {0, 1, 2})
   void withoutFaultsEveryVerdictIsExact(long seed) {
     Outcome outcome = assertPasses(seed, Set.of());
-    assertThat(outcome.exactVerdicts()).isPositive();
+    assertThat(outcome.tally().demanded()).isPositive();
   }
 
   @ParameterizedTest

@@ -13,6 +13,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.oracle.ClockLimits;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -55,13 +56,14 @@ public final class Nemesis {
       Operator operator,
       Dismissals dismissals,
       List<Tenant> tenants,
+      ClockLimits limits,
       Set<Fault> allowed,
       Consumer<String> history) {
     this.cluster = cluster;
     this.operator = operator;
     this.dismissals = dismissals;
     this.tenants = tenants;
-    this.schedule = new Schedule(cluster.world(), history);
+    this.schedule = new Schedule(cluster.world(), limits, history);
     this.random = schedule.random();
     this.ambush = new Ambush(cluster.world(), schedule);
     this.nodes = new NodeFaults(cluster, schedule);

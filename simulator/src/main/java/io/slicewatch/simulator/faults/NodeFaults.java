@@ -20,6 +20,10 @@ import java.util.random.RandomGenerator;
  */
 final class NodeFaults {
   private static final Duration LONGEST = Duration.ofSeconds(6);
+
+  /** The most network delays that can add up in a stamp's bound. */
+  private static final int CLOCK_HOPS = 4;
+
   private static final Duration USUAL_SYNC = Duration.ofMillis(1);
   private static final long USUAL_CAPACITY_BYTES = 100L << 30;
 
@@ -168,6 +172,7 @@ final class NodeFaults {
     schedule.undoWithin(
         LONGEST,
         "DELAY of up to " + most,
+        most.multipliedBy(CLOCK_HOPS),
         () -> network.setDelay(Duration.ofNanos(100_000), Duration.ofNanos(500_000)));
   }
 

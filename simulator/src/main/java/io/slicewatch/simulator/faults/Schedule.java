@@ -2,6 +2,7 @@ package io.slicewatch.simulator.faults;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.world.World;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -13,11 +14,13 @@ import java.util.random.RandomGenerator;
 /** What every kind of fault needs: chance, a way to be undone later, and a record. */
 final class Schedule {
   private final World world;
+  private final ClockLimits limits;
   private final RandomGenerator random;
   private final Consumer<String> history;
   private final Set<Runnable> undos = new LinkedHashSet<>();
 
-  Schedule(World world, Consumer<String> history) {
+  Schedule(World world, ClockLimits limits, Consumer<String> history) {
+    this.limits = limits;
     this.world = world;
     this.random = world.newRandom();
     this.history = history;
@@ -35,8 +38,22 @@ final class Schedule {
     history.accept(what);
   }
 
-  /** Lengths are spread evenly over their orders of magnitude, from 10 ms on. */
+  /** Notes a fault that may keep clocks from being compared, until the returned task is run. */
+  Runnable disturbClocks(Duration error) {
+    return limits.begin(error);
+  }
+
   void undoWithin(Duration longest, String what, Runnable undo) {
+    undoWithin(longest, what, Duration.ZERO, undo);
+  }
+
+  /**
+   * Lengths are spread evenly over their orders of magnitude, from 10 ms on.
+   *
+   * @param clockError how much the fault may add to the error bound of a stamp, besides drift
+   */
+  void undoWithin(Duration longest, String what, Duration clockError, Runnable undo) {
+    Runnable calm = disturbClocks(clockError);
     double exponent =
         random.nextDouble(StrictMath.log(10), StrictMath.log((double) longest.toMillis()));
     long millis =
@@ -47,6 +64,7 @@ final class Schedule {
     Runnable noted =
         () -> {
           note("  over: " + what);
+          calm.run();
           undo.run();
         };
     undos.add(noted);

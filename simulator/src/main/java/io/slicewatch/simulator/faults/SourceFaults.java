@@ -5,6 +5,8 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.load.Client;
+import io.slicewatch.simulator.load.EmitterClient;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
@@ -45,8 +47,8 @@ final class SourceFaults {
 
   void strike(Fault fault) {
     boolean harmless = EnumSet.range(Fault.SOURCE_RESTART, Fault.SOURCE_STRAGGLES).contains(fault);
-    Application application =
-        schedule.pick((harmless ? schedule.pick(tenants) : lossy).applications());
+    EmitterClient client = schedule.pick((harmless ? schedule.pick(tenants) : lossy).emitters());
+    Application application = client.application();
     if (!application.isWatched()) {
       return;
     }
@@ -65,16 +67,15 @@ final class SourceFaults {
         host.pause();
         schedule.undoWithin(BRIEF, what, host::resume);
       }
-      case SOURCE_CUT_OFF -> cutOff(what, host);
+      case SOURCE_CUT_OFF -> cutOff(what, client);
       case SOURCE_HOST_LOSS -> {
-        lossy.allowGaps();
-        application.losePower(schedule.random().nextBoolean());
+        client.loseHost(schedule.random().nextBoolean());
         dead.add(application.name());
         schedule.undoWithin(LONG, what, application::boot);
       }
       case SOURCE_OVERFLOW -> {
         schedule.note(what);
-        lossy.emit(application, overflowed ? BURST_EVENTS / 10 : BURST_EVENTS);
+        lossy.send(client, overflowed ? BURST_EVENTS / 10 : BURST_EVENTS);
         overflowed = true;
       }
       default -> throw new IllegalArgumentException(fault + " is not a fault of sources");
@@ -83,19 +84,18 @@ final class SourceFaults {
 
   /** Lets an application fall idle, and takes its host away once all its events are accepted. */
   void vanish() {
-    Tenant vouched = tenant(Tenant.Fate.VOUCHED);
-    Application application = schedule.pick(vouched.applications());
+    EmitterClient client = schedule.pick(tenant(Tenant.Fate.VOUCHED).emitters());
+    Application application = client.application();
     if (!application.isWatched() || vanished++ >= MOST_VANISHED) {
       return;
     }
-    vouched.allowEmptyGaps();
     application.whenIdle(() ->
         cluster
             .world()
             .schedule(
                 0,
                 () -> {
-                  application.losePower(schedule.random().nextBoolean());
+                  client.vanish(schedule.random().nextBoolean());
                   dead.add(application.name());
                   schedule.note("SOURCE_VANISHES of " + application.name());
                   cluster
@@ -116,9 +116,10 @@ final class SourceFaults {
     }
   }
 
-  private void cutOff(String what, Host host) {
+  private void cutOff(String what, Client client) {
+    Host host = client.host();
     Network network = cluster.world().network();
-    lossy.allowGaps();
+    Runnable endSilence = client.beginSilence();
     network.isolate(host.id());
     if (schedule.random().nextBoolean()) {
       network.resetConnectionsOf(host);
@@ -126,11 +127,12 @@ final class SourceFaults {
     schedule.undoWithin(
         LONG,
         what,
-        () ->
-            List.copyOf(cluster.world().hosts())
-                .forEach(other -> {
-                  network.heal(host.id(), other.id());
-                  network.heal(other.id(), host.id());
-                }));
+        () -> {
+          endSilence.run();
+          for (Host other : List.copyOf(cluster.world().hosts())) {
+            network.heal(host.id(), other.id());
+            network.heal(other.id(), host.id());
+          }
+        });
   }
 }

@@ -18,13 +18,15 @@ public enum Invariant {
   RESTARTED_NODE_VOUCHES_FOR_NOTHING,
   /** Once the faults are over, logs are trimmed and what is no longer needed is deleted. */
   BOUNDED,
-  /** No violation is reported on a binding that the whole trace does not violate. */
+  /** No event is applied twice, and none is lost unless a fault of its source excuses that. */
+  EXACTLY_ONCE,
+  /** Each violation has a failure of its own in the true trace, at its step or one that races. */
   NO_FALSE_VIOLATION,
-  /** A rule that misses a violation says that it is in doubt. */
+  /** Under a gap, each failure of a complete slice is still reported, and so is each loss. */
   NO_SILENT_MISS,
-  /** Once gaps that held nothing are dismissed, the violations are exactly the reference's. */
+  /** Once gaps have proved empty or been dismissed, what they held back is a violation. */
   HELD_BACK_IS_RELEASED,
-  /** Only a fault of a source makes a gap. */
+  /** Only a fault of a source makes a gap, and only a gap or a race makes a suspect. */
   NO_NEEDLESS_DOUBT,
   /** Once the faults are over, every event is accepted and all has two copies again. */
   PROGRESS,

@@ -11,7 +11,6 @@ import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,13 +29,10 @@ public final class Application {
   private final int bufferBytes;
   private final int knownDrops;
   private final @Nullable Duration lag;
-  private final List<TraceEvent> emitted = new ArrayList<>();
   private EmitterHost process;
   private Emitter emitter;
 
-  /** The name and then the incarnation, in a form that sorts as ties in time are broken. */
   private String incarnation = "";
-
   private long promisedNs;
   private boolean idle;
   private boolean closing;
@@ -82,9 +78,37 @@ public final class Application {
     return types.values().stream().map(EventType::schema).toList();
   }
 
-  /** What it emitted while watched, kept or not, with the effective times. */
-  public List<TraceEvent> emitted() {
-    return emitted;
+  /** The present source's name and incarnation, in a form that sorts as ties in time are broken. */
+  String incarnation() {
+    return incarnation;
+  }
+
+  boolean hasOwnTimes() {
+    return lag != null;
+  }
+
+  int knownDrops() {
+    return knownDrops;
+  }
+
+  /** The cluster's time as the emitter knows it, which it does once it is watched. */
+  long clusterTimeNs() {
+    return emitter.clusterTimeNs();
+  }
+
+  /** The time that an event emitted now would be given, before any tag lifts it. */
+  long nextTimeNs() {
+    return lag == null ? emitter.clusterTimeNs() : ownTimeNs(lag);
+  }
+
+  /** How many kept events of the present source the cluster has accepted or refused. */
+  long answered() {
+    return emitter.stats().accepted() + emitter.stats().refused();
+  }
+
+  /** Whether an earlier source of this host has still to be closed. */
+  boolean hasOlderSpools() {
+    return process.openSpools() > 1;
   }
 
   /** How many events {@code emit} did not keep. */
@@ -92,9 +116,14 @@ public final class Application {
     return dropped;
   }
 
+  /** Whether it can emit now. */
+  public boolean isRunning() {
+    return host.running() && !host.paused() && !closing && !idle;
+  }
+
   /** Whether it can emit now, and the cluster has made first contact with its source. */
   public boolean isWatched() {
-    return host.running() && !host.paused() && !closing && !idle && emitter.connected().isDone();
+    return isRunning() && emitter.connected().isDone();
   }
 
   /** Whether the cluster has closed every source that this host has had. */
@@ -115,13 +144,9 @@ public final class Application {
     EventType declared = Objects.requireNonNull(types.get(type), type);
     byte[] values = TraceEvent.of(type, name, 0, fields).encode(declared.schema(), false);
     Event event = emitter.event(declared).values(values, 0, values.length).after(tag);
-    long ownNs = lag == null ? 0 : ownTimeNs(lag);
-    if ((lag == null ? event : event.at(ownNs)).emit() != EmitStatus.BUFFERED) {
+    if ((lag == null ? event : event.at(ownTimeNs(lag))).emit() != EmitStatus.BUFFERED) {
       dropped++;
     }
-    // No time passes within a turn, so the tag is that event's effective time, unless the emitter
-    // refused the event's own time as too far ahead.
-    emitted.add(TraceEvent.of(type, incarnation, Math.max(ownNs, emitter.tag()), fields));
   }
 
   /** Promises what it can, if it brings its own times. */

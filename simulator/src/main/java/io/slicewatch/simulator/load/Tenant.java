@@ -3,7 +3,6 @@ package io.slicewatch.simulator.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.reference.RandomTraces;
-import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.World;
@@ -11,7 +10,6 @@ import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,10 +17,10 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * A few applications and the rules that use their event types, which no other tenant's do.
+ * A few clients and the rules that use their event types, which no other tenant's do.
  *
- * <p>A gap touches only rules that use its types. So in one run a tenant whose sources are abused
- * can be held to soundness, while the others are held to the exact verdicts.
+ * <p>A gap touches only rules that use its types. So in one run a tenant's sources can be abused,
+ * while the other tenants must get conclusive verdicts.
  */
 public final class Tenant {
   private static final int ROOMY_BUFFER_BYTES = 512 << 10;
@@ -44,16 +42,20 @@ public final class Tenant {
   private final RandomGenerator random;
   private final TenantRules rules;
   private final RandomTraces values;
-  private final List<Application> applications = new ArrayList<>();
+  private final boolean inTrueTime;
+  private final int eventsForEachNewKey;
+  private final History history = new History();
+  private final List<Client> clients = new ArrayList<>();
   private boolean stopped;
-  private boolean mayHaveGaps;
-  private boolean mayHaveEmptyGaps;
 
   public Tenant(Fate fate, RandomGenerator random) {
     this.fate = fate;
     this.random = random;
     this.rules = new TenantRules(name(), random);
     this.values = new RandomTraces(random, 1, random.nextInt(2, 24));
+    this.inTrueTime =
+        random.nextInt(4) > 0 && fate != Fate.EDITED && Boolean.getBoolean("oracle.trueTime");
+    this.eventsForEachNewKey = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(4, 30);
   }
 
   public String name() {
@@ -72,83 +74,94 @@ public final class Tenant {
     return rules;
   }
 
-  public List<Application> applications() {
-    return applications;
+  public History history() {
+    return history;
   }
 
-  /** Starts the applications. The first declares every type. Some bring their own times. */
+  public List<Client> clients() {
+    return clients;
+  }
+
+  public List<EmitterClient> emitters() {
+    return clients.stream()
+        .filter(EmitterClient.class::isInstance)
+        .map(EmitterClient.class::cast)
+        .toList();
+  }
+
+  /**
+   * Whether it is judged by when its events really happened. Otherwise it has something that is
+   * defined only in the cluster's time, a rule change or a source's own times, and is judged in
+   * that.
+   */
+  public boolean isJudgedInTrueTime() {
+    return inTrueTime;
+  }
+
+  /** Starts the clients. The first declares every type. */
   public void start(SimulatedCluster cluster) {
     List<EventSchema> all = List.copyOf(RuleSet.compile(rules.text()).events().values());
     boolean tight = fate == Fate.LOSSY && random.nextBoolean();
+    int ownTimesInFour = inTrueTime ? 0 : List.of(0, 2, 4).get(random.nextInt(3));
     for (int i = random.nextInt(1, 4); i > 0; i--) {
       List<EventSchema> some = all.stream().filter(_ -> random.nextBoolean()).toList();
       Application application =
           new Application(
               cluster,
               name() + "-" + i,
-              applications.isEmpty() || some.isEmpty() ? all : some,
+              clients.isEmpty() || some.isEmpty() ? all : some,
               tight ? 1 : ROOMY_BUFFER_BYTES,
               tight && random.nextBoolean() ? 0 : 100,
-              random.nextInt(4) == 0 ? Duration.ofMillis(random.nextInt(400)) : null);
-      applications.add(application);
-      keepEmitting(cluster.world(), application);
+              random.nextInt(4) < ownTimesInFour ? Duration.ofMillis(random.nextInt(400)) : null);
+      clients.add(new EmitterClient(cluster.world(), application, history));
+      keepSending(cluster.world(), clients.getLast());
     }
   }
 
-  /** Emits nothing more. */
+  /** Sends nothing more. */
   public void stop() {
     stopped = true;
   }
 
-  /** Emits random events, if the application can. */
-  public void emit(Application application, int count) {
-    for (int i = 0; i < count && application.isWatched(); i++) {
-      List<EventSchema> schemas = application.schemas();
-      EventSchema type = schemas.get(random.nextInt(schemas.size()));
-      Map<String, Object> fields = new LinkedHashMap<>();
-      type.fields().forEach(field -> fields.put(field.name(), valueOf(type, field)));
-      Application cause = applications.get(random.nextInt(applications.size()));
-      boolean tagged = random.nextInt(5) == 0 && cause.isWatched();
-      application.emit(type.name(), fields, tagged ? cause.tag() : 0);
+  /** Sends random events, if the client can. */
+  public void send(Client client, int count) {
+    for (int i = 0; i < count && client.canSend(); i++) {
+      Client cause = pick(clients);
+      boolean tagged = random.nextInt(5) == 0 && cause.isConnected();
+      send(client, Map.of(), tagged ? cause.tag() : Emission.Tag.NONE);
     }
   }
 
-  /** Everything that was emitted, whether or not it was accepted, in the trace's order. */
-  public List<TraceEvent> trace() {
-    return applications.stream()
-        .flatMap(application -> application.emitted().stream())
-        .sorted(Comparator.comparingLong(TraceEvent::timeNs).thenComparing(TraceEvent::source))
-        .toList();
-  }
-
-  /** Notes a fault that is allowed to make a gap. */
-  public void allowGaps() {
-    mayHaveGaps = true;
-  }
-
-  /** Notes a fault that may make a gap with nothing in it. */
-  public void allowEmptyGaps() {
-    mayHaveEmptyGaps = true;
-  }
-
-  public boolean mayHaveEmptyGaps() {
-    return mayHaveEmptyGaps;
-  }
-
-  public boolean mayHaveGaps() {
-    return mayHaveGaps || applications.stream().anyMatch(application -> application.dropped() > 0);
+  /** Sends one event of a random type, which takes what keys it can from an earlier one. */
+  private void send(Client client, Map<String, Object> earlier, Emission.Tag tag) {
+    EventSchema type = pick(client.schemas());
+    Map<String, Object> fields = new LinkedHashMap<>();
+    for (EventSchema.Field field : type.fields()) {
+      boolean shared = field.type() == FieldType.KEY && earlier.containsKey(field.name());
+      fields.put(field.name(), shared ? earlier.get(field.name()) : valueOf(type, field));
+    }
+    fields.put(TenantRules.SERIAL, Integer.toString(history.emissions().size()));
+    fields.put(TenantRules.SENT, true);
+    client.send(type.name(), fields, tag);
   }
 
   private Object valueOf(EventSchema type, EventSchema.Field field) {
+    if (field.type() == FieldType.KEY) {
+      return values.keyFrom(history.emissions().size() / eventsForEachNewKey);
+    }
     boolean counted = type.name().endsWith("_tick") && field.type() == FieldType.INT;
     return counted ? Long.valueOf(random.nextInt(4)) : values.value(field.type());
   }
 
-  private void keepEmitting(World world, Application application) {
+  private void keepSending(World world, Client client) {
     if (!stopped) {
-      emit(application, random.nextInt(1, 4));
-      application.promise();
-      world.schedule(random.nextLong(2 * MEAN_PAUSE_NS), () -> keepEmitting(world, application));
+      send(client, random.nextInt(1, 4));
+      client.tick();
+      world.schedule(random.nextLong(2 * MEAN_PAUSE_NS), () -> keepSending(world, client));
     }
+  }
+
+  private <T> T pick(List<T> options) {
+    return options.get(random.nextInt(options.size()));
   }
 }

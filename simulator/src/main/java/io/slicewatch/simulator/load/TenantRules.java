@@ -1,16 +1,24 @@
 package io.slicewatch.simulator.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.joining;
 
 import io.slicewatch.reference.RandomRules;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one tenant's rule file. All its names start with the tenant's, so tenants never meet. */
 public final class TenantRules {
+  /** The field that numbers a tenant's events. */
+  public static final String SERIAL = "serial";
+
+  /** A field that is always true. It is no key, so it is unknown for an event that was lost. */
+  static final String SENT = "sent";
+
   private static final long TICK_NS = MILLISECONDS.toNanos(250);
 
   /** One lost, repeated or misplaced event changes every later message of this rule. */
@@ -26,6 +34,20 @@ public final class TenantRules {
         }
       }
       """;
+
+  /** The steps of this rule commute, so no race may make its failures doubtful for long. */
+  private static final String SUMMING =
+      """
+      rule @_sums per account {
+        var total: int = 0
+        state start {
+          on @_tick if total + n > 8 and n > 1 set total = total + n fail "over the limit"
+          on @_tick set total = total + n
+        }
+      }
+      """;
+
+  private static final Pattern DECLARATION = Pattern.compile("(?m)^event (\\S+)\\((.*)\\)$");
 
   private static final String PAYMENT_EVENTS =
       """
@@ -85,9 +107,20 @@ public final class TenantRules {
 
   public String text() {
     String events = generator == null ? PAYMENT_EVENTS : generator.declarations();
-    return (COUNTING + events + String.join("", rules.values()))
+    String text = COUNTING + SUMMING + events + String.join("", rules.values());
+    String types =
+        DECLARATION.matcher(text).results().map(found -> found.group(1)).collect(joining(" or "));
+    String extra = "event $1($2, %s: key, %s: bool)".formatted(SERIAL, SENT);
+    return (DECLARATION.matcher(text).replaceAll(extra)
+            + "rule %s per %s { state start { on %s if %s fail \"seen\" } }\n"
+                .formatted(witness(), SERIAL, types, SENT))
         .replaceAll("\\be(\\d)\\b", "@_e$1")
         .replace("@", tenant);
+  }
+
+  /** The name of the rule that fails once for each accepted event, at its effective time. */
+  public String witness() {
+    return tenant + "_witness";
   }
 
   /** Adds a rule, rewrites one or removes one. */

@@ -1,0 +1,39 @@
+package io.slicewatch.simulator.load;
+
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.wire.EventSchema;
+import java.util.List;
+import java.util.Map;
+
+/** One sender of a tenant's events, which writes all that it does in the tenant's history. */
+public interface Client {
+  String name();
+
+  Host host();
+
+  List<EventSchema> schemas();
+
+  /** Whether it can send an event now. */
+  boolean canSend();
+
+  /** Whether it can send, and the cluster has heard from it. */
+  boolean isConnected();
+
+  /** Sends the tenant's next event. */
+  void send(String type, Map<String, Object> fields, Emission.Tag tag);
+
+  /** A tag that follows what it has sent. */
+  Emission.Tag tag();
+
+  /** Does what is due a few times a second, such as promising. */
+  void tick();
+
+  /** Notes that it may go unheard for longer than the cluster waits, until the task is run. */
+  Runnable beginSilence();
+
+  /** Sends no new events, and ends its source. */
+  void close();
+
+  /** Whether it is closed, and the cluster has answered for all that it sent. */
+  boolean isFinished();
+}

@@ -1,0 +1,48 @@
+package io.slicewatch.simulator.load;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event as the client that sent it knows it, and the moment at which it really happened.
+ *
+ * @param serial its place among its tenant's events, in the order in which they happened
+ * @param source equal for events that cannot race, and sorted as ties in time are broken
+ * @param happenedNs the true time, which no host can read
+ * @param readingNs the time that the client gave it, or what the client took the cluster's to be
+ */
+public record Emission(
+    int serial,
+    String client,
+    String source,
+    String type,
+    Map<String, Object> fields,
+    long happenedNs,
+    Timing timing,
+    long readingNs,
+    Tag tag) {
+
+  /** Who gives an event its time. */
+  public enum Timing {
+    EMITTER,
+    /** The client, exactly. */
+    OWN,
+    /** The cluster, when it is posted. */
+    ARRIVAL
+  }
+
+  /**
+   * A causal tag.
+   *
+   * @param cause the latest event that the tag proves to be earlier, if there is one
+   * @param aheadNs how far a made-up tag is ahead of the cluster's time
+   */
+  public record Tag(long timeNs, @Nullable Emission cause, long aheadNs) {
+    public static final Tag NONE = new Tag(0, null, 0);
+
+    @Override
+    public String toString() {
+      return timeNs + (cause == null ? "" : " of event " + cause.serial);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.slicewatch.simulator.load;
+
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.EventSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A tenant's application, with a record of what it emitted and of what its faults put at risk. */
+public final class EmitterClient implements Client {
+  private final World world;
+  private final Application application;
+  private final History history;
+
+  /** The events that {@code emit} kept, of all the application's sources. */
+  private final List<Emission> kept = new ArrayList<>();
+
+  private @Nullable Emission last;
+  private int keptBeforeSource;
+  private int answered;
+  private int silences;
+  private boolean recovering;
+  private long silenceEndedNs;
+
+  EmitterClient(World world, Application application, History history) {
+    this.world = world;
+    this.application = application;
+    this.history = history;
+  }
+
+  public Application application() {
+    return application;
+  }
+
+  @Override
+  public String name() {
+    return application.name();
+  }
+
+  @Override
+  public Host host() {
+    return application.host();
+  }
+
+  @Override
+  public List<EventSchema> schemas() {
+    return application.schemas();
+  }
+
+  @Override
+  public boolean canSend() {
+    return application.isWatched();
+  }
+
+  @Override
+  public boolean isConnected() {
+    return application.isWatched();
+  }
+
+  @Override
+  public void send(String type, Map<String, Object> fields, Emission.Tag tag) {
+    if (lastOfSource() == null) {
+      keptBeforeSource = kept.size();
+    }
+    Emission emission =
+        new Emission(
+            history.emissions().size(),
+            name(),
+            application.incarnation(),
+            type,
+            fields,
+            world.trueTimeNs(),
+            application.hasOwnTimes() ? Emission.Timing.OWN : Emission.Timing.EMITTER,
+            application.nextTimeNs(),
+            tag);
+    history.add(emission);
+    last = emission;
+    int droppedBefore = application.dropped();
+    application.emit(type, fields, tag.timeNs());
+    if (application.dropped() == droppedBefore) {
+      kept.add(emission);
+    } else {
+      history.noteDrop(emission);
+      if (droppedBefore == application.knownDrops()) {
+        allowGap(false);
+      }
+    }
+    if (silences > 0 || recovering) {
+      history.allowLoss(emission);
+    }
+  }
+
+  @Override
+  public Emission.Tag tag() {
+    return new Emission.Tag(application.tag(), lastOfSource(), 0);
+  }
+
+  @Override
+  public void tick() {
+    application.promise();
+    if (lastOfSource() != null && application.isWatched() && !application.hasOlderSpools()) {
+      int now = keptBeforeSource + (int) application.answered();
+      // An answer for an event that came after the silence shows that the source is watched again.
+      recovering &= now == answered || kept.get(now - 1).happenedNs() <= silenceEndedNs;
+      answered = now;
+    }
+  }
+
+  @Override
+  public Runnable beginSilence() {
+    allowGap(true);
+    allowLossOfUnanswered();
+    silences++;
+    return () -> {
+      silences--;
+      recovering = true;
+      silenceEndedNs = world.trueTimeNs();
+    };
+  }
+
+  /** Takes the host's power away, and with it whatever the cluster has not answered for. */
+  public void loseHost(boolean keepsSpools) {
+    allowGap(false);
+    allowLossOfUnanswered();
+    application.losePower(keepsSpools);
+  }
+
+  /** Takes the host's power away when all is accepted. An operator will dismiss the gap. */
+  public void vanish(boolean keepsSpools) {
+    allowGap(true);
+    application.losePower(keepsSpools);
+  }
+
+  @Override
+  public void close() {
+    application.close();
+  }
+
+  @Override
+  public boolean isFinished() {
+    return application.isFinished();
+  }
+
+  private @Nullable Emission lastOfSource() {
+    return last != null && last.source().equals(application.incarnation()) ? last : null;
+  }
+
+  private void allowGap(boolean provesEmpty) {
+    history.allowGap(
+        new History.PossibleGap(
+            schemas().stream().map(EventSchema::name).collect(Collectors.toSet()),
+            answered == 0 ? null : kept.get(answered - 1),
+            provesEmpty));
+  }
+
+  private void allowLossOfUnanswered() {
+    kept.subList(answered, kept.size()).forEach(history::allowLoss);
+  }
+}

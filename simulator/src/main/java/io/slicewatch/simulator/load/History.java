@@ -1,0 +1,60 @@
+package io.slicewatch.simulator.load;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one tenant's clients did, and what was done to them. It holds nothing that a node said. */
+public final class History {
+  /**
+   * A fault that may make a gap whose keys are unknown.
+   *
+   * @param after an event of that client that was answered for before the fault, if there is one
+   * @param provesEmpty whether the source returns or an operator dismisses the gap, so that it may
+   *     hold violations back for a while only
+   */
+  public record PossibleGap(Set<String> types, @Nullable Emission after, boolean provesEmpty) {}
+
+  private final List<Emission> emissions = new ArrayList<>();
+  private final List<PossibleGap> gaps = new ArrayList<>();
+  private final BitSet mayBeLost = new BitSet();
+  private int dropped;
+
+  /** Every event, at the index of its serial. */
+  public List<Emission> emissions() {
+    return emissions;
+  }
+
+  public List<PossibleGap> possibleGaps() {
+    return gaps;
+  }
+
+  /** Whether a fault of its client excuses the cluster for never accepting an event. */
+  public boolean mayBeLost(Emission emission) {
+    return mayBeLost.get(emission.serial());
+  }
+
+  /** How many events the clients were told were dropped. */
+  public int dropped() {
+    return dropped;
+  }
+
+  void add(Emission emission) {
+    emissions.add(emission);
+  }
+
+  void allowGap(PossibleGap gap) {
+    gaps.add(gap);
+  }
+
+  void allowLoss(Emission emission) {
+    mayBeLost.set(emission.serial());
+  }
+
+  void noteDrop(Emission emission) {
+    dropped++;
+    allowLoss(emission);
+  }
+}

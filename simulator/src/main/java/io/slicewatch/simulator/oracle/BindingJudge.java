@@ -1,0 +1,222 @@
+package io.slicewatch.simulator.oracle;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.reference.Finding;
+import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.simulator.oracle.RuleHistory.Version;
+import io.slicewatch.simulator.oracle.Slice.Window;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Judges the verdicts of one binding of one rule, step by step. */
+final class BindingJudge {
+  /** A violation waits a day for a dismissal, and the cluster's time can jump that far. */
+  private static final long STILL_HELD_NS = SECONDS.toNanos(23 * 3600);
+
+  /**
+   * From when gaps with unknown keys may touch every slice of the rule, in the true trace's time.
+   *
+   * @param anyFromNs the first gap of any kind, a new text's past included
+   * @param lastingFromNs the first that never proves empty
+   * @param massLossFromNs the first whose suspects may be sampled
+   */
+  record Gaps(long anyFromNs, long lastingFromNs, long massLossFromNs) {
+    static final Gaps NONE = new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  private final Map<String, String> binding;
+  private final Slice slice;
+  private final TimeScale scale;
+  private final Gaps gaps;
+  private final List<Verdict> verdicts;
+  private final List<Verdict> violations;
+  private final long lossNs;
+
+  /** In the cluster's time. */
+  private final long touchedFromNs;
+
+  private long failures;
+  private long demanded;
+
+  BindingJudge(
+      Map<String, String> binding,
+      Slice slice,
+      TimeScale scale,
+      Gaps gaps,
+      List<Verdict> verdicts) {
+    this.binding = binding;
+    this.slice = slice;
+    this.scale = scale;
+    this.gaps = gaps;
+    this.verdicts = verdicts;
+    this.violations =
+        verdicts.stream()
+            .filter(Verdict::isViolation)
+            .sorted(Comparator.comparingLong(Verdict::timeNs))
+            .toList();
+    this.lossNs = slice.firstLossNs();
+    this.touchedFromNs = noLaterThan(Math.min(lossNs, gaps.anyFromNs()));
+  }
+
+  Tally tally() {
+    long suspects = verdicts.stream().filter(BindingJudge::isSuspect).count();
+    return new Tally(failures, violations.size(), demanded, suspects);
+  }
+
+  /**
+   * While the slice has lost no event, each failure of the accepted events in the order of their
+   * effective times is a violation or a suspect, to the nanosecond. While no gap can have touched
+   * it, nothing else is reported.
+   */
+  void checkAgainstAccepted(List<Finding> expected) {
+    long completeUntilNs = noLaterThan(Math.min(lossNs, gaps.massLossFromNs()));
+    List<Verdict> left = new ArrayList<>(verdicts);
+    for (Finding finding : expected) {
+      boolean touched = finding.timeNs() >= touchedFromNs;
+      boolean found = remove(left, verdict -> reports(verdict, finding));
+      (touched ? Invariant.NO_SILENT_MISS : Invariant.TRACE_ORDER)
+          .require(
+              found || finding.timeNs() >= completeUntilNs,
+              () -> "missing " + finding + context(finding.timeNs()));
+    }
+    for (Verdict verdict : left) {
+      (verdict.gaps().isEmpty() ? Invariant.TRACE_ORDER : Invariant.NO_NEEDLESS_DOUBT)
+          .require(
+              verdict.timeNs() >= touchedFromNs,
+              () -> "unexpected " + describe(verdict) + context(verdict.timeNs()));
+    }
+  }
+
+  /**
+   * Each violation has a true failure of its own: at its step, at one that races with it, or under
+   * a gap at an earlier one.
+   */
+  void checkViolationsAreTrue(List<Finding> truth, boolean overflows) {
+    List<Window> unmatched = new ArrayList<>();
+    truth.stream().filter(Finding::isViolation).forEach(f -> unmatched.add(around(f.timeNs())));
+    unmatched.sort(Comparator.comparingLong(Window::untilNs));
+    failures = unmatched.size();
+    for (Verdict violation : violations) {
+      long timeNs = violation.timeNs();
+      boolean touched = timeNs >= touchedFromNs;
+      Invariant.NO_FALSE_VIOLATION.require(
+          remove(unmatched, window -> window.holds(timeNs))
+              // A gap is taken to hold no event that overflows.
+              || (touched && (overflows || remove(unmatched, window -> window.fromNs() <= timeNs))),
+          () ->
+              "no true failure is left for %s%n    the true trace has %s%s"
+                  .formatted(describe(violation), near(truth, timeNs), context(timeNs)));
+    }
+  }
+
+  /** Each true failure that no race and no lasting gap could have touched is a violation. */
+  void checkConclusive(RuleHistory history, long untilNs) {
+    List<Window> certain = new ArrayList<>();
+    for (Version version : history.versions()) {
+      if (version.knowsItsPast) {
+        long beforeNs = Math.min(Math.min(lossNs, gaps.lastingFromNs()), version.replacedNs);
+        List<TrueEvent> seen =
+            slice.events().stream().filter(event -> event.timeNs() >= version.fromNs).toList();
+        Races.certainFailures(
+                version.rule, binding, seen, Math.min(beforeNs, scale.toTrueTime(untilNs)))
+            .forEach(timeNs -> certain.add(around(timeNs)));
+      }
+    }
+    certain.removeIf(window -> window.untilNs() > untilNs);
+    certain.removeIf(
+        window -> window.untilNs() >= touchedFromNs && window.fromNs() < untilNs - STILL_HELD_NS);
+    certain.sort(Comparator.comparingLong(Window::untilNs));
+    demanded = certain.size();
+    List<Verdict> left = new ArrayList<>(violations);
+    for (Window window : certain) {
+      boolean held = window.untilNs() >= touchedFromNs;
+      (held ? Invariant.HELD_BACK_IS_RELEASED : Invariant.NO_NEEDLESS_DOUBT)
+          .require(
+              remove(left, violation -> window.holds(violation.timeNs())),
+              () ->
+                  "%s%s fails in every order, but has no violation in %s%s"
+                      .formatted(
+                          history.versions().getFirst().rule.name(),
+                          binding,
+                          window,
+                          context(window.untilNs())));
+    }
+  }
+
+  private static boolean isSuspect(Verdict verdict) {
+    return verdict.suspect()
+        || (!verdict.isViolation()
+            && !verdict.message().isEmpty()
+            && !verdict.reason().startsWith("overflow"));
+  }
+
+  private static boolean reports(Verdict verdict, Finding finding) {
+    if (verdict.timeNs() != finding.timeNs()) {
+      return false;
+    }
+    return finding.isViolation()
+        ? (verdict.isViolation() || isSuspect(verdict))
+            && agrees(verdict.message(), finding.message())
+        : !verdict.isViolation() && !isSuspect(verdict);
+  }
+
+  /** A value that a gap or a race could have changed may show as a question mark. */
+  private static boolean agrees(String message, String expected) {
+    int unknown = message.indexOf('?');
+    return unknown < 0
+        ? message.equals(expected)
+        : expected.startsWith(message.substring(0, unknown));
+  }
+
+  private Window around(long stepNs) {
+    return slice.around(stepNs, scale::toClusterTime);
+  }
+
+  /** A time of the cluster's that is no later than any step from a true time on. */
+  private long noLaterThan(long trueNs) {
+    return trueNs == Long.MAX_VALUE ? trueNs : around(trueNs).fromNs();
+  }
+
+  private static <T> boolean remove(List<T> items, Predicate<T> chosen) {
+    for (int i = 0; i < items.size(); i++) {
+      if (chosen.test(items.get(i))) {
+        items.remove(i);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Finding> near(List<Finding> truth, long clusterNs) {
+    long trueNs = scale.toTrueTime(clusterNs);
+    return truth.stream()
+        .sorted(Comparator.comparingLong(finding -> Math.abs(finding.timeNs() - trueNs)))
+        .limit(2)
+        .toList();
+  }
+
+  private String context(long clusterNs) {
+    return verdicts.stream()
+            .sorted(Comparator.comparingLong(verdict -> Math.abs(verdict.timeNs() - clusterNs)))
+            .limit(3)
+            .map(verdict -> "\n    reported: " + describe(verdict))
+            .reduce("", String::concat)
+        + slice.describeUpTo(scale.toTrueTime(clusterNs));
+  }
+
+  private static String describe(Verdict verdict) {
+    return "%s %s%s at %d \"%s\" %s"
+        .formatted(
+            verdict.kind(),
+            verdict.rule().name(),
+            verdict.binding(),
+            verdict.timeNs(),
+            verdict.message(),
+            verdict.reason());
+  }
+}

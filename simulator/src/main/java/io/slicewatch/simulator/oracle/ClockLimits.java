@@ -1,0 +1,79 @@
+package io.slicewatch.simulator.oracle;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * A generous limit on the error bound that a stamp may claim, worked out from the faults that were
+ * injected. Events that are further apart than their limits did not race, whatever the cluster
+ * says.
+ */
+public final class ClockLimits {
+  /** Several times the round trips of a healthy simulated network, with a few seconds of drift. */
+  private static final long HEALTHY_NS = MILLISECONDS.toNanos(10);
+
+  /** How long clocks may take to agree again after a fault, if no other strikes. */
+  private static final long SETTLING_NS = SECONDS.toNanos(8);
+
+  /** While clocks cannot be compared, their bounds grow by at most one part in this many. */
+  private static final int DRIFT_DIVISOR = 400;
+
+  private static final class Trouble {
+    final long fromNs;
+    final long errorNs;
+    long untilNs = Long.MAX_VALUE;
+
+    Trouble(long fromNs, long errorNs) {
+      this.fromNs = fromNs;
+      this.errorNs = errorNs;
+    }
+  }
+
+  private final LongSupplier trueTimeNs;
+  private final List<Trouble> troubles = new ArrayList<>();
+
+  public ClockLimits(LongSupplier trueTimeNs) {
+    this.trueTimeNs = trueTimeNs;
+  }
+
+  /**
+   * Notes a fault that may keep clocks from being compared, until the returned task is run.
+   *
+   * @param error how much it may add to a bound, besides drift
+   */
+  public Runnable begin(Duration error) {
+    Trouble trouble = new Trouble(trueTimeNs.getAsLong(), error.toNanos());
+    troubles.add(trouble);
+    return () -> trouble.untilNs = trueTimeNs.getAsLong() + SETTLING_NS;
+  }
+
+  /** The limit for an event that happened at a true time. */
+  long errorNs(long happenedNs) {
+    long sinceNs = happenedNs;
+    long untilNs = Long.MIN_VALUE;
+    long addedNs = 0;
+    for (Trouble trouble : troubles) {
+      if (trouble.fromNs > happenedNs) {
+        break;
+      }
+      // Faults that overlap count as one, since clocks may not have settled between them.
+      if (trouble.fromNs > untilNs) {
+        sinceNs = trouble.fromNs;
+        addedNs = 0;
+      }
+      untilNs = Math.max(untilNs, trouble.untilNs);
+      addedNs = Math.max(addedNs, trouble.errorNs);
+    }
+    return HEALTHY_NS + (happenedNs > untilNs ? 0 : addedNs + driftNs(happenedNs - sinceNs));
+  }
+
+  /** The most by which two clocks can disagree about a duration. */
+  static long driftNs(long durationNs) {
+    return durationNs / DRIFT_DIVISOR;
+  }
+}

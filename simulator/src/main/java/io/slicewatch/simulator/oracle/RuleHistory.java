@@ -1,0 +1,103 @@
+package io.slicewatch.simulator.oracle;
+
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.reference.Finding;
+import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleKey;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The texts that one rule has had, and what they make of a trace. */
+final class RuleHistory {
+  /** One text of a rule, for as long as it was in force. */
+  static final class Version {
+    final Rule rule;
+    final long fromNs;
+    final boolean knowsItsPast;
+
+    /** When another text replaced it, or it was removed. */
+    long replacedNs = Long.MAX_VALUE;
+
+    long removedNs = Long.MAX_VALUE;
+
+    private Version(Rule rule, long fromNs, boolean knowsItsPast) {
+      this.rule = rule;
+      this.fromNs = fromNs;
+      this.knowsItsPast = knowsItsPast;
+    }
+  }
+
+  private final List<Version> versions = new ArrayList<>();
+
+  /** The histories of the rules in one file, by their names. */
+  static Map<String, RuleHistory> of(String file, SimulatedCluster cluster) {
+    Map<String, RuleHistory> histories = new TreeMap<>();
+    for (Change change : cluster.map().changes()) {
+      if (change.inForce()) {
+        RuleSet rules =
+            RuleSet.compile(Objects.requireNonNull(cluster.ruleFilesOf(change).get(file)));
+        rules.rules().forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory()));
+        histories.forEach((name, history) -> history.follow(change, rules.rule(name).orElse(null)));
+      }
+    }
+    return histories;
+  }
+
+  List<Version> versions() {
+    return versions;
+  }
+
+  /**
+   * The verdicts of all the texts up to a time, sorted.
+   *
+   * @param withThePast whether a text whose past is a gap sees that past, as if it had always been
+   *     in force. Otherwise it starts empty, as it does in the cluster
+   */
+  List<Finding> interpret(List<TraceEvent> trace, long untilNs, boolean withThePast) {
+    List<Finding> findings = new ArrayList<>();
+    for (Version version : versions) {
+      Interpreter interpreter = new Interpreter(version.rule);
+      for (TraceEvent event : trace) {
+        if (event.timeNs() >= version.replacedNs) {
+          interpreter.drain();
+        }
+        if (event.timeNs() >= version.fromNs || (withThePast && !version.knowsItsPast)) {
+          interpreter.apply(event);
+        }
+      }
+      interpreter.advance(untilNs);
+      interpreter.findings().stream()
+          .filter(finding -> finding.timeNs() < version.removedNs && finding.timeNs() <= untilNs)
+          .forEach(findings::add);
+    }
+    findings.sort(Comparator.comparingLong(Finding::timeNs));
+    return findings;
+  }
+
+  private void follow(Change change, @Nullable Rule rule) {
+    long fromNs = change.number() == 0 ? Long.MIN_VALUE : change.effectiveNs();
+    Version last = versions.isEmpty() ? null : versions.getLast();
+    if (rule != null
+        && last != null
+        && last.removedNs == Long.MAX_VALUE
+        && RuleKey.of(last.rule) == RuleKey.of(rule)) {
+      return;
+    }
+    for (Version version : versions) {
+      version.replacedNs = Math.min(version.replacedNs, fromNs);
+      version.removedNs = Math.min(version.removedNs, rule == null ? fromNs : Long.MAX_VALUE);
+    }
+    if (rule != null) {
+      versions.add(new Version(rule, fromNs, change.number() == 0 || change.fresh()));
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.slicewatch.simulator.oracle;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.reference.Finding;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.simulator.load.Emission;
+import io.slicewatch.simulator.load.History;
+import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.oracle.RuleHistory.Version;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Judges what one rule said of its gaps, and has each of its bindings judged. */
+final class RuleJudge {
+  /** The true trace runs on this far past the verdicts, since the last of them may race. */
+  private static final long RUN_ON_NS = SECONDS.toNanos(5);
+
+  /** A reported gap may miss a lost event's time by this much, since only its bounds are known. */
+  private static final long COVER_NS = SECONDS.toNanos(1);
+
+  private static final int MASS_LOSS = 1_000;
+
+  private final Tenant tenant;
+  private final TrueTrace trace;
+  private final RuleHistory history;
+  private final List<Verdict> verdicts;
+  private final List<Verdict> gapReports;
+  private final long untilNs;
+  private final TimeScale scale;
+  private final Set<Trigger> triggers = new LinkedHashSet<>();
+  private final Set<String> types;
+  private final List<TrueEvent> events;
+
+  /** The indexes of the events, by each binding that they have. */
+  private final Map<Map<String, String>, List<Integer>> indexes = new LinkedHashMap<>();
+
+  RuleJudge(
+      Tenant tenant, TrueTrace trace, RuleHistory history, List<Verdict> verdicts, long untilNs) {
+    this.tenant = tenant;
+    this.trace = trace;
+    this.history = history;
+    this.verdicts = verdicts.stream().filter(verdict -> !verdict.binding().isEmpty()).toList();
+    this.gapReports = verdicts.stream().filter(verdict -> verdict.binding().isEmpty()).toList();
+    this.untilNs = untilNs;
+    this.scale = new TimeScale(trace.events());
+    history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));
+    this.types = triggers.stream().map(Trigger::event).collect(Collectors.toSet());
+    this.events =
+        trace.events().stream().filter(event -> types.contains(event.emission().type())).toList();
+    for (int i = 0; i < events.size(); i++) {
+      TraceEvent event = events.get(i).at(0);
+      for (Trigger trigger : triggers) {
+        if (trigger.event().equals(event.type())) {
+          indexes.computeIfAbsent(event.binding(trigger), _ -> new ArrayList<>()).add(i);
+        }
+      }
+    }
+  }
+
+  Tally judge() {
+    BindingJudge.Gaps gaps = gaps();
+    checkGapReports(gaps);
+    List<TraceEvent> accepted =
+        events.stream()
+            .filter(TrueEvent::isAccepted)
+            .sorted(
+                Comparator.comparingLong(TrueEvent::stampNs)
+                    .thenComparing(event -> event.emission().source()))
+            .map(event -> event.at(event.stampNs()))
+            .toList();
+    List<TraceEvent> happened = events.stream().map(event -> event.at(event.timeNs())).toList();
+    Map<Map<String, String>, List<Finding>> stamped =
+        byBinding(history.interpret(accepted, untilNs, false));
+    Map<Map<String, String>, List<Finding>> truth =
+        byBinding(history.interpret(happened, scale.toTrueTime(untilNs) + RUN_ON_NS, true));
+    Map<Map<String, String>, List<Verdict>> reported =
+        verdicts.stream()
+            .filter(verdict -> verdict.timeNs() <= untilNs)
+            .collect(groupingBy(Verdict::binding, LinkedHashMap::new, Collectors.toList()));
+    Set<Map<String, String>> bindings = new LinkedHashSet<>(stamped.keySet());
+    bindings.addAll(truth.keySet());
+    bindings.addAll(reported.keySet());
+    Tally tally = Tally.NONE;
+    for (Map<String, String> binding : bindings) {
+      BindingJudge judge =
+          new BindingJudge(
+              binding, sliceOf(binding), scale, gaps, reported.getOrDefault(binding, List.of()));
+      judge.checkAgainstAccepted(stamped.getOrDefault(binding, List.of()));
+      judge.checkViolationsAreTrue(
+          truth.getOrDefault(binding, List.of()), overflows(truth, binding));
+      judge.checkConclusive(history, untilNs);
+      tally = tally.plus(judge.tally());
+    }
+    return tally;
+  }
+
+  /**
+   * A gap with unknown keys excuses doubt only if a fault allowed it, and the rule reported one.
+   */
+  private BindingJudge.Gaps gaps() {
+    if (gapReports.isEmpty()) {
+      return BindingJudge.Gaps.NONE;
+    }
+    long pastNs =
+        history.versions().stream()
+            .filter(version -> !version.knowsItsPast)
+            .mapToLong(version -> version.fromNs)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long lossNs =
+        trace.events().stream()
+            .filter(event -> !event.isAccepted())
+            .mapToLong(TrueEvent::earliestNs)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long lost = trace.events().stream().filter(event -> !event.isAccepted()).count();
+    long massLossNs = lost > MASS_LOSS ? lossNs : Long.MAX_VALUE;
+    return new BindingJudge.Gaps(
+        Math.min(Math.min(pastNs, massLossNs), firstGapNs(_ -> true)),
+        Math.min(massLossNs, firstGapNs(gap -> !gap.provesEmpty())),
+        massLossNs);
+  }
+
+  private long firstGapNs(Predicate<History.PossibleGap> chosen) {
+    long firstNs = Long.MAX_VALUE;
+    for (History.PossibleGap gap : tenant.history().possibleGaps()) {
+      if (chosen.test(gap) && !Collections.disjoint(gap.types(), types)) {
+        Emission after = gap.after();
+        firstNs = Math.min(firstNs, after == null ? 0 : trace.of(after).earliestNs());
+      }
+    }
+    return firstNs;
+  }
+
+  /**
+   * Every gap that was reported had a cause, and every lost event lies in one that was reported.
+   */
+  private void checkGapReports(BindingJudge.Gaps gaps) {
+    List<TrueEvent> lost = events.stream().filter(event -> !event.isAccepted()).toList();
+    Invariant.NO_NEEDLESS_DOUBT.require(
+        gapReports.isEmpty() || gaps.anyFromNs() != Long.MAX_VALUE || !lost.isEmpty(),
+        () -> "no fault allows " + gapReports.getFirst().toJson());
+    List<Verdict.Gap> reported =
+        gapReports.stream().flatMap(verdict -> verdict.gaps().stream()).distinct().toList();
+    for (TrueEvent event : lost) {
+      long fromNs = scale.toClusterTime(event.earliestNs()) - COVER_NS;
+      long toNs = scale.toClusterTime(event.latestNs()) + COVER_NS;
+      Invariant.NO_SILENT_MISS.require(
+          history.versions().stream().noneMatch(version -> reads(version, event))
+              || reported.stream().anyMatch(gap -> gap.fromNs() <= toNs && gap.untilNs() >= fromNs),
+          () ->
+              "%s reported no gap for %s, only %s"
+                  .formatted(history.versions().getFirst().rule.name(), event, reported));
+    }
+  }
+
+  private static boolean reads(Version version, TrueEvent event) {
+    return version.fromNs <= event.earliestNs()
+        && event.latestNs() + COVER_NS < version.replacedNs
+        && version.rule.triggers().stream()
+            .anyMatch(trigger -> trigger.event().equals(event.emission().type()));
+  }
+
+  private Slice sliceOf(Map<String, String> binding) {
+    Set<Integer> found = new TreeSet<>();
+    Set<Map<String, String>> inside = new LinkedHashSet<>();
+    for (Trigger trigger : triggers) {
+      Map<String, String> inner = new LinkedHashMap<>(binding);
+      inner.keySet().retainAll(trigger.fieldByParameter().keySet());
+      inside.add(inner);
+    }
+    inside.forEach(inner -> found.addAll(indexes.getOrDefault(inner, List.of())));
+    return new Slice(found.stream().map(events::get).toList(), tenant.isJudgedInTrueTime());
+  }
+
+  /** Whether an overflow froze the binding's instance, or one that it could have copied. */
+  private static boolean overflows(
+      Map<Map<String, String>, List<Finding>> truth, Map<String, String> binding) {
+    return truth.entrySet().stream()
+        .filter(entry -> entry.getValue().stream().anyMatch(finding -> !finding.isViolation()))
+        .anyMatch(entry -> binding.entrySet().containsAll(entry.getKey().entrySet()));
+  }
+
+  private static Map<Map<String, String>, List<Finding>> byBinding(List<Finding> findings) {
+    return findings.stream()
+        .collect(groupingBy(Finding::binding, LinkedHashMap::new, Collectors.toList()));
+  }
+}

@@ -1,0 +1,41 @@
+package io.slicewatch.simulator.oracle;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Converts between the scale of the true trace and the cluster's time, by the accepted events whose
+ * stamps were not lifted far. Rough answers are enough here: they decide only where a gap begins
+ * and where the judged time ends.
+ */
+final class TimeScale {
+  private final TreeMap<Long, Long> aheadByTruth = new TreeMap<>();
+  private final TreeMap<Long, Long> aheadByStamp = new TreeMap<>();
+
+  TimeScale(List<TrueEvent> trace) {
+    for (TrueEvent event : trace) {
+      long earlyNs = event.timeNs() - event.earliestNs();
+      if (event.isAccepted() && event.latestNs() - event.timeNs() <= earlyNs) {
+        aheadByTruth.put(event.timeNs(), event.stampNs() - event.timeNs());
+        aheadByStamp.put(event.stampNs(), event.stampNs() - event.timeNs());
+      }
+    }
+  }
+
+  long toClusterTime(long trueNs) {
+    return trueNs == Long.MIN_VALUE || trueNs == Long.MAX_VALUE
+        ? trueNs
+        : trueNs + nearest(aheadByTruth, trueNs);
+  }
+
+  long toTrueTime(long clusterNs) {
+    return clusterNs - nearest(aheadByStamp, clusterNs);
+  }
+
+  private static long nearest(TreeMap<Long, Long> ahead, long timeNs) {
+    Map.Entry<Long, Long> entry = ahead.floorEntry(timeNs);
+    entry = entry == null ? ahead.firstEntry() : entry;
+    return entry == null ? 0 : entry.getValue();
+  }
+}

@@ -1,0 +1,121 @@
+package io.slicewatch.simulator.oracle;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.simulator.load.Emission;
+import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.load.TenantRules;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a tenant's events, accepted or not, in the order in which they happened.
+ *
+ * <p>The tenant's witness rule fails once for each accepted event. So its verdicts tell which
+ * events were accepted and what their effective times are, through nothing but the public verdict
+ * format.
+ */
+final class TrueTrace {
+  /** Signing rounds a tag up by less than this, and so may lift the signer's later events. */
+  private static final long SIGNING_NS = 200_000;
+
+  private final Tenant tenant;
+  private final ClockLimits limits;
+  private final long[] stampsNs;
+  private final List<TrueEvent> bySerial = new ArrayList<>();
+  private final List<TrueEvent> events;
+
+  TrueTrace(Tenant tenant, List<Verdict> witnessed, ClockLimits limits) {
+    this.tenant = tenant;
+    this.limits = limits;
+    List<Emission> emissions = tenant.history().emissions();
+    this.stampsNs = new long[emissions.size()];
+    Arrays.fill(stampsNs, TrueEvent.NOT_ACCEPTED);
+    witnessed.stream().filter(Verdict::isViolation).forEach(this::takeStamp);
+    Map<String, TrueEvent> previous = new HashMap<>();
+    for (Emission emission : emissions) {
+      if (tenant.isJudgedInTrueTime()) {
+        bySerial.add(inTrueTime(emission, previous.get(emission.client())));
+        previous.put(emission.client(), bySerial.getLast());
+      } else {
+        bySerial.add(inClusterTime(emission, previous.get(emission.source())));
+        previous.put(emission.source(), bySerial.getLast());
+      }
+    }
+    keepLostEventsInTheirSourcesOrder();
+    this.events =
+        tenant.isJudgedInTrueTime()
+            ? bySerial
+            : bySerial.stream()
+                .sorted(
+                    Comparator.comparingLong(TrueEvent::timeNs)
+                        .thenComparing(event -> event.emission().source()))
+                .toList();
+  }
+
+  List<TrueEvent> events() {
+    return events;
+  }
+
+  TrueEvent of(Emission emission) {
+    return bySerial.get(emission.serial());
+  }
+
+  private void takeStamp(Verdict seen) {
+    int serial = Integer.parseInt(seen.binding().getOrDefault(TenantRules.SERIAL, ""));
+    Invariant.EXACTLY_ONCE.require(
+        stampsNs[serial] == TrueEvent.NOT_ACCEPTED,
+        () -> "applied twice, first at " + stampsNs[serial] + ": " + seen.toJson());
+    stampsNs[serial] = seen.timeNs();
+  }
+
+  /**
+   * A stamp is within the limit of the truth, and its bounds reach as far again. A tag or the
+   * source's previous event may lift it to their own latest time.
+   */
+  private TrueEvent inTrueTime(Emission emission, @Nullable TrueEvent previous) {
+    long atNs = emission.happenedNs();
+    long reachNs = 2 * limits.errorNs(atNs);
+    long latestNs = atNs + reachNs + emission.tag().aheadNs();
+    Emission cause = emission.tag().cause();
+    latestNs = Math.max(latestNs, previous == null ? 0 : previous.latestNs());
+    latestNs = Math.max(latestNs, cause == null ? 0 : of(cause).latestNs());
+    return new TrueEvent(emission, atNs, atNs - reachNs, latestNs, stampsNs[emission.serial()]);
+  }
+
+  /**
+   * Here the effective time is the truth. That of a lost event is worked out as the contract says.
+   */
+  private TrueEvent inClusterTime(Emission emission, @Nullable TrueEvent previous) {
+    long stampNs = stampsNs[emission.serial()];
+    boolean own = emission.timing() == Emission.Timing.OWN;
+    long errorNs = own ? 0 : 2 * limits.errorNs(emission.happenedNs());
+    long timeNs = stampNs;
+    if (stampNs == TrueEvent.NOT_ACCEPTED) {
+      timeNs = Math.max(emission.readingNs(), emission.tag().timeNs() + 1);
+      timeNs = Math.max(timeNs, previous == null ? 0 : previous.timeNs());
+      errorNs += SIGNING_NS;
+    }
+    long earliestNs = Math.min(emission.readingNs(), timeNs) - errorNs;
+    return new TrueEvent(emission, timeNs, earliestNs, timeNs + errorNs, stampNs);
+  }
+
+  private void keepLostEventsInTheirSourcesOrder() {
+    Map<String, Long> nextNs = new HashMap<>();
+    for (int serial = bySerial.size() - 1; serial >= 0; serial--) {
+      TrueEvent event = bySerial.get(serial);
+      long timeNs = nextNs.merge(event.emission().source(), event.timeNs(), Math::min);
+      if (!event.isAccepted() && timeNs < event.timeNs()) {
+        long earliestNs = Math.min(event.earliestNs(), timeNs);
+        bySerial.set(
+            serial,
+            new TrueEvent(event.emission(), timeNs, earliestNs, event.latestNs(), event.stampNs()));
+      }
+    }
+  }
+}
