@@ -1,6 +1,8 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.LateNews;
+import java.util.function.Consumer;
 import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.rules.program.Route;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,9 @@ public interface GapHooks {
 
   /** The rule's cut has moved to this time. Its timers have fired. */
   void advanced(int rule, long timeNs);
+
+  /** Sets who hears of events in a stretch that was judged without them. At first nobody does. */
+  void onLateNews(Consumer<LateNews> listener);
 
   /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
   Rehearsal rehearse(int rule);

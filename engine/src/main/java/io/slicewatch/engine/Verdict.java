@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param binding parameter names and key values in the rule's order; empty for a whole rule
  * @param timeNs the effective time of the failing event, or the deadline
- * @param decidedNs the event time at which the exact engine emits it. This is later than {@code
- *     timeNs} only if a gap held it back
+ * @param decidedNs the event time up to which it allows for all input. This is later than {@code
+ *     timeNs} if a gap held it back, and earlier if a scout reported it
  * @param reason why an inconclusive verdict is so; empty for a violation
  * @param gaps the gaps that an inconclusive verdict hangs on
  * @param suspect whether the slice would have failed with {@code message}, but for a gap or a race
@@ -90,6 +90,10 @@ public record Verdict(
 
   public boolean isViolation() {
     return kind == Kind.VIOLATION;
+  }
+
+  public Verdict decidedAt(long otherNs) {
+    return new Verdict(id, kind, rule, binding, timeNs, otherNs, message, evidence, reason, gaps, suspect, withdraws, lostEvents);
   }
 
   /** Returns the verdict as one line of JSON, without a line break. */

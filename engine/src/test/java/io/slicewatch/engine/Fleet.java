@@ -12,6 +12,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import io.slicewatch.engine.gaps.LateNews;
+import io.slicewatch.engine.gaps.Withdrawer;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -29,6 +34,7 @@ public final class Fleet {
   private final Sources sources = new Sources();
   private final List<Engine> engines = new ArrayList<>();
   private final Map<VerdictId, Verdict> verdicts = new LinkedHashMap<>();
+  private final Set<LateNews> lateNews = new LinkedHashSet<>();
   private final BitSet allRules = new BitSet();
   private final EventBlock block;
   private final MemoryBudget budget;
@@ -76,6 +82,15 @@ public final class Fleet {
     engines.forEach(Engine::close);
     return verdicts.values().stream()
         .sorted(Comparator.comparingLong(Verdict::timeNs).thenComparing(Verdict::id))
+        .toList();
+  }
+
+  /** Returns the withdrawals that a cluster would add to the verdicts of {@link #run}. */
+  public List<Verdict> withdrawals(List<Verdict> stored) {
+    Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews));
+    return stored.stream()
+        .filter(withdrawer::wantsLike)
+        .flatMap(verdict -> Stream.ofNullable(withdrawer.review(verdict)))
         .toList();
   }
 
@@ -186,6 +201,7 @@ public final class Fleet {
     int familySize = random == null ? RowEngine.FAMILY_SIZE : random.nextInt(1, 4);
     Engine engine = new RowEngine(program, range, sources, this::take, familySize);
     engine.limitMemory(budget, HeapColdStore::new);
+    engine.gaps().onLateNews(lateNews::add);
     return engine;
   }
 

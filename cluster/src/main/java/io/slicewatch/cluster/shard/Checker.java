@@ -98,7 +98,7 @@ final class Checker {
     boolean merging = false;
     boolean scouts = false;
     boolean storms = false;
-    boolean full = home.publisher.isFull();
+    boolean full = home.isBackedUp();
     if (home.storms.startTurn(full)) {
       boolean few = parts.rows() < FEW_ROWS;
       stormTurns.start();
@@ -215,7 +215,7 @@ final class Checker {
    */
   StateWriter save(PositionRange range) {
     long leastCutNs = Math.min(intake.frontiers().commonNs(), leastCutNs());
-    List<byte[]> verdicts = home.publisher.unpublished();
+    List<byte[]> verdicts = home.unpublished();
     StateHeader header =
         new StateHeader(
             StateHeader.VERSION,

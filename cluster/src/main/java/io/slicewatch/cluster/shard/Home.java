@@ -13,6 +13,7 @@ import io.slicewatch.engine.order.InputSources;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What all the parts of one copy share: who it is, where it runs, and the newest map. */
 final class Home {
@@ -21,6 +22,7 @@ final class Home {
   final ShardCopy copy;
   final PositionRange range;
   final VerdictPublisher publisher;
+  final Withdrawals withdrawals = new Withdrawals(this);
   final Storms storms = new Storms();
   Sources sources;
   private InputSources inputSources;
@@ -92,12 +94,30 @@ final class Home {
   Engine newEngine(PositionRange part) {
     Engine engine = Engine.create(program(), part, sources, this::publish);
     engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
+    engine.gaps().onLateNews(withdrawals::add);
     return engine;
   }
 
   void publish(Verdict verdict) {
     storms.raised(verdict.rule().name());
     publisher.publish(verdict);
+  }
+
+  /** Whether so much waits for the verdict log that the copy must take no more input. */
+  boolean isBackedUp() {
+    return publisher.isFull() || withdrawals.isFull();
+  }
+
+  /** The verdicts and withdrawals that are not in the verdict log yet, for a checkpoint. */
+  List<byte[]> unpublished() {
+    return Stream.concat(publisher.unpublished().stream(), withdrawals.unfinished().stream()).toList();
+  }
+
+  /** Takes over one chunk of what was {@link #unpublished} in a checkpoint. */
+  void restoreUnpublished(byte[] chunk) {
+    if (!withdrawals.restore(chunk)) {
+      publisher.restore(chunk);
+    }
   }
 
   /** Runs a task, and counts its CPU time as this copy's. Its thread may serve other copies too. */

@@ -4,6 +4,9 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Progress;
 import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.scout.Scout;
 import java.util.Comparator;
@@ -60,11 +63,26 @@ final class Scouting {
       current.setLatecomers(null);
     }
     if (scout == null && mayScout) {
-      scout = new Scout(parts.whole(), home::publish, Scout.PATIENCE_NS, this::borrow);
+      Engine engine = parts.whole();
+      scout = new Scout(engine, found -> publish(found, engine), Scout.PATIENCE_NS, this::borrow);
       inbox = current;
       current.setLatecomers(scout);
     }
     return scout != null && scout.advance(current, frontiers.commonNs(), frontiers.overdue());
+  }
+
+  /**
+   * The scout knew nothing of late events placed after its rule's cut. The verdict says so, and can
+   * then be withdrawn by one that is placed before the verdict's own time.
+   */
+  private void publish(Verdict found, Engine engine) {
+    long cutNs = found.timeNs();
+    for (RuleVersion rule : engine.program().rulesNamed(found.rule().name())) {
+      if (rule.key() == found.rule().version()) {
+        cutNs = Math.min(cutNs, Math.max(rule.fromNs(), engine.cutNs(rule.index())));
+      }
+    }
+    home.publish(found.decidedAt(cutNs));
   }
 
   /** Tells the twin how a stall is going, and once that it is over. */

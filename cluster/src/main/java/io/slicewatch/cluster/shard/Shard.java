@@ -67,6 +67,7 @@ public final class Shard implements Actor {
   @Override
   public void receive(Address from, Message message) {
     home.publisher.receive(message);
+    home.withdrawals.receive(message);
     if (message instanceof MapUpdate update) {
       home.setMap(update.map());
     } else if (message instanceof Digest digest) {

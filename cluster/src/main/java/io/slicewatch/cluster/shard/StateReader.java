@@ -43,7 +43,7 @@ final class StateReader {
       header = check(Codec.decode(chunk, StateHeader.class));
     } else if (verdictBatches < header.verdictBatches()) {
       verdictBatches++;
-      home.publisher.restore(chunk);
+      home.restoreUnpublished(chunk);
     } else {
       restore.add(chunk);
     }

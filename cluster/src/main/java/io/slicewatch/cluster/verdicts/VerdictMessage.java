@@ -23,6 +23,12 @@ public interface VerdictMessage extends Message {
    */
   record End(long first, long end) implements VerdictMessage {}
 
+  /** Asks where the verdicts are whose times are this or later. Answered like {@link FindEnd}. */
+  record FindSince(long number, long timeNs) implements VerdictMessage {}
+
+  /** The answer to the {@link FindSince} with this number: all are between these cursors. */
+  record Span(long number, long first, long end) implements VerdictMessage {}
+
   /**
    * Asks for a {@link Page} of about {@code maxBytes}. A cursor older than what is kept reads from
    * the oldest. At the end of the log the reply waits up to {@code waitNs} for a new verdict.

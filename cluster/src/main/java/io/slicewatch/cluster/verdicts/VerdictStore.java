@@ -17,6 +17,8 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.RepeatFilter.Sieve;
 import io.slicewatch.cluster.verdicts.VerdictMessage.End;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindEnd;
+import io.slicewatch.cluster.verdicts.VerdictMessage.FindSince;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Span;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Get;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
@@ -139,6 +141,7 @@ public final class VerdictStore implements LogOwner {
       case Publish publish -> queue(from, publish);
       case Read read -> term().readers().read(from, read, runs.firstKey());
       case FindEnd _ -> replyAfter(BARRIER, from, () -> new End(runs.firstKey(), appliedEnd));
+      case FindSince find -> replyAfter(BARRIER, from, () -> span(find));
       case Get get -> replyAfter(BARRIER, from, () -> values.get(get.key()));
       case Put put ->
           values
@@ -160,6 +163,16 @@ public final class VerdictStore implements LogOwner {
       term.ticker().cancel();
       term.readers().close();
     }
+  }
+
+  private Span span(FindSince find) {
+    long first =
+        runs.values().stream()
+            .filter(run -> run.maxTimeNs() >= find.timeNs())
+            .mapToLong(Run::firstOffset)
+            .findFirst()
+            .orElse(appliedEnd);
+    return new Span(find.number(), first, appliedEnd);
   }
 
   private Term term() {

@@ -23,6 +23,8 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -61,6 +63,7 @@ public final class Doubts implements GapHooks {
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
   private @Nullable Tracker[] trackers = {};
+  private Consumer<LateNews> lateNews = _ -> {};
 
   /** Reasons for an engine, which it does not call before the engine calls it. */
   public Doubts(Engine engine, PositionRange range, VerdictSink sink) {
@@ -89,6 +92,11 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
+  public void onLateNews(Consumer<LateNews> listener) {
+    lateNews = listener;
+  }
+
+  @Override
   public void foresee(GapNotice notice) {
     ledger.add(notice, this::leastCutNs);
   }
@@ -113,6 +121,9 @@ public final class Doubts implements GapHooks {
     tracker.reach(dropped.timeNs());
     boolean isForRows = false;
     if (drop.gap().reason() == Gap.Reason.LATE) {
+      if (tracker.cases.shape().isWriter(route.trigger()) && tracker.isSurprisedBy(drop)) {
+        lateNews.accept(new LateNews(rule.name(), dropped.binding().toMap(rule), drop));
+      }
       tracker.losses.late(dropped, drop);
     } else {
       isForRows = tracker.losses.lost(dropped, drop);
@@ -151,6 +162,10 @@ public final class Doubts implements GapHooks {
       return;
     }
     Tracker tracker = tracker(rule);
+    tracker.reach(stretch.atNs());
+    if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch)) {
+      lateNews.accept(new LateNews(rule.name(), Map.of(), stretch));
+    }
     if (tracker.open(stretch, rule.fromNs())
         && engine.range().contains(0)
         && !hasHandedOver(rule, stretch)) {

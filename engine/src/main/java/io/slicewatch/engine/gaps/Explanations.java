@@ -26,6 +26,12 @@ final class Explanations {
     return what(first) + ". " + remedy(first) + "." + others;
   }
 
+  /** The reason of a verdict that withdraws a violation. */
+  static String withdrawal(Stretch news) {
+    return "after this violation was reported, the cluster learned that %s. That could have averted it (gap %s)."
+        .formatted(what(news), Gap.formatId(news.gapId()));
+  }
+
   static List<Verdict.Gap> describe(List<Stretch> gaps) {
     return gaps.stream()
         .map(stretch ->

@@ -159,7 +159,7 @@ final class Judge implements Case.TimerListener {
     long timeNs = Math.max(stretch.gap().fromNs(), rule().fromNs());
     VerdictId id = Verdicts.id(Binding.EMPTY, rule(), timeNs, stretch.gapId());
     Verdict told = reworded(draft(id, Binding.EMPTY, timeNs, List.of()), "events may be missing");
-    sink.accept(decidedAt(inconclusive(told, id, List.of(stretch), ""), decidedNs));
+    sink.accept(inconclusive(told, id, List.of(stretch), "").decidedAt(decidedNs));
   }
 
   boolean awaits(VerdictId id) {
@@ -198,7 +198,7 @@ final class Judge implements Case.TimerListener {
    * where the gap ends in the same instant.
    */
   void release(long nowNs) {
-    heldBack.release(held -> sink.accept(decidedAt(held, Math.max(nowNs, held.timeNs() + 1))));
+    heldBack.release(held -> sink.accept(held.decidedAt(Math.max(nowNs, held.timeNs() + 1))));
   }
 
   private void carryOut(Decision decided, Binding binding, Verdict draft) {
@@ -280,20 +280,6 @@ final class Judge implements Case.TimerListener {
         v.timeNs(),
         v.decidedNs(),
         message,
-        v.evidence(),
-        v.reason(),
-        v.gaps());
-  }
-
-  private static Verdict decidedAt(Verdict v, long decidedNs) {
-    return new Verdict(
-        v.id(),
-        v.kind(),
-        v.rule(),
-        v.binding(),
-        v.timeNs(),
-        decidedNs,
-        v.message(),
         v.evidence(),
         v.reason(),
         v.gaps());

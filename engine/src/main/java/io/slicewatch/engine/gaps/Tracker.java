@@ -305,6 +305,20 @@ final class Tracker {
             .noneMatch(world -> world.state() == World.FROZEN);
   }
 
+  /** Whether a drop or a gap reaches back to steps that were judged without allowing for it. */
+  boolean isSurprisedBy(Stretch stretch) {
+    Gap gap = stretch.gap();
+    Cause judged =
+        new Cause(
+            cases.shape().hiddenBy(gap),
+            gap.fromNs(),
+            Math.min(stretch.untilNs(), stretch.atNs() - 1));
+    return judged.types() != 0
+        && judged.fromNs() <= judged.untilNs()
+        && !presumption.allowsFor(judged)
+        && !timeline.closedCovers(gap.source(), judged);
+  }
+
   /** Takes a gap whose keys are not known. Returns false if it has been taken before. */
   boolean open(Stretch stretch, long historyFromNs) {
     long atNs = stretch.atNs();

@@ -215,6 +215,30 @@ class GapsPropertyTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyViolationThatLateNewsMakesFalseIsWithdrawn(int seed) {
+    for (int variant = 0; variant < 4; variant++) {
+      RandomCase given =
+          variant < 2
+              ? new RandomCase(4 * seed + variant, RULES, EVENTS)
+              : new RandomCase(4 * seed + variant, EVENTS / 3, BriefRules::write);
+      RandomGaps gaps = new RandomGaps(given);
+      gaps.add(variant % 2 == 0 ? Fate.LATE_EVENTS : Fate.LATE_NEWS);
+      Fleet fleet = Fleet.restless(given.program, given.random);
+
+      List<Verdict> standing = new ArrayList<>(fleet.run(gaps.inputs(), given.endNs));
+      List<Verdict> withdrawals = fleet.withdrawals(standing);
+
+      withdrawals.forEach(each -> standing.removeIf(v -> v.id().equals(each.withdraws())));
+      for (int i = 0; i < IMAGINED_TRACES; i++) {
+        assertThat(unfounded(standing, interpret(given.rules, gaps.imagine(), given.endNs)))
+            .as(given.text)
+            .isEmpty();
+      }
+    }
+  }
+
   private static void assertSoundForEachBinding(RandomCase given, RandomGaps gaps) {
     runWithAnyCuts(given, given.program, gaps.inputs()).stream()
         .filter(verdict -> verdict.isViolation() && gaps.isAllToldAt(verdict.decidedNs()))

@@ -47,7 +47,7 @@ public final class SameVerdictEverywhere implements Network.Observer {
   /** A step that one copy calls a violation at once, no other may call inconclusive. */
   private void requireNoContradiction(Verdict verdict) {
     List<VerdictId> doubts = new ArrayList<>(List.of(verdict.id()));
-    if (verdict.isViolation() && verdict.decidedNs() == verdict.timeNs()) {
+    if (verdict.isViolation() && verdict.decidedNs() <= verdict.timeNs()) {
       for (RuleVersion rule : programs.latest(cluster.map()).rulesNamed(verdict.rule().name())) {
         if (rule.key() == verdict.rule().version()) {
           Binding binding = Binding.of(rule, verdict.binding());

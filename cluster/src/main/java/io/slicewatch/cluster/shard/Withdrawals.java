@@ -1,0 +1,170 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.cluster.verdicts.VerdictMessage.FindSince;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Span;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.LateNews;
+import io.slicewatch.engine.gaps.Withdrawer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Withdraws the violations that a copy's {@link LateNews} could have averted, by reading them back
+ * from the verdict log.
+ *
+ * <p>The copy that gets the news is one that reported those violations, so it first waits until its
+ * own verdicts are stored. News stays here, and in checkpoints, until its search has ended. A search
+ * may thus run twice, and on both twins, and the log stores each withdrawal once by its ID. One
+ * search serves all the news that came during the one before.
+ */
+final class Withdrawals {
+  /** Starts a checkpoint's chunk of news, and no batch of verdicts. */
+  private static final byte FORMAT = 101;
+
+  /** With this much news waiting, the copy takes no more input. */
+  private static final int MAX_NEWS = 20_000;
+
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** One pass over the log. */
+  private static final class Search {
+    final List<LateNews> news;
+    final List<byte[]> unstoredBatches;
+    final Withdrawer withdrawer;
+    final FindSince question;
+
+    /** What is left to read, once the log has answered the question. */
+    @Nullable Span left;
+
+    Search(Home home, List<LateNews> news) {
+      this.news = news;
+      this.unstoredBatches = new ArrayList<>(home.publisher.unpublished());
+      this.withdrawer = new Withdrawer(home.program(), home.range, news);
+      long fromNs = news.stream().mapToLong(LateNews::fromNs).min().orElseThrow();
+      this.question = new FindSince(home.context.random().nextLong(), fromNs);
+    }
+  }
+
+  private final Home home;
+  private final Set<LateNews> waiting = new LinkedHashSet<>();
+  private @Nullable Search search;
+  private Context.@Nullable Timer timer;
+
+  Withdrawals(Home home) {
+    this.home = home;
+  }
+
+  void add(LateNews news) {
+    waiting.add(news);
+    if (timer == null) {
+      proceedAfter(POLL_NS);
+    }
+  }
+
+  boolean isFull() {
+    return waiting.size() >= MAX_NEWS;
+  }
+
+  /** Takes the verdict log's replies, and ignores other messages. */
+  void receive(Message message) {
+    if (search == null) {
+      return;
+    }
+    Span left = search.left;
+    if (message instanceof Span span && left == null && span.number() == search.question.number()) {
+      search.left = span;
+      proceed();
+    } else if (message instanceof Page page && left != null && page.from() >= left.first()) {
+      // A later start means that verdicts have expired, or that the page is an old reply.
+      boolean isNext = page.from() == left.first();
+      for (byte[] batch : isNext ? page.batches() : List.<byte[]>of()) {
+        review(batch, search);
+      }
+      home.publisher.flush();
+      search.left = isNext ? new Span(left.number(), page.next(), left.end()) : null;
+      proceedAfter(isNext && page.next() > page.from() ? 0 : POLL_NS);
+    }
+  }
+
+  private void review(byte[] batch, Search now) {
+    for (VerdictBatch stored = new VerdictBatch(batch); stored.next(); ) {
+      if (stored.timeNs() >= now.question.timeNs() && now.withdrawer.wantsLike(stored.model())) {
+        Verdict withdrawal = now.withdrawer.review(stored.verdict());
+        if (withdrawal != null) {
+          home.publisher.publish(withdrawal);
+        }
+      }
+    }
+  }
+
+  /** Takes the next step, or the last one again if it has had no reply. */
+  private void proceed() {
+    if (search != null && search.left != null && search.left.first() >= search.left.end()) {
+      search.news.forEach(waiting::remove);
+      search = null;
+    }
+    if (waiting.isEmpty()) {
+      cancelTimer();
+      return;
+    }
+    if (search == null) {
+      search = new Search(home, List.copyOf(waiting));
+    }
+    search.unstoredBatches.retainAll(home.publisher.unpublished());
+    if (!search.unstoredBatches.isEmpty() || home.publisher.isFull()) {
+      proceedAfter(POLL_NS);
+      return;
+    }
+    Span left = search.left;
+    home.context.send(
+        home.map().log(LogChain.VERDICTS).primary(),
+        left == null ? search.question : Read.inOrder(left.first(), PAGE_BYTES, 0));
+    proceedAfter(RETRY_NS);
+  }
+
+  private void proceedAfter(long delayNs) {
+    cancelTimer();
+    timer = home.context.schedule(delayNs, this::proceed);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  /** Returns the chunks that a checkpoint must hold: one, or none if no news waits. */
+  List<byte[]> unfinished() {
+    ByteWriter out = new ByteWriter(64);
+    out.writeByte(FORMAT);
+    waiting.forEach(news -> news.write(out));
+    return waiting.isEmpty() ? List.of() : List.of(out.toArray());
+  }
+
+  /** Takes over a chunk from {@link #unfinished}, or returns false if it is something else. */
+  boolean restore(byte[] chunk) {
+    ByteReader in = new ByteReader(chunk, 0, chunk.length);
+    if (in.readByte() != FORMAT) {
+      return false;
+    }
+    while (in.hasMore()) {
+      add(LateNews.read(in));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,42 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Word of events in a stretch that a rule had already judged without allowing for them: a late
+ * event, or a gap that was announced after its time. {@link Withdrawer} finds the violations that
+ * this takes back.
+ *
+ * @param rule the rule's name
+ * @param keys what a late event binds, by parameter; empty if the keys are not known
+ * @param stretch the events' types and times. Its place is where the rule learned of them
+ */
+public record LateNews(String rule, Map<String, String> keys, Stretch stretch) {
+  public long fromNs() {
+    return stretch.gap().fromNs();
+  }
+
+  public void write(ByteWriter out) {
+    out.writeString(rule);
+    out.writeVarint(keys.size());
+    keys.forEach((parameter, key) -> {
+      out.writeString(parameter);
+      out.writeString(key);
+    });
+    DoubtCodec.writeNotice(out, stretch);
+  }
+
+  /** Reads what {@link #write} wrote. */
+  public static LateNews read(ByteReader in) {
+    String rule = in.readString();
+    Map<String, String> keys = new HashMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      keys.put(in.readString(), in.readString());
+    }
+    return new LateNews(rule, keys, DoubtCodec.readStretch(in));
+  }
+}

@@ -1,0 +1,107 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Is shown stored verdicts, oldest first, and withdraws the violations that some {@link LateNews}
+ * could have averted. It needs nothing from the engine, so it does not matter how long ago a
+ * violation was reported, or by which copy.
+ */
+public final class Withdrawer {
+  private static final int REMEMBERED_ANSWERS = 1024;
+  private static final int REMEMBERED_FAILURES = 10_000;
+
+  private record Slice(String rule, Map<String, String> keys) {}
+
+  private final Program program;
+  private final PositionRange range;
+  private final Map<Slice, List<LateNews>> newsBySlice = new HashMap<>();
+  private final Map<String, Set<Set<String>>> parameterSetsByRule = new HashMap<>();
+  private final Set<Slice> failed = new HashSet<>();
+  private final Map<Aversion, Boolean> answers = new HashMap<>();
+
+  /** Looks only at the violations of bindings in a range, since other shards look at the rest. */
+  public Withdrawer(Program program, PositionRange range, List<LateNews> news) {
+    this.program = program;
+    this.range = range;
+    for (LateNews each : news) {
+      newsBySlice
+          .computeIfAbsent(new Slice(each.rule(), each.keys()), _ -> new ArrayList<>())
+          .add(each);
+      parameterSetsByRule
+          .computeIfAbsent(each.rule(), _ -> new HashSet<>())
+          .add(each.keys().keySet());
+    }
+  }
+
+  /** Whether verdicts of this one's rule and kind need be shown at all. */
+  public boolean wantsLike(Verdict verdict) {
+    return (verdict.isViolation() || verdict.suspect())
+        && parameterSetsByRule.containsKey(verdict.rule().name());
+  }
+
+  /** Returns the withdrawal of a verdict, or null if it stands. */
+  public @Nullable Verdict review(Verdict verdict) {
+    List<LateNews> earlier = newsBefore(verdict);
+    RuleVersion rule = earlier.isEmpty() ? null : versionOf(verdict);
+    if (rule == null
+        || !range.contains(Binding.of(rule, verdict.binding()).range(program, rule).first())) {
+      return null;
+    }
+    boolean mayHaveFailedBefore =
+        failed.size() == REMEMBERED_FAILURES
+            || !failed.add(new Slice(rule.name(), verdict.binding()));
+    for (LateNews news : verdict.isViolation() ? earlier : List.<LateNews>of()) {
+      if (verdict.decidedNs() <= news.stretch().atNs()
+          && news.stretch().untilNs() >= rule.fromNs()
+          && isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))) {
+        return Verdicts.withdrawal(verdict, Explanations.withdrawal(news.stretch()), List.of());
+      }
+    }
+    return null;
+  }
+
+  /** Returns the news of events in a verdict's slice and no later than it, oldest first. */
+  private List<LateNews> newsBefore(Verdict verdict) {
+    String rule = verdict.rule().name();
+    List<LateNews> found = new ArrayList<>();
+    for (Set<String> parameters : parameterSetsByRule.getOrDefault(rule, Set.of())) {
+      Map<String, String> keys = new HashMap<>(verdict.binding());
+      keys.keySet().retainAll(parameters);
+      if (keys.size() == parameters.size()) {
+        found.addAll(newsBySlice.getOrDefault(new Slice(rule, keys), List.of()));
+      }
+    }
+    found.removeIf(news -> news.fromNs() > verdict.timeNs());
+    found.sort(Comparator.comparing(LateNews::stretch, GapNotice.ORDER));
+    return found;
+  }
+
+  private @Nullable RuleVersion versionOf(Verdict verdict) {
+    return program.rulesNamed(verdict.rule().name()).reversed().stream()
+        .filter(rule -> rule.key() == verdict.rule().version() && rule.fromNs() <= verdict.timeNs())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The violations of a storm tell one story, and so share the search. */
+  private boolean isPossible(Aversion aversion) {
+    if (answers.size() == REMEMBERED_ANSWERS) {
+      answers.clear();
+    }
+    return answers.computeIfAbsent(aversion, Aversion::isPossible);
+  }
+}

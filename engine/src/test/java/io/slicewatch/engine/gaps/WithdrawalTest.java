@@ -1,0 +1,96 @@
+package io.slicewatch.engine.gaps;
+
+import static io.slicewatch.engine.Tallyfin.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Fleet;
+import io.slicewatch.engine.Tallyfin;
+import io.slicewatch.engine.gaps.GapNotice.Dismissed;
+import io.slicewatch.engine.gaps.GapNotice.Opened;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which violations are taken back by news of a stretch that has been judged. */
+class WithdrawalTest extends Scenarios {
+  @Test
+  void aLateEventWithdrawsTheLaterViolationsOfItsKeyOnly() {
+    trace.close(1, "a").close(1, "b").hold(2, "a", "h1").reopen(3, "a").arrivingAt(900);
+    trace.hold(4, "a", "h2").hold(4, "b", "h3").hold(5, "a", "h4");
+
+    assertThat(withdrawn(CLOSED)).containsExactly("a 4", "a 5");
+  }
+
+  @Test
+  void anEventThatCannotHelpWithdrawsNothing() {
+    trace.reopen(0, "a").arrivingAt(50).close(1, "a").close(2, "a").arrivingAt(50);
+    trace.hold(3, "a", "h1").arrivingAt(50).hold(4, "a", "h2");
+
+    assertThat(verdicts(CLOSED)).contains("a 4 new hold on a closed account");
+    assertThat(withdrawn(CLOSED)).isEmpty();
+  }
+
+  @Test
+  void aLateSettlementWithdrawsATimeoutOnlyIfItCameInTime() {
+    String rule =
+        """
+        event hold(account: key, hold: key, amount: int)
+        event capture(hold: key, amount: int)
+        rule settled per hold {
+          state start { on hold -> open }
+          state open  { on capture -> done  after 30s fail "unsettled" -> done }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    trace.hold(10, "a", "timely").hold(10, "a", "early").hold(10, "a", "tardy");
+    trace.capture(9, "early", 1).arrivingAt(500).capture(40, "timely", 1).arrivingAt(500);
+    trace.capture(41, "tardy", 1).arrivingAt(500);
+
+    assertThat(withdrawn("settled")).containsExactly("timely 40");
+  }
+
+  @Test
+  void anEventThatLacksAKeyReachesEverySliceThatItIsIn() {
+    trace.hold(0, "a", "h1").hold(0, "a", "h2").close(1, "a").release(2, "h1").arrivingAt(60);
+
+    assertThat(withdrawn(ENDS)).containsExactly("a,h1 11");
+  }
+
+  @Test
+  void aGapThatIsAnnouncedLateWithdrawsWhatItsTypesCouldHaveAverted() {
+    trace.close(1, "a").hold(2, "a", "h1").hold(6, "a", "h2").close(20, "b").hold(21, "b", "h3");
+    trace.notice(new Stretch(at(60), silent(5, "reopen"), at(10)));
+
+    assertThat(withdrawn(CLOSED)).containsExactly("a 6");
+    assertThat(withdrawn(SETTLED)).isEmpty();
+  }
+
+  @Test
+  void aViolationThatAllowedForTheSilentSourceStands() {
+    program = Program.of(RuleSet.compile(TOKENS));
+    trace.notice(new Opened(at(0), silent(0, "write")));
+    write(1, 0).trace.arrivingAt(50);
+    write(2, 10).write(3, 5);
+
+    assertThat(verdicts("tokens")).contains("f 3 went down");
+    assertThat(withdrawn("tokens")).isEmpty();
+  }
+
+  @Test
+  void aViolationThatAWrongDismissalReleasedIsWithdrawn() {
+    trace.notice(new Opened(at(0), silent(0, "capture"))).notice(new Dismissed(at(40), GAP));
+    trace.hold(1, "a", "h").capture(2, "h", 1).arrivingAt(50);
+
+    assertThat(withdrawn(SETTLED)).containsExactly("h 31");
+  }
+
+  private List<String> withdrawn(String rule) {
+    Fleet fleet = Fleet.plain(program);
+    return Tallyfin.summaries(fleet.withdrawals(fleet.run(trace.inputs(), at(1_000)))).stream()
+        .filter(summary -> summary.startsWith(rule + " "))
+        .map(summary -> summary.substring(rule.length() + 1).replace(" inconclusive", ""))
+        .toList();
+  }
+}

@@ -1,0 +1,163 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A source that starts while it is cut off, and connects after its events' time was judged. */
+class WithdrawalsTest {
+  private static final String RULES =
+      """
+      event hold(account: key)
+      event close(account: key)
+      event reopen(account: key)
+      event pay(bill: key)
+      event bill(bill: key)
+      event remind(bill: key)
+      rule no_hold_on_closed_account per account {
+        state start  { on close -> closed }
+        state closed { on hold fail "closed"  on reopen -> done }
+      }
+      rule no_reminder_once_due per bill {
+        state start { on bill -> open }
+        state open  { on pay -> done  after 2s -> due }
+        state due   { on remind fail "reminded" }
+      }
+      """;
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
+  private final Subscriber subscriber = new Subscriber(cluster);
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @Test
+  void aNewcomersLateEventWithdrawsWhatItCouldHaveAvertedEvenAfterRestarts() {
+    Application newcomer = reopenUnheard();
+    restartEveryNode();
+    run(120);
+
+    world.network().healAll();
+    run(10);
+    assertThat(newcomer.isWatched()).isTrue();
+    assertOnlyWithdrawn(subscriber.violations().getLast());
+
+    restartEveryNode();
+    run(45);
+    assertOnlyWithdrawn(subscriber.violations().getLast());
+  }
+
+  @Test
+  void aSearchThatLosesTheVerdictLogsPrimaryGoesOnAtTheNext() {
+    reopenUnheard();
+    AtomicBoolean asked = whenSent(VerdictMessage.FindSince.class);
+    world.network().healAll();
+    assertThat(world.runUntil(asked::get, Duration.ofSeconds(10))).isTrue();
+
+    world.host(cluster.map().log(LogChain.VERDICTS).primary().node()).kill();
+    run(15);
+
+    assertOnlyWithdrawn(subscriber.violations().getLast());
+  }
+
+  @Test
+  void aViolationThatTheScoutReportedAheadOfTheLateEventsPlaceIsWithdrawn() {
+    Application bills = connect("bill", "remind");
+    Application overdue = connect("pay");
+    Application newcomer = startCutOff("pay");
+    bills.emit("bill", Map.of("bill", "b"));
+    run(1);
+    newcomer.emit("pay", Map.of("bill", "b"));
+    run(3);
+    overdue.host().pause();
+    run(3);
+    bills.emit("remind", Map.of("bill", "b"));
+    run(3);
+    assertThat(subscriber.violations()).hasSize(1);
+
+    world.network().healAll();
+    run(5);
+    overdue.host().resume();
+    run(5);
+
+    assertOnlyWithdrawn(subscriber.violations().getFirst());
+  }
+
+  /** Gives three violations, of which the unheard {@code reopen} would have averted the last. */
+  private Application reopenUnheard() {
+    Application accounts = connect("close", "hold");
+    Application newcomer = startCutOff("reopen");
+    Stream.of("a", "b").forEach(key -> accounts.emit("close", Map.of("account", key)));
+    accounts.emit("hold", Map.of("account", "a"));
+    run(2);
+    newcomer.emit("reopen", Map.of("account", "a"));
+    run(2);
+    accounts.emit("hold", Map.of("account", "b"));
+    run(2);
+    accounts.emit("hold", Map.of("account", "a"));
+    run(2);
+    assertThat(subscriber.violations()).hasSize(3);
+    return newcomer;
+  }
+
+  private void assertOnlyWithdrawn(Verdict violation) {
+    List<Verdict> withdrawals =
+        subscriber.verdicts().stream().filter(verdict -> verdict.withdraws() != null).toList();
+    assertThat(withdrawals).extracting(Verdict::withdraws).containsExactly(violation.id());
+    assertThat(withdrawals.getFirst().binding()).isEqualTo(violation.binding());
+    assertThat(subscriber.verdicts()).containsSubsequence(violation, withdrawals.getFirst());
+  }
+
+  private AtomicBoolean whenSent(Class<?> type) {
+    AtomicBoolean sent = new AtomicBoolean();
+    world.network().addObserver((_, _, message) -> sent.compareAndSet(false, type.isInstance(message)));
+    return sent;
+  }
+
+  private void restartEveryNode() {
+    cluster.hosts().forEach(Host::losePower);
+    cluster.hosts().forEach(cluster::boot);
+  }
+
+  private Application start(String... types) {
+    RuleSet rules = RuleSet.compile(RULES);
+    String name = types[0] + world.elapsedNs();
+    return new Application(cluster, name, Stream.of(types).map(rules::event).toList(), 1 << 20, 100);
+  }
+
+  private Application startCutOff(String type) {
+    Application application = start(type);
+    world.network().isolate(application.host().id());
+    return application;
+  }
+
+  private Application connect(String... types) {
+    Application application = start(types);
+    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(10))).isTrue();
+    return application;
+  }
+
+  private void run(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+}
