@@ -2,9 +2,9 @@ package io.slicewatch.engine;
 
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.LateNews;
-import java.util.function.Consumer;
 import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.rules.program.Route;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -93,7 +93,20 @@ public record Verdict(
   }
 
   public Verdict decidedAt(long otherNs) {
-    return new Verdict(id, kind, rule, binding, timeNs, otherNs, message, evidence, reason, gaps, suspect, withdraws, lostEvents);
+    return new Verdict(
+        id,
+        kind,
+        rule,
+        binding,
+        timeNs,
+        otherNs,
+        message,
+        evidence,
+        reason,
+        gaps,
+        suspect,
+        withdraws,
+        lostEvents);
   }
 
   /** Returns the verdict as one line of JSON, without a line break. */

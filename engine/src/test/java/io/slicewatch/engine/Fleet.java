@@ -2,6 +2,8 @@ package io.slicewatch.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.gaps.LateNews;
+import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.rules.program.EventType;
@@ -11,15 +13,13 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.slicewatch.engine.gaps.LateNews;
-import io.slicewatch.engine.gaps.Withdrawer;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -130,7 +130,9 @@ class WithdrawalsTest {
 
   private AtomicBoolean whenSent(Class<?> type) {
     AtomicBoolean sent = new AtomicBoolean();
-    world.network().addObserver((_, _, message) -> sent.compareAndSet(false, type.isInstance(message)));
+    world
+        .network()
+        .addObserver((_, _, message) -> sent.compareAndSet(false, type.isInstance(message)));
     return sent;
   }
 
@@ -142,7 +144,8 @@ class WithdrawalsTest {
   private Application start(String... types) {
     RuleSet rules = RuleSet.compile(RULES);
     String name = types[0] + world.elapsedNs();
-    return new Application(cluster, name, Stream.of(types).map(rules::event).toList(), 1 << 20, 100);
+    return new Application(
+        cluster, name, Stream.of(types).map(rules::event).toList(), 1 << 20, 100);
   }
 
   private Application startCutOff(String type) {

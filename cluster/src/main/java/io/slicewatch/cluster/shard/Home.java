@@ -110,7 +110,8 @@ final class Home {
 
   /** The verdicts and withdrawals that are not in the verdict log yet, for a checkpoint. */
   List<byte[]> unpublished() {
-    return Stream.concat(publisher.unpublished().stream(), withdrawals.unfinished().stream()).toList();
+    return Stream.concat(publisher.unpublished().stream(), withdrawals.unfinished().stream())
+        .toList();
   }
 
   /** Takes over one chunk of what was {@link #unpublished} in a checkpoint. */

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * from the verdict log.
  *
  * <p>The copy that gets the news is one that reported those violations, so it first waits until its
- * own verdicts are stored. News stays here, and in checkpoints, until its search has ended. A search
- * may thus run twice, and on both twins, and the log stores each withdrawal once by its ID. One
- * search serves all the news that came during the one before.
+ * own verdicts are stored. News stays here, and in checkpoints, until its search has ended. A
+ * search may thus run twice, and on both twins, and the log stores each withdrawal once by its ID.
+ * One search serves all the news that came during the one before.
  */
 final class Withdrawals {
   /** Starts a checkpoint's chunk of news, and no batch of verdicts. */

@@ -193,10 +193,13 @@ final class Timeline {
     return openByTypes.values().stream().anyMatch(same -> same.first().reach.covers(cause));
   }
 
-  /** Whether a closed gap of this very source could have held every event that a cause describes. */
+  /**
+   * Whether a closed gap of this very source could have held every event that a cause describes.
+   */
   boolean closedCovers(String source, Cause cause) {
     return closed.stream()
-        .anyMatch(entry -> entry.stretch.gap().source().equals(source) && entry.reach.covers(cause));
+        .anyMatch(
+            entry -> entry.stretch.gap().source().equals(source) && entry.reach.covers(cause));
   }
 
   /** Returns the first few gaps that allow a cause, closed ones first. */

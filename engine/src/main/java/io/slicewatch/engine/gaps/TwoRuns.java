@@ -24,7 +24,8 @@ final class TwoRuns {
    * @param actual the same for the true run
    * @param isTimerNew whether the judged run has entered its state since the runs parted
    */
-  record Pair(int judged, int actual, boolean sameValues, boolean sameDeadline, boolean isTimerNew) {
+  record Pair(
+      int judged, int actual, boolean sameValues, boolean sameDeadline, boolean isTimerNew) {
     boolean isAlike() {
       return judged == actual && sameValues && sameDeadline;
     }
@@ -65,7 +66,9 @@ final class TwoRuns {
     return state == World.ABSENT ? 0 : rule.timer(state).durationNs();
   }
 
-  /** Steps both runs by an event of any of some triggers. The judged run may be kept from failing. */
+  /**
+   * Steps both runs by an event of any of some triggers. The judged run may be kept from failing.
+   */
   List<Pair> afterEvent(Pair pair, int[] triggers, boolean mayFail) {
     List<Pair> next = new ArrayList<>();
     for (int trigger : triggers) {
@@ -171,7 +174,11 @@ final class TwoRuns {
     }
     boolean isAlike = judged == actual && sameValues && sameDeadline;
     return new Pair(
-        judged, actual, sameValues, sameDeadline, !isAlike && (pair.isTimerNew || enters(inJudged)));
+        judged,
+        actual,
+        sameValues,
+        sameDeadline,
+        !isAlike && (pair.isTimerNew || enters(inJudged)));
   }
 
   private static int stateAfter(int state, @Nullable Line line) {

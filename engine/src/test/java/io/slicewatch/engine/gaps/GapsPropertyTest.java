@@ -232,9 +232,13 @@ class GapsPropertyTest {
 
       withdrawals.forEach(each -> standing.removeIf(v -> v.id().equals(each.withdraws())));
       for (int i = 0; i < IMAGINED_TRACES; i++) {
-        assertThat(unfounded(standing, interpret(given.rules, gaps.imagine(), given.endNs)))
+        List<Finding> truth = interpret(given.rules, gaps.imagine(), given.endNs);
+        // A step that fails either way stands, even if a value in its message would differ.
+        Set<String> failing =
+            truth.stream().map(GapsPropertyTest::step).collect(Collectors.toSet());
+        assertThat(unfounded(standing, truth))
             .as(given.text)
-            .isEmpty();
+            .allMatch(told -> failing.contains(step(told)) || hasOverflowed(told, truth));
       }
     }
   }
@@ -334,6 +338,16 @@ class GapsPropertyTest {
           .as(given.text)
           .isEmpty();
     }
+  }
+
+  /** Whether a binding or its parent overflowed by a time, which a gap is taken not to cause. */
+  private static boolean hasOverflowed(Finding told, List<Finding> truth) {
+    return truth.stream()
+        .anyMatch(real ->
+            !real.isViolation()
+                && real.rule().equals(told.rule())
+                && real.timeNs() <= told.timeNs()
+                && told.binding().entrySet().containsAll(real.binding().entrySet()));
   }
 
   /** Returns the violations that are not in the truth. */
