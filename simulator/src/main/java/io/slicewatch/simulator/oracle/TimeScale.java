@@ -2,6 +2,7 @@ package io.slicewatch.simulator.oracle;
 
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -33,7 +34,7 @@ final class TimeScale {
     return clusterNs - nearest(aheadByStamp, clusterNs);
   }
 
-  private static long nearest(TreeMap<Long, Long> ahead, long timeNs) {
+  private static long nearest(NavigableMap<Long, Long> ahead, long timeNs) {
     Map.Entry<Long, Long> entry = ahead.floorEntry(timeNs);
     entry = entry == null ? ahead.firstEntry() : entry;
     return entry == null ? 0 : entry.getValue();
