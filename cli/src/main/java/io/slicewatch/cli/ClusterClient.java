@@ -111,7 +111,7 @@ final class ClusterClient {
     }
   }
 
-  /** Makes these files, by name, the cluster's rules, and returns once they are in force. */
+  /** Adds or replaces these rule files, by name, and returns once they are in force. */
   JsonNode applyRules(Map<String, String> files, boolean fresh, boolean dryRun) {
     return call("PUT", "/v1/rules", Map.of("files", files, "fresh", fresh, "dry_run", dryRun));
   }

@@ -9,25 +9,49 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Reads and compiles the rule files that a command names. */
 final class RuleFiles {
   private RuleFiles() {}
 
+  /** Compiles files to check, test or explain. With no rule in them, any result would mislead. */
   static RuleSet compile(List<Path> paths) throws IOException {
-    try {
-      List<RuleFile> files = new ArrayList<>();
-      for (Path path : paths.stream().distinct().toList()) {
-        if (Files.isDirectory(path)) {
-          throw CommandFailure.badInput(
-              path + " is a folder. Name the rule files, as " + path.resolve("*.rules"));
-        }
-        files.add(read(path));
-      }
-      return RuleSet.compile(files);
-    } catch (RuleException e) {
-      throw CommandFailure.badInput("the rules do not compile\n" + e.getMessage());
+    RuleSet rules = declarations(paths);
+    if (rules.rules().isEmpty()) {
+      String names = paths.stream().map(Path::toString).collect(Collectors.joining(", "));
+      throw CommandFailure.badInput("there are no rules in " + names);
     }
+    return rules;
+  }
+
+  /** Compiles files of which only the events may be wanted. */
+  static RuleSet declarations(List<Path> paths) throws IOException {
+    try {
+      return RuleSet.compile(read(paths));
+    } catch (RuleException e) {
+      throw notCompiling(e);
+    }
+  }
+
+  static List<RuleFile> read(List<Path> paths) throws IOException {
+    List<RuleFile> files = new ArrayList<>();
+    for (Path path : paths.stream().distinct().toList()) {
+      if (Files.isDirectory(path)) {
+        throw CommandFailure.badInput(
+            path + " is a folder. Name the rule files, as " + path.resolve("*.rules"));
+      }
+      try {
+        files.add(read(path));
+      } catch (RuleException e) {
+        throw notCompiling(e);
+      }
+    }
+    return files;
+  }
+
+  private static CommandFailure notCompiling(RuleException errors) {
+    return CommandFailure.badInput("the rules do not compile\n" + errors.getMessage());
   }
 
   static RuleFile read(Path path) throws IOException {

@@ -5,10 +5,11 @@ import picocli.CommandLine.Command;
 /** The commands about rules. */
 @Command(
     name = "rules",
-    description = "Apply, test and explain rules.",
+    description = "Apply, remove, test and explain rules.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ApplyCommand.class,
+      RemoveRulesCommand.class,
       TestCommand.class,
       ExplainCommand.class,
       ExportCommand.class

@@ -102,7 +102,8 @@ final class SendCommand implements Callable<Integer> {
           input.transferTo(output);
         }
       }
-      RuleSet rules = ruleFiles == null ? RuleFiles.inForce(cluster) : RuleFiles.compile(ruleFiles);
+      RuleSet rules =
+          ruleFiles == null ? RuleFiles.inForce(cluster) : RuleFiles.declarations(ruleFiles);
       Path path = copy == null ? Path.of(file) : copy;
       Recording recording =
           Recording.read(path, rules.events().values(), reading.options(), resources);

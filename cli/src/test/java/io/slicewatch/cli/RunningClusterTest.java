@@ -216,7 +216,8 @@ class RunningClusterTest {
 
     Described.Reply bad = first.call("PUT", "/v1/rules", "{\"files\":{\"bad.rules\":\"rule {\"}}");
     Described.Reply misspelt = first.call("PUT", "/v1/rules", "{\"files\":{},\"dryrun\":true}");
-    Described.Reply dry = first.call("PUT", "/v1/rules", "{\"files\":{},\"dry_run\":true}");
+    Described.Reply dry =
+        first.call("PUT", "/v1/rules", "{\"files\":{},\"prune\":true,\"dry_run\":true}");
 
     assertThat(bad.status()).isEqualTo(400);
     assertThat(bad.body()).contains("bad.rules:1:");

@@ -115,7 +115,13 @@ public final class Verdicts {
   public static Verdict.Rule rule(Program program, RuleVersion rule, long timeNs) {
     RuleInfo info = program.info(rule.name(), timeNs);
     return new Verdict.Rule(
-        rule.name(), rule.key(), info.owner(), info.severity(), info.runbook(), info.shadow());
+        rule.name(),
+        rule.key(),
+        info.owner(),
+        info.severity(),
+        info.runbook(),
+        info.shadow(),
+        timeNs >= rule.drainFromNs());
   }
 
   /**
@@ -144,7 +150,7 @@ public final class Verdicts {
   public static Evidence.Deadline evidence(
       RuleVersion rule, long deadlineNs, int state, int target) {
     List<String> expected = new ArrayList<>();
-    for (Transition line : rule.rule().states().get(state).on()) {
+    for (Transition line : rule.written().states().get(state).on()) {
       if (line.target() != Line.STAY && line.failure() == null) {
         for (Trigger trigger : line.triggers()) {
           if (!expected.contains(trigger.event())) {
@@ -168,7 +174,7 @@ public final class Verdicts {
     type.locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
     Map<String, String> fields = new LinkedHashMap<>();
     for (int i = 0; i < types.length; i++) {
-      if (offsets[i] >= 0) {
+      if (offsets[i] >= 0 && !type.isAbsent(i, bytes, offsets[i])) {
         fields.put(type.schema().fields().get(i).name(), text(types[i], bytes, offsets[i]));
       }
     }

@@ -10,6 +10,8 @@ import java.util.Objects;
 /** Evaluates expressions with unbounded numbers, and then asks whether each result fits. */
 record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs) {
   private static final BigDecimal DECIMAL_LIMIT = BigDecimal.TEN.pow(12);
+  private static final BigDecimal LEAST_INT = BigDecimal.valueOf(Long.MIN_VALUE);
+  private static final BigDecimal GREATEST_INT = BigDecimal.valueOf(Long.MAX_VALUE);
   private static final int DECIMAL_PLACES = 6;
 
   /**
@@ -26,7 +28,10 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
       case Expr.FieldRef field -> Objects.requireNonNull(fields.get(field.name()));
       case Expr.VariableRef variable -> variables.get(variable.index());
       case Expr.Time _ -> timeNs;
-      case Expr.Negate negate -> fit(number(negate.operand()).negate(), negate.type());
+      case Expr.Negate negate ->
+          fit(number(negate.operand()).negate(), negate.type(), negate.saturates());
+      case Expr.During _ ->
+          throw new IllegalArgumentException("only written rules are interpreted");
       case Expr.Not not -> !holds(not.operand());
       case Expr.Binary binary -> binary(binary);
     };
@@ -38,7 +43,7 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
 
   /** The value as a variable of this type would keep it. */
   Object valueAs(Expr expr, FieldType type) {
-    return type == FieldType.DECIMAL ? fit(number(expr), type) : value(expr);
+    return type == FieldType.DECIMAL ? fit(number(expr), type, false) : value(expr);
   }
 
   /** The value as a message shows it. */
@@ -53,9 +58,9 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
     Expr left = binary.left();
     Expr right = binary.right();
     return switch (binary.operator()) {
-      case MULTIPLY -> fit(number(left).multiply(number(right)), binary.type());
-      case ADD -> fit(number(left).add(number(right)), binary.type());
-      case SUBTRACT -> fit(number(left).subtract(number(right)), binary.type());
+      case MULTIPLY -> fit(number(left).multiply(number(right)), binary.type(), binary.saturates());
+      case ADD -> fit(number(left).add(number(right)), binary.type(), binary.saturates());
+      case SUBTRACT -> fit(number(left).subtract(number(right)), binary.type(), binary.saturates());
       case EQUAL -> equal(left, right);
       case NOT_EQUAL -> !equal(left, right);
       case LESS -> compare(left, right) < 0;
@@ -81,8 +86,10 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
     return value instanceof Long whole ? BigDecimal.valueOf(whole) : (BigDecimal) value;
   }
 
-  private static Object fit(BigDecimal exact, FieldType type) {
-    if (type == FieldType.INT) {
+  private static Object fit(BigDecimal exact, FieldType type, boolean saturates) {
+    if (saturates) {
+      return exact.max(LEAST_INT).min(GREATEST_INT).longValueExact();
+    } else if (type == FieldType.INT) {
       return exact.longValueExact();
     }
     if (exact.abs().compareTo(DECIMAL_LIMIT) >= 0

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,8 @@ public final class Interpreter {
   private final Map<Map<String, String>, Instance> instances = new LinkedHashMap<>();
   private final List<Finding> findings = new ArrayList<>();
   private final List<Transition> linesTaken = new ArrayList<>();
-  private boolean makesFreshInstances = true;
+  private final TreeMap<Long, Rule> adjustments = new TreeMap<>();
+  private long replacedNs = Long.MAX_VALUE;
   private @Nullable Map<String, String> slice;
 
   public Interpreter(Rule rule) {
@@ -81,7 +83,8 @@ public final class Interpreter {
   public Interpreter copy() {
     Interpreter copy = new Interpreter(rule, levels);
     copy.instances.putAll(instances);
-    copy.makesFreshInstances = makesFreshInstances;
+    copy.adjustments.putAll(adjustments);
+    copy.replacedNs = replacedNs;
     copy.slice = slice;
     return copy;
   }
@@ -137,7 +140,7 @@ public final class Interpreter {
         instances.forEach((binding, instance) -> {
           if (contains(binding, event.binding(trigger))
               && !instance.overflowed
-              && !lines(instance, trigger).isEmpty()) {
+              && !lines(instance, trigger, event.timeNs()).isEmpty()) {
             concerned.add(binding);
           }
         });
@@ -155,7 +158,7 @@ public final class Interpreter {
   private void apply(TraceEvent event, Trigger trigger) {
     Map<String, String> binding = event.binding(trigger);
     boolean copies = levels.contains(binding.keySet()) && !instances.containsKey(binding);
-    Instance original = copies ? largestInside(binding) : null;
+    Instance original = copies ? largestInside(binding, event.timeNs()) : null;
     for (Map<String, String> other : matching(binding)) {
       instances.compute(
           other, (_, old) -> old == null ? null : on(other, old, event, trigger).result);
@@ -185,17 +188,30 @@ public final class Interpreter {
         });
   }
 
-  /** From now on the rule has been replaced: its instances finish, and no fresh one is made. */
-  public void drain() {
-    makesFreshInstances = false;
+  /** From a time on, instances follow a text with other messages or limits. */
+  public void adjustFrom(long timeNs, Rule text) {
+    adjustments.put(timeNs, text);
+  }
+
+  /**
+   * From a time on, the rule has been replaced. No fresh instance is made, and one that would enter
+   * its state again is forgotten.
+   */
+  public void replaceFrom(long timeNs) {
+    replacedNs = timeNs;
   }
 
   public List<Finding> findings() {
     return Collections.unmodifiableList(findings);
   }
 
+  private State stateAt(long timeNs, Instance instance) {
+    Map.Entry<Long, Rule> adjusted = adjustments.floorEntry(timeNs);
+    return (adjusted == null ? rule : adjusted.getValue()).states().get(instance.state);
+  }
+
   private @Nullable Instance timeOut(Map<String, String> binding, Instance due) {
-    return step(binding, due, rule.states().get(due.state).after(), Map.of(), due.deadlineNs)
+    return step(binding, due, stateAt(due.deadlineNs, due).after(), Map.of(), due.deadlineNs)
         .result;
   }
 
@@ -210,7 +226,7 @@ public final class Interpreter {
     return outer.entrySet().containsAll(inner.entrySet());
   }
 
-  private @Nullable Instance largestInside(Map<String, String> binding) {
+  private @Nullable Instance largestInside(Map<String, String> binding, long timeNs) {
     Instance largest = null;
     int largestSize = 0;
     for (Set<String> level : levels) {
@@ -221,7 +237,7 @@ public final class Interpreter {
         largestSize = inner.size();
       }
     }
-    return largest != null || !makesFreshInstances ? largest : fresh();
+    return largest != null || timeNs >= replacedNs ? largest : fresh();
   }
 
   private Instance fresh() {
@@ -231,11 +247,11 @@ public final class Interpreter {
   }
 
   private Step on(Map<String, String> binding, Instance old, TraceEvent event, Trigger trigger) {
-    return step(binding, old, lines(old, trigger), event.fields(), event.timeNs());
+    return step(binding, old, lines(old, trigger, event.timeNs()), event.fields(), event.timeNs());
   }
 
-  private List<Transition> lines(Instance instance, Trigger trigger) {
-    return rule.states().get(instance.state).on().stream()
+  private List<Transition> lines(Instance instance, Trigger trigger, long timeNs) {
+    return stateAt(timeNs, instance).on().stream()
         .filter(line -> line.triggers().contains(trigger))
         .toList();
   }
@@ -255,7 +271,7 @@ public final class Interpreter {
         Expr guard = line.guard();
         if (guard == null || before.holds(guard)) {
           linesTaken.add(line);
-          return take(line, binding, old, before);
+          return take(asTaken(line, old, timeNs), binding, old, before);
         }
       }
       return new Step(old, false);
@@ -263,6 +279,19 @@ public final class Interpreter {
       findings.add(new Finding(false, rule.name(), binding, timeNs, ""));
       return new Step(new Instance(old.state, old.variables, NO_DEADLINE, true), true);
     }
+  }
+
+  /** What is left of a line once the rule has been replaced. */
+  private Transition asTaken(Transition line, Instance old, long timeNs) {
+    boolean reenters = line.target() == old.state;
+    boolean formGoesBack =
+        rule.outline() != null && line.target() >= 0 && line.target() < old.state;
+    if (timeNs < replacedNs || !(reenters || formGoesBack)) {
+      return line;
+    }
+    boolean goesToTheNewText = reenters && !line.triggers().isEmpty();
+    List<Expr> failure = goesToTheNewText ? null : line.failure();
+    return new Transition(line.triggers(), null, List.of(), failure, Transition.DONE, line.place());
   }
 
   private Step take(Transition line, Map<String, String> binding, Instance old, Evaluator before) {

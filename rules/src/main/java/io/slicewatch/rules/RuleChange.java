@@ -8,16 +8,29 @@ import java.util.Map;
 
 /** What applying a set of rules does to one rule. */
 public record RuleChange(String rule, Kind kind) {
-  /** The four things that can happen to a rule. */
+  /** The things that can happen to a rule. */
   public enum Kind {
     /** It keeps its instances and IDs. Its comments, {@code about} or owner may differ. */
     UNCHANGED,
+    /**
+     * Only messages, or literals in the guards of {@code fail} lines, differ. It keeps its
+     * instances and IDs, and they follow the new text at once.
+     */
+    ADJUSTED,
     /** Its live instances finish under the old text, and new ones start under the new. */
     CHANGED,
     /** No rule had this name. */
     NEW,
     /** It stops, and its instances are forgotten. */
     REMOVED
+  }
+
+  /** What happens to a rule when one text of it follows another. */
+  public static Kind kindOf(Rule before, Rule after) {
+    if (RuleKey.ofMeaning(before) == RuleKey.ofMeaning(after)) {
+      return Kind.UNCHANGED;
+    }
+    return RuleKey.ofStructure(before) == RuleKey.ofStructure(after) ? Kind.ADJUSTED : Kind.CHANGED;
   }
 
   /** One entry for each rule of {@code next}, in order, and then for each rule that it removes. */
@@ -27,11 +40,7 @@ public record RuleChange(String rule, Kind kind) {
     List<RuleChange> changes = new ArrayList<>();
     for (Rule rule : next.rules()) {
       Rule old = remaining.remove(rule.name());
-      Kind kind = Kind.NEW;
-      if (old != null) {
-        kind = RuleKey.of(old) == RuleKey.of(rule) ? Kind.UNCHANGED : Kind.CHANGED;
-      }
-      changes.add(new RuleChange(rule.name(), kind));
+      changes.add(new RuleChange(rule.name(), old == null ? Kind.NEW : kindOf(old, rule)));
     }
     remaining.keySet().forEach(name -> changes.add(new RuleChange(name, Kind.REMOVED)));
     return changes;

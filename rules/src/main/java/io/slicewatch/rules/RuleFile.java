@@ -33,6 +33,11 @@ public record RuleFile(String name, String text) {
     return new RuleFile(name, good);
   }
 
+  /** A path without its folders: the name by which a cluster knows the file. */
+  public static String baseName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
   /** The refusal of a file that takes the text past {@link #MAX_BYTES}. */
   public static RuleException tooLarge(String name) {
     String message = "the rule files are over the limit of " + (MAX_BYTES >> 20) + " MiB";

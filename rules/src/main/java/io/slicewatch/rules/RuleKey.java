@@ -9,6 +9,7 @@ import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Variable;
+import io.slicewatch.wire.FieldType;
 
 /**
  * The key of a rule's version: a hash of everything that can change its verdicts.
@@ -19,13 +20,37 @@ import io.slicewatch.rules.ast.Variable;
  * is free to get prettier.
  */
 public final class RuleKey {
+  /** What is hashed. Only the first is a stored format. */
+  private enum Scope {
+    KEY,
+    MEANING,
+    STRUCTURE
+  }
+
   private final HashStream64 hash = Hashing.komihash5_0().hashStream();
+  private final Scope scope;
 
-  private RuleKey() {}
+  private RuleKey(Scope scope) {
+    this.scope = scope;
+  }
 
-  /** The key of this rule. */
+  /** The key of this rule. That of a one-line form is the key of its outline. */
   public static long of(Rule rule) {
-    RuleKey key = new RuleKey();
+    return hash(rule.outline() == null ? rule : rule.outline(), Scope.KEY);
+  }
+
+  /** A hash of the machine that runs. Unlike the key, it covers which arithmetic saturates. */
+  static long ofMeaning(Rule rule) {
+    return hash(rule, Scope.MEANING);
+  }
+
+  /** The same without the messages, and without the literals in the guards of failing lines. */
+  static long ofStructure(Rule rule) {
+    return hash(rule, Scope.STRUCTURE);
+  }
+
+  private static long hash(Rule rule, Scope scope) {
+    RuleKey key = new RuleKey(scope);
     key.add(rule);
     return key.hash.getAsLong();
   }
@@ -61,11 +86,45 @@ public final class RuleKey {
     for (Transition.Assignment assignment : line.assignments()) {
       hash.putString("set").putInt(assignment.variable().index());
     }
-    line.forEachExpr(this::add);
+    if (scope != Scope.STRUCTURE || line.failure() == null) {
+      line.forEachExpr(this::add);
+      return;
+    }
+    if (line.guard() != null) {
+      line.guard().forEach(this::addUnlessLiteral);
+    }
+    line.assignments().forEach(assignment -> assignment.value().forEach(this::add));
+  }
+
+  /** An operator's type is left out too, since it follows from the types of the literals. */
+  private void addUnlessLiteral(Expr node) {
+    switch (node) {
+      case Expr.Literal _ -> hash.putString("literal");
+      case Expr.Negate _ -> hash.putString("negate");
+      case Expr.Binary binary -> hash.putString(binary.operator().symbol());
+      default -> add(node);
+    }
+  }
+
+  /** Keys were first made when a decimal times a duration was a decimal, and must not change. */
+  private static FieldType hashedType(Expr node) {
+    return switch (node) {
+      case Expr.Negate negate -> hashedType(negate.operand());
+      case Expr.Binary binary when binary.type() == FieldType.INT ->
+          hashedType(binary.left()) == FieldType.INT
+              ? hashedType(binary.right())
+              : FieldType.DECIMAL;
+      default -> node.type();
+    };
   }
 
   private void add(Expr node) {
-    hash.putString(node.type().name());
+    hash.putString(hashedType(node).name());
+    if (scope != Scope.KEY) {
+      hash.putBoolean(
+          (node instanceof Expr.Binary binary && binary.saturates())
+              || (node instanceof Expr.Negate negate && negate.saturates()));
+    }
     switch (node) {
       case Expr.IntLiteral literal -> hash.putString("literal").putLong(literal.value());
       case Expr.DecimalLiteral literal -> hash.putString("literal").putLong(literal.millionths());
@@ -76,6 +135,7 @@ public final class RuleKey {
       case Expr.Time _ -> hash.putString("time");
       case Expr.Negate _ -> hash.putString("negate");
       case Expr.Not _ -> hash.putString("not");
+      case Expr.During _ -> throw new IllegalArgumentException("only a written rule has a key");
       case Expr.Binary binary -> hash.putString(binary.operator().symbol());
     }
   }

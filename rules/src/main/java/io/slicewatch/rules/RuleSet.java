@@ -13,11 +13,16 @@ import java.util.Optional;
  *
  * @param files the files as given
  * @param events every declared event type by name, in order of declaration
+ * @param declarations the same events, with their {@code from} and {@code new key}
  * @param rules in order of declaration
  */
-public record RuleSet(List<RuleFile> files, Map<String, EventSchema> events, List<Rule> rules) {
+public record RuleSet(
+    List<RuleFile> files,
+    Map<String, EventSchema> events,
+    Map<String, EventDeclaration> declarations,
+    List<Rule> rules) {
   /** No events and no rules. */
-  public static final RuleSet EMPTY = new RuleSet(List.of(), Map.of(), List.of());
+  public static final RuleSet EMPTY = new RuleSet(List.of(), Map.of(), Map.of(), List.of());
 
   /**
    * Compiles files as one scope.
@@ -36,6 +41,16 @@ public record RuleSet(List<RuleFile> files, Map<String, EventSchema> events, Lis
   /** The declaration of an event type that a rule names. */
   public EventSchema event(String name) {
     return Objects.requireNonNull(events.get(name), name);
+  }
+
+  /** The whole declaration of an event type that is declared. */
+  public EventDeclaration declaration(String name) {
+    return Objects.requireNonNull(declarations.get(name), name);
+  }
+
+  /** The same events with other rules. */
+  public RuleSet withRules(List<Rule> others) {
+    return new RuleSet(files, events, declarations, others);
   }
 
   /** The rule of this name. */

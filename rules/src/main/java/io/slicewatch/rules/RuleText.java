@@ -153,6 +153,7 @@ public final class RuleText {
       case Expr.FieldRef field -> field.name();
       case Expr.VariableRef variable -> variable.name();
       case Expr.Time _ -> "time";
+      case Expr.During during -> expr(during.part(), outer);
       case Expr.Negate negate -> "-" + expr(negate.operand(), NEGATE_PRECEDENCE);
       case Expr.Not not ->
           bracket("not " + expr(not.operand(), NOT_PRECEDENCE), NOT_PRECEDENCE < outer);

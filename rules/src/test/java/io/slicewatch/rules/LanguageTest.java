@@ -1,6 +1,7 @@
 package io.slicewatch.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.rules.RuleChange.Kind;
 import io.slicewatch.rules.ast.Rule;
@@ -79,17 +80,79 @@ class LanguageTest {
   @Test
   void aShorthandIsTheMachineThatItStandsFor() {
     Rule shorthand = rule("k { expect a followed by b or c within 30s, never both for 3m }");
-    Rule written =
-        rule(
-            """
-            k { state start   { on a -> waiting }
-                state waiting { on b -> after_b  on c -> after_c
-                                after 30s fail "no b or c within 30s of a" -> done }
-                state after_b { on c fail "c after b" -> done  after 180s -> done }
-                state after_c { on b fail "b after c" -> done  after 3m -> done } }
-            """);
+    String machine =
+        """
+        k { state start   { on a -> waiting }
+            state waiting { on b -> after_b  on c -> after_c
+                            after 30s fail "no b or c within 30s of a" -> done }
+            state after_b { on c fail "c after b" -> done  on a -> waiting  after 180s -> done }
+            state after_c { on b fail "b after c" -> done  on a -> waiting  after 3m -> done } }
+        """;
+    Rule written = rule(machine);
+    Rule outline = rule(machine.replace("  on a -> waiting", ""));
+
     assertThat(RuleText.rule(shorthand)).isEqualTo(RuleText.rule(written));
-    assertThat(RuleKey.of(shorthand)).isEqualTo(RuleKey.of(written));
+    assertThat(RuleChange.kindOf(shorthand, written)).isEqualTo(Kind.UNCHANGED);
+    assertThat(RuleKey.of(shorthand)).isEqualTo(RuleKey.of(outline));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          state s { on a if n > 1 fail "x" }          | state s { on a if n > 2.5 fail f"y {n}" }   | ADJUSTED
+          state s { on a if n > 1 fail "x" -> s }     | state s { on a if n > -1 fail "x" -> s }    | ADJUSTED
+          state s { on a if n > 1 fail "x" }          | state s { on a if n >= 1 fail "x" }         | CHANGED
+          state s { on a if n > 1 -> s on b fail "" } | state s { on a if n > 2 -> s on b fail "" } | CHANGED
+          var v: int = 0 state s { on a set v = 1 fail "x" } | var v: int = 0 state s { on a set v = 2 fail "x" } | CHANGED
+          var v: int = 0 state s { on a set v = n * 1ms }    | var v: int = 0 state s { on a set v = n * 1000000 } | CHANGED
+          expect a at most 3 times                    | expect a at most 30 times                   | ADJUSTED
+          expect a at most once in any 1s             | expect a at most once in any 1s else fail "x" | ADJUSTED
+          expect no a if n > 1 after b                | expect no a if n > 9 after b                | ADJUSTED
+          expect no b after a if n > 1                | expect no b after a if n > 9                | CHANGED
+          expect a at most 3 times in any 1s          | expect a at most 4 times in any 1s          | CHANGED
+          expect a followed by b within 1s            | expect a followed by b within 2s            | CHANGED
+          """)
+  void onlyMessagesAndTheLimitsOfFailingLinesAreAdjustedInPlace(
+      String before, String after, Kind kind) {
+    assertThat(RuleChange.kindOf(rule("k { " + before + " }"), rule("k { " + after + " }")))
+        .isEqualTo(kind);
+  }
+
+  @Test
+  void spellingsAndNewKeysAreKeptAndMakeNoNewVersion() {
+    String rule = " rule r per new { expect from at most once }";
+    String declared =
+        "from from \"Create \\\"Fine\\\"\"(new: new key from \"case:id\", from: int from \"a.b\", k: key)";
+    RuleSet plain = RuleSet.compile("event from(new: key, from: int, k: key)" + rule);
+    RuleSet spelled = RuleSet.compile("event " + declared + rule);
+
+    EventDeclaration event = spelled.declaration("from");
+    assertThat(event.spelling()).isEqualTo("Create \"Fine\"");
+    assertThat(event.fieldSpellings()).containsExactly("case:id", "a.b", "k");
+    assertThat(event.newKeys()).containsExactly("new");
+    assertThat(event).hasToString(declared);
+    assertThat(RuleChange.between(plain, spelled))
+        .containsExactly(new RuleChange("r", Kind.UNCHANGED));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          event a(k: new int)                       | only a key can be new
+          event a(k: key from x)                    | expected a string
+          event a from ""(k: key)                   | this name is empty
+          event a(k: key, j: key from "k")          | another field is spelled like this too
+          event a(k: key) event b from "a"(k: key)  | is spelled like this too
+          event a(k: key) event a(k: new key)       | is declared differently
+          """)
+  void aDeclarationThatCouldBeMisreadIsRefused(String text, String error) {
+    assertThatThrownBy(() -> RuleSet.compile(text)).hasMessageContaining(error);
   }
 
   /** Keys are in stored checkpoints and in verdict IDs, so a new release must not change them. */
@@ -99,10 +162,23 @@ class LanguageTest {
             List.of(
                     "k { var v: int = -1 state s { on a if n > 1.5 set v = n fail \"x\" -> s } }",
                     "k { expect a at most 3 times in any 1m }",
-                    "k { expect no a after b until c for 1h }")
+                    "k { expect no a after b until c for 1h }",
+                    "k { expect a followed by b or c within 30s, never both for 3m }",
+                    "k { expect a at most 3 times }",
+                    "k { expect no a after a or b until a if n > 1 for 1h }",
+                    "k, j { expect e only after a within 1h until e }",
+                    "k { state s { on a if n > 1.5 * 1s + 1 fail \"x\" } }")
                 .stream()
                 .map(body -> Long.toHexString(RuleKey.of(rule(body)))))
-        .containsExactly("aa459d65b4a34d6", "d94de597056ff37a", "e807cd3fa70a6b87");
+        .containsExactly(
+            "aa459d65b4a34d6",
+            "d94de597056ff37a",
+            "e807cd3fa70a6b87",
+            "1f332788a76f1264",
+            "93343569596e5083",
+            "2ff91b3ca3f1d920",
+            "890090f96e292382",
+            "f8c46a8857521e27");
   }
 
   @Test

@@ -42,14 +42,10 @@ final class Changes {
     return change;
   }
 
-  /** Starts a change of rules. No other change may be pending. */
+  /** Starts a change of rules, which must be based on the rules in force. None may be pending. */
   static ClusterMap changeRules(ClusterMap map, Request.ChangeRules request) {
     Map<String, String> files = Collections.unmodifiableMap(new TreeMap<>(request.ruleFiles()));
-    boolean editHolds =
-        map.changes().stream()
-            .allMatch(change ->
-                change.number() <= request.after() || RuleEdit.NONE.equals(change.edit()));
-    return begin(slim(map), files, editHolds ? request.edit() : null, Set.of(), request.fresh());
+    return begin(slim(map), files, request.edit(), Set.of(), request.fresh());
   }
 
   /** Starts a change that adds lanes. */
@@ -71,7 +67,15 @@ final class Changes {
     Change last = map.inForce();
     Change next =
         new Change(
-            last.number() + 1, files, edit, retired, fresh, Change.UNDECIDED, Set.of(), false);
+            last.number() + 1,
+            files,
+            edit,
+            retired,
+            fresh,
+            Change.UNDECIDED,
+            Set.of(),
+            false,
+            true);
     // Without lanes nothing was ever accepted, and nobody has to mark anything.
     return map.with(
         map.logs().isEmpty() ? next.decidedAt(last.effectiveNs() + 1).putInForce(Set.of()) : next);

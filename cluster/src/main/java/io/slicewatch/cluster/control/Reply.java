@@ -58,8 +58,21 @@ public interface Reply extends Message {
    * The rules are in force, or on a dry run would be.
    *
    * @param effectiveNs when they took effect; 0 on a dry run
+   * @param removedFiles the names of the files that the cluster no longer has
+   * @param sourceNotes a sentence for each change that running sources may not be ready for
+   * @param warnings the compiler's, for the files that were given
    */
-  record Applied(int change, long effectiveNs, List<RuleOutcome> rules) implements Reply {}
+  record Applied(
+      int change,
+      long effectiveNs,
+      List<RuleOutcome> rules,
+      List<String> removedFiles,
+      List<String> sourceNotes,
+      List<String> warnings)
+      implements Reply {}
+
+  /** Nothing was done, because the rules have changed since those that a change was based on. */
+  record Overtaken() implements Reply {}
 
   /**
    * A change of rules is in force.
@@ -74,10 +87,14 @@ public interface Reply extends Message {
    * @param pastIsGap whether the rule starts in doubt, because events of its types came before it
    */
   record RuleOutcome(String rule, Kind kind, boolean pastIsGap) {
-    /** Live instances of a changed rule finish under its old text. */
+    /**
+     * Live instances follow an adjusted rule at once, and finish under the old text of a changed
+     * one.
+     */
     public enum Kind {
       ADDED,
       UNCHANGED,
+      ADJUSTED,
       CHANGED,
       REMOVED
     }

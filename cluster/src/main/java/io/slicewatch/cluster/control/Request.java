@@ -31,19 +31,34 @@ public sealed interface Request extends Message {
   record Join(String endpoint, String machine, int cores, long memoryBytes) implements Request {}
 
   /**
-   * Makes these the cluster's rules. Answered with {@link Reply.Applied} once they are in force.
+   * Adds rule files, or replaces those with the same base names. Answered with {@link
+   * Reply.Applied} once they are in force.
    *
    * @param ruleFiles text by file name
+   * @param remove the names of files to take out
+   * @param prune takes out every file that is not given
    * @param fresh declares that new and changed rules have no past
    */
-  record ApplyRules(Map<String, String> ruleFiles, boolean fresh, boolean dryRun)
-      implements Request {}
+  record ApplyRules(
+      Map<String, String> ruleFiles,
+      List<String> remove,
+      boolean prune,
+      boolean fresh,
+      boolean dryRun)
+      implements Request {
+    /** A request that leaves the other files alone. */
+    public ApplyRules(Map<String, String> ruleFiles, boolean fresh, boolean dryRun) {
+      this(ruleFiles, List.of(), false, fresh, dryRun);
+    }
+  }
 
   /**
    * The part of {@link ApplyRules} that the leader does, once the files are known to compile.
-   * Answered with {@link Reply.InForce}.
+   * Answered with {@link Reply.InForce}, or with {@link Reply.Overtaken}.
    *
+   * @param ruleFiles all that the cluster is to have
    * @param edit the difference from the rules of change {@code after}, or null if it is large
+   * @param after the change on whose files these are based
    */
   record ChangeRules(
       Map<String, String> ruleFiles, boolean fresh, @Nullable RuleEdit edit, int after)

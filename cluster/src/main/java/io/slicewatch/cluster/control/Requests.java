@@ -138,6 +138,8 @@ final class Requests {
     if (change.ruleFiles().equals(rules.ruleFiles())) {
       Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
       return new Reply.InForce(change.number(), change.effectiveNs(), past);
+    } else if (change.number() > rules.after()) {
+      return new Reply.Overtaken();
     }
     draft.set(Changes.changeRules(map, rules));
     return changeRules(draft.map(), rules);

@@ -15,9 +15,10 @@ import java.util.List;
  * Rewrites events from the fields that their source declared to those that the rules declare.
  *
  * <p>Fields match by name. A key and a text can stand for each other, and an int for a decimal or
- * for the key made of its digits. Any other difference makes the event malformed.
+ * for the key made of its digits. Any other difference makes the event malformed, unless the field
+ * is {@linkplain EventType#isOptional optional}.
  */
-final class Conversion {
+public final class Conversion {
   private static final long MILLION = 1_000_000;
 
   final EventType type;
@@ -43,6 +44,17 @@ final class Conversion {
         fields.size() <= fromTypes.length && from.fields().subList(0, fields.size()).equals(fields);
   }
 
+  /** Whether a field that is sent as one type can be read as another, if its value fits. */
+  public static boolean converts(FieldType given, FieldType wanted) {
+    return given == wanted
+        || switch (wanted) {
+          case KEY -> given == FieldType.TEXT || given == FieldType.INT;
+          case TEXT -> given == FieldType.KEY;
+          case DECIMAL -> given == FieldType.INT;
+          case INT, BOOL -> false;
+        };
+  }
+
   /**
    * Writes an event's fields, or only its keys, in the rules' layout.
    *
@@ -65,8 +77,11 @@ final class Conversion {
       if (given < 0
           || offsets[given] < 0
           || !write(fromTypes[given], types[field], bytes, offsets[given], target)) {
-        failedField = field;
-        return false;
+        if (!type.isOptional(field)) {
+          failedField = field;
+          return false;
+        }
+        target.writeRaw(type.absent(field), 0, type.absent(field).length);
       }
     }
     return true;
@@ -74,6 +89,9 @@ final class Conversion {
 
   private boolean write(
       FieldType given, FieldType wanted, byte[] bytes, int at, ByteWriter target) {
+    if (!converts(given, wanted)) {
+      return false;
+    }
     if (given == wanted) {
       target.writeRaw(bytes, at, Values.length(given, bytes, at));
       return true;
@@ -86,15 +104,12 @@ final class Conversion {
       int start = at + Varints.length(bytes, at);
       return writeKey(Keys.pack(bytes, start, (int) Varints.read(bytes, at), key, 0), target);
     }
-    if (given != FieldType.INT) {
-      return false;
-    }
     long number = Varints.readSigned(bytes, at);
     if (wanted == FieldType.KEY) {
       return writeKey(Keys.pack(Long.toString(number), key, 0), target);
     }
     long limit = Values.MAX_MILLIONTHS / MILLION;
-    if (wanted != FieldType.DECIMAL || number < -limit || number > limit) {
+    if (number < -limit || number > limit) {
       return false;
     }
     target.writeSigned(number * MILLION);

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param fresh whether the operator declared that new and changed rules have no past
  * @param effectiveNs 1 ns after the greatest marker, or {@link #UNDECIDED}
  * @param typesBefore the event types that any lane accepted with an earlier time
+ * @param adjusts whether an edit of only messages and limits applies in place. A change that
+ *     release 0.1.0 stored lacks this, and must link to the versions that it did then
  */
 public record Change(
     int number,
@@ -26,7 +28,8 @@ public record Change(
     boolean fresh,
     long effectiveNs,
     Set<String> typesBefore,
-    boolean inForce) {
+    boolean inForce,
+    boolean adjusts) {
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 
@@ -38,7 +41,7 @@ public record Change(
       long effectiveNs,
       Set<String> typesBefore,
       boolean inForce) {
-    this(number, ruleFiles, null, Set.of(), fresh, effectiveNs, typesBefore, inForce);
+    this(number, ruleFiles, null, Set.of(), fresh, effectiveNs, typesBefore, inForce, true);
   }
 
   /** The size of some rule files. */
@@ -47,14 +50,16 @@ public record Change(
   }
 
   public Change withFiles(Map<String, String> files) {
-    return new Change(number, files, edit, retired, fresh, effectiveNs, typesBefore, inForce);
+    return new Change(
+        number, files, edit, retired, fresh, effectiveNs, typesBefore, inForce, adjusts);
   }
 
   public Change decidedAt(long timeNs) {
-    return new Change(number, ruleFiles, edit, retired, fresh, timeNs, typesBefore, inForce);
+    return new Change(
+        number, ruleFiles, edit, retired, fresh, timeNs, typesBefore, inForce, adjusts);
   }
 
   public Change putInForce(Set<String> types) {
-    return new Change(number, ruleFiles, edit, retired, fresh, effectiveNs, types, true);
+    return new Change(number, ruleFiles, edit, retired, fresh, effectiveNs, types, true, adjusts);
   }
 }

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.map;
 
+import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.wire.EventSchema;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,8 +37,8 @@ public record RuleEdit(String text, List<String> removed) {
       }
     }
     StringBuilder text = new StringBuilder();
-    for (EventSchema event : after.events().values()) {
-      if (needed.contains(event.name()) || !event.equals(before.events().get(event.name()))) {
+    for (EventDeclaration event : after.declarations().values()) {
+      if (needed.contains(event.name()) || !event.equals(before.declarations().get(event.name()))) {
         text.append("event ").append(event).append('\n');
       }
     }

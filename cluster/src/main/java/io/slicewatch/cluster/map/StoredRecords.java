@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * for the format, and CBOR.
  */
 public final class StoredRecords {
-  private static final byte FORMAT = 1;
+  /** Format 1 differs only in lacking components, such as {@link Change#adjusts}. */
+  private static final byte FORMAT = 2;
+
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private StoredRecords() {}
@@ -39,7 +41,7 @@ public final class StoredRecords {
           || checksum(rest.array(), start, length) != expected) {
         break;
       }
-      if (rest.get(start) != FORMAT) {
+      if (rest.get(start) < 1 || rest.get(start) > FORMAT) {
         throw new IllegalStateException(
             "this data folder was written by a newer release (format " + rest.get(start) + ")");
       }

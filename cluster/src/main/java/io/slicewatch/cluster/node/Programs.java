@@ -86,7 +86,8 @@ public final class Programs {
         fromNs(change),
         past,
         change.retired(),
-        edit == null ? null : edit.removed());
+        edit == null ? null : edit.removed(),
+        change.adjusts());
   }
 
   private static Map<String, String> textOf(Change change) {

@@ -15,7 +15,9 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.Warnings;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Program;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -29,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * Does the agent's work on rules, on a thread of its own, since thousands of rules take long enough
  * to compile to cause an election. It builds each new map's program, and takes {@code rules apply}
  * from the check of the files to the report, one request at a time.
+ *
+ * <p>A request names only some of the cluster's files. The leader takes the merged set only if no
+ * other change of rules has come in between, and otherwise the desk merges again, so two teams that
+ * apply at once both keep their files.
  */
 public final class RuleDesk implements Actor {
   private static final long SERVICE_ID = 1;
@@ -43,13 +49,20 @@ public final class RuleDesk implements Actor {
   public record Apply(Address caller, Request.ApplyRules request, ClusterMap map)
       implements Message {}
 
+  /** A request that has been merged into the files of a map's newest change, and compiled. */
   private record Job(
-      Apply apply, RuleSet rules, Set<String> typesSeen, Set<Integer> lanesAwaited) {}
+      Apply apply,
+      ClusterMap base,
+      RuleFileMerge merge,
+      RuleSet rules,
+      Set<String> typesSeen,
+      Set<Integer> lanesAwaited) {}
 
   private final Context context;
   private final Programs programs;
   private final ArrayDeque<Apply> queue = new ArrayDeque<>();
   private @Nullable Job job;
+  private @Nullable ClusterMap prepared;
   private Context.@Nullable Timer laneTimeout;
 
   RuleDesk(Context context, Programs programs) {
@@ -69,6 +82,7 @@ public final class RuleDesk implements Actor {
     switch (message) {
       case Prepare prepare -> {
         programs.latest(prepare.map);
+        prepared = prepare.map;
         context.send(from, prepare);
       }
       case Apply apply when queue.size() >= MOST_QUEUED ->
@@ -83,6 +97,10 @@ public final class RuleDesk implements Actor {
       }
       case Reply.InForce done when job != null ->
           finish(job, applied(job, done.change(), done.effectiveNs(), done.typesBefore()));
+      case Reply.Overtaken _ when job != null -> {
+        queue.addFirst(job.apply);
+        job = null;
+      }
       case Reply.Refused refused when job != null -> finish(job, refused);
       default -> {}
     }
@@ -98,46 +116,68 @@ public final class RuleDesk implements Actor {
   private void startNext() {
     while (job == null && !queue.isEmpty()) {
       Apply apply = queue.remove();
-      Map<String, String> files = apply.request.ruleFiles();
-      if (Change.chars(files) > MOST_RULE_CHARS) {
-        String why = "a cluster's rule files may hold " + MOST_RULE_CHARS + " characters in all";
-        context.send(apply.caller, new Reply.Refused(why, false));
-        continue;
-      }
       try {
-        start(apply, programs.compile(apply.map, files));
-      } catch (RuleException bad) {
+        start(apply);
+      } catch (RuleException | RuleFileMerge.BadRequest bad) {
         job = null;
         context.send(apply.caller, new Reply.Refused(String.valueOf(bad.getMessage()), false));
       }
     }
   }
 
-  private void start(Apply apply, RuleSet rules) {
+  private void start(Apply apply) {
+    ClusterMap map =
+        prepared != null && prepared.version() > apply.map.version() ? prepared : apply.map;
+    RuleFileMerge merge = RuleFileMerge.of(map.changes().getLast().ruleFiles(), apply.request);
     Set<Integer> awaited = new HashSet<>();
     Set<String> seen = new HashSet<>();
-    apply.map.changes().forEach(change -> seen.addAll(change.typesBefore()));
-    job = new Job(apply, rules, seen, awaited);
+    map.changes().forEach(change -> seen.addAll(change.typesBefore()));
+    job = new Job(apply, map, merge, compile(map, merge), seen, awaited);
     if (!apply.request.dryRun()) {
-      context.send(Address.agent(context.self().node()), changeFor(apply, rules));
+      context.send(Address.agent(context.self().node()), changeFor(job));
       return;
     }
-    apply.map.lanes().forEach(lane -> awaited.add(lane.id()));
-    apply.map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.Query(false)));
+    map.lanes().forEach(lane -> awaited.add(lane.id()));
+    map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.Query(false)));
     laneTimeout = context.schedule(awaited.isEmpty() ? 0 : LANE_PATIENCE_NS, this::finishDryRun);
   }
 
-  private Request changeFor(Apply apply, RuleSet rules) {
-    Change last = apply.map.changes().getLast();
-    Map<String, String> files = apply.request.ruleFiles();
-    RuleEdit edit = RuleEdit.between(programs.compile(apply.map, last.ruleFiles()), rules);
+  private RuleSet compile(ClusterMap map, RuleFileMerge merge) {
+    if (Change.chars(merge.files()) > MOST_RULE_CHARS) {
+      throw new RuleFileMerge.BadRequest(
+          "a cluster's rule files may hold " + MOST_RULE_CHARS + " characters in all");
+    }
+    try {
+      return programs.compile(map, merge.files());
+    } catch (RuleException bad) {
+      String errors = "the rules do not compile\n" + bad.getMessage();
+      List<String> others =
+          merge.files().keySet().stream()
+              .filter(name -> !merge.given().contains(name) && errors.contains(name + ":"))
+              .toList();
+      throw new RuleFileMerge.BadRequest(
+          others.isEmpty()
+              ? errors
+              : "%s\nThe cluster also has %s. Files that are not given stay, unless you remove them or pass --prune."
+                  .formatted(errors, String.join(", ", others)));
+    }
+  }
+
+  private Request changeFor(Job started) {
+    Change last = started.base.changes().getLast();
+    Map<String, String> files = started.merge.files();
+    RuleEdit edit = RuleEdit.between(rulesBefore(started), started.rules);
     boolean small = 2L * edit.text().length() < Change.chars(files);
     if (small) {
       // Every node must be able to compile it for ever, so it is tried before it is kept.
-      programs.compile(apply.map, edit.files());
+      programs.compile(started.base, edit.files());
     }
     return new Request.ChangeRules(
-        files, apply.request.fresh(), small ? edit : null, last.number());
+        files, started.apply.request.fresh(), small ? edit : null, last.number());
+  }
+
+  private RuleSet rulesBefore(Job started) {
+    return programs.compile(started.base, started.base.changes().getLast().ruleFiles());
   }
 
   private void finishDryRun() {
@@ -146,7 +186,7 @@ public final class RuleDesk implements Actor {
     }
     if (job != null) {
       Set<String> past = job.apply.request.fresh() ? Set.of() : job.typesSeen;
-      finish(job, applied(job, job.apply.map.changes().getLast().number() + 1, 0, past));
+      finish(job, applied(job, job.base.changes().getLast().number() + 1, 0, past));
       startNext();
     }
   }
@@ -157,24 +197,35 @@ public final class RuleDesk implements Actor {
   }
 
   private Reply applied(Job done, int change, long effectiveNs, Set<String> typesBefore) {
-    ClusterMap map = done.apply.map;
-    RuleSet before = programs.compile(map, map.inForce().ruleFiles());
+    Program present = programs.of(done.base, done.base.inForce().number());
     Map<String, Boolean> hasPast = new HashMap<>();
     for (Rule rule : done.rules.rules()) {
       hasPast.put(
           rule.name(), rule.triggers().stream().anyMatch(t -> typesBefore.contains(t.event())));
     }
     List<RuleOutcome> outcomes =
-        RuleChange.between(before, done.rules).stream()
+        RuleChange.between(rulesBefore(done), done.rules).stream()
             .map(each -> outcome(each, hasPast.getOrDefault(each.rule(), false)))
             .toList();
-    return new Reply.Applied(change, effectiveNs, outcomes);
+    List<String> warnings =
+        done.rules.rules().stream()
+            .filter(rule -> done.merge.given().contains(rule.place().file()))
+            .flatMap(rule -> Warnings.of(rule).stream())
+            .toList();
+    return new Reply.Applied(
+        change,
+        effectiveNs,
+        outcomes,
+        done.merge.removed(),
+        SourceNotes.of(present, done.rules),
+        warnings);
   }
 
   private static RuleOutcome outcome(RuleChange change, boolean hasPast) {
     return switch (change.kind()) {
       case NEW -> new RuleOutcome(change.rule(), RuleOutcome.Kind.ADDED, hasPast);
       case CHANGED -> new RuleOutcome(change.rule(), RuleOutcome.Kind.CHANGED, hasPast);
+      case ADJUSTED -> new RuleOutcome(change.rule(), RuleOutcome.Kind.ADJUSTED, false);
       case UNCHANGED -> new RuleOutcome(change.rule(), RuleOutcome.Kind.UNCHANGED, false);
       case REMOVED -> new RuleOutcome(change.rule(), RuleOutcome.Kind.REMOVED, false);
     };

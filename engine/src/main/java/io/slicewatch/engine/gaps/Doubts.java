@@ -58,6 +58,7 @@ public final class Doubts implements GapHooks {
 
   private final Engine engine;
   private final VerdictSink sink;
+  private final Editions editions;
   private final Room room = new Room();
   private final Ledger ledger = new Ledger();
   private final BitSet started = new BitSet();
@@ -69,13 +70,14 @@ public final class Doubts implements GapHooks {
   public Doubts(Engine engine, PositionRange range, VerdictSink sink) {
     this.engine = engine;
     this.sink = sink;
+    this.editions = new Editions(engine);
   }
 
   @Override
   public Interest interest(int rule) {
     if (hasStarted(rule)) {
       Tracker tracker = find(rule);
-      return tracker == null ? Interest.IDLE : tracker.interest();
+      return tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
     }
     return UNSTARTED;
   }
@@ -112,7 +114,7 @@ public final class Doubts implements GapHooks {
   public byte @Nullable [] lost(Route route, EventBlock block, int event) {
     Occasion.Event dropped = new Occasion.Event(route, engine.sources(), block, event);
     RuleVersion rule = route.rule();
-    start(rule, dropped.timeNs());
+    reach(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
     if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
       return null;
@@ -146,7 +148,7 @@ public final class Doubts implements GapHooks {
     if (notice.atNs() < rule.fromNs() || notice.atNs() >= rule.untilNs()) {
       return;
     }
-    start(rule, notice.atNs());
+    reach(rule, notice.atNs());
     Tracker tracker = find(index);
     switch (notice) {
       case Opened opened -> open(rule, new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN));
@@ -186,6 +188,11 @@ public final class Doubts implements GapHooks {
     return started.get(rule) || engine.program().rule(rule).fromNs() == Engine.BEGINNING;
   }
 
+  private void reach(RuleVersion rule, long timeNs) {
+    start(rule, timeNs);
+    editions.pass(rule.index(), find(rule.index()), timeNs);
+  }
+
   /** Gives a version whose time has come its past, and the gaps that are going on. */
   private void start(RuleVersion rule, long timeNs) {
     long fromNs = rule.fromNs();
@@ -207,16 +214,21 @@ public final class Doubts implements GapHooks {
 
   @Override
   public void beforeEvent(Route route, EventBlock block, int event) {
-    start(route.rule(), block.timeNs(event));
+    boolean isFirst = !hasStarted(route.rule().index());
+    reach(route.rule(), block.timeNs(event));
     Tracker tracker = find(route.rule().index());
-    if (tracker != null) {
+    if (tracker != null && (isFirst || tracker.interest().inEvent(route.trigger()))) {
       tracker.beforeEvent(new Occasion.Event(route, engine.sources(), block, event));
     }
   }
 
   @Override
   public void beforeTimer(Instance instance) {
-    tracker(instance.rule()).beforeTimer(instance);
+    reach(instance.rule(), instance.deadlineNs());
+    Tracker tracker = tracker(instance.rule());
+    if (tracker.interest().inTimer(instance.state())) {
+      tracker.beforeTimer(instance);
+    }
   }
 
   @Override
@@ -243,7 +255,7 @@ public final class Doubts implements GapHooks {
   @Override
   public void advanced(int index, long timeNs) {
     RuleVersion rule = engine.program().rule(index);
-    start(rule, Math.min(timeNs, rule.untilNs() - 1));
+    reach(rule, Math.min(timeNs, rule.untilNs() - 1));
     Tracker tracker = find(index);
     if (tracker != null) {
       tracker.advanced(Math.min(timeNs, rule.untilNs() - 1));
@@ -271,7 +283,7 @@ public final class Doubts implements GapHooks {
   private @Nullable Tracker find(int rule) {
     Tracker tracker = rule < trackers.length ? trackers[rule] : null;
     if (tracker != null) {
-      tracker.follow(engine.program().rule(rule));
+      tracker.follow(editions.current(rule));
     }
     return tracker;
   }
@@ -289,7 +301,7 @@ public final class Doubts implements GapHooks {
   private Tracker tracker(RuleVersion rule) {
     Tracker tracker = find(rule.index());
     if (tracker == null) {
-      tracker = new Tracker(engine.program().rule(rule.index()), engine, sink, room);
+      tracker = new Tracker(editions.current(rule.index()), engine, sink, room);
       trackers = Arrays.copyOf(trackers, Math.max(trackers.length, rule.index() + 1));
       trackers[rule.index()] = tracker;
     }

@@ -1,7 +1,10 @@
 package io.slicewatch.engine.gaps;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
+import io.slicewatch.rules.program.Arithmetic;
 import io.slicewatch.wire.FieldType;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -50,6 +53,11 @@ final class Reckoner {
       case Expr.FieldRef field -> facts.fields.getOrDefault(field.name(), Value.any(field.type()));
       case Expr.VariableRef variable -> facts.variables[variable.index()];
       case Expr.Time _ -> timeNs;
+      case Expr.During during -> shown(during, facts);
+      case Expr.Negate negate when negate.saturates() ->
+          saturating(Operator.SUBTRACT, new Expr.IntLiteral(0), negate.operand(), facts);
+      case Expr.Binary binary when binary.saturates() ->
+          saturating(binary.operator(), binary.left(), binary.right(), facts);
       case Expr.Negate negate ->
           arithmetic(Operator.SUBTRACT, new Expr.IntLiteral(0), negate.operand(), facts);
       case Expr.Binary binary when binary.operator().isArithmetic() ->
@@ -197,6 +205,39 @@ final class Reckoner {
     fields.keySet().retainAll(right.fields.keySet());
     fields.replaceAll((name, value) -> value.join(right.fields.getOrDefault(name, value)));
     return new Facts(World.join(left.variables, right.variables), fields);
+  }
+
+  /** The text that a part of an edited message adds. */
+  private Value shown(Expr.During during, Facts facts) {
+    if (timeNs.high() < during.fromNs() || timeNs.low() >= during.untilNs()) {
+      return Value.of("");
+    }
+    Value part = value(during.part(), facts);
+    boolean isKnown =
+        part != null
+            && part.isExact()
+            && during.includes(timeNs.low())
+            && during.includes(timeNs.high());
+    return isKnown ? Value.of(requireNonNull(part).show(during.part().type())) : Value.EITHER;
+  }
+
+  /** A result that stops at the ends of the ints is least and greatest at its operands' ends. */
+  private @Nullable Value saturating(Operator operator, Expr left, Expr right, Facts facts) {
+    Value a = value(left, facts);
+    Value b = a == null ? null : value(right, facts);
+    if (a == null || b == null) {
+      return null;
+    }
+    long low = Long.MAX_VALUE;
+    long high = Long.MIN_VALUE;
+    for (int corner = 0; corner < 4; corner++) {
+      long x = (corner & 1) == 0 ? a.low() : a.high();
+      long y = (corner & 2) == 0 ? b.low() : b.high();
+      long result = Arithmetic.saturating(operator, x, left.type(), y, right.type());
+      low = Math.min(low, result);
+      high = Math.max(high, result);
+    }
+    return Value.between(low, high);
   }
 
   private @Nullable Value arithmetic(Operator operator, Expr left, Expr right, Facts facts) {

@@ -194,10 +194,10 @@ public final class RowEngine implements Engine {
     } else if (!fireTimers(rule, timeNs)) {
       return false;
     }
-    cutsNs[rule] = timeNs;
     if (!watchers.interest(rule).isIdle()) {
       watchers.tell(rule, hooks -> hooks.advanced(rule, timeNs));
     }
+    cutsNs[rule] = timeNs;
     return true;
   }
 

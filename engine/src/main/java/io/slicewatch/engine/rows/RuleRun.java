@@ -45,10 +45,8 @@ final class RuleRun {
     this.index = index;
     this.program = program;
     this.rule = program.rule(index);
-    setProgram(program);
     this.timerLines = new Line[rule.stateCount()];
-    Arrays.setAll(
-        timerLines, state -> rule.timer(state).exists() ? rule.timer(state).lines()[0] : null);
+    setProgram(program);
     this.tables = new Table[rule.levels().length];
     for (int level = 0; level < tables.length; level++) {
       tables[level] = new Table(this, level, store, familySize);
@@ -60,6 +58,8 @@ final class RuleRun {
     rule = newProgram.rule(index);
     drainFromNs = rule.drainFromNs();
     untilNs = rule.untilNs();
+    Arrays.setAll(
+        timerLines, state -> rule.timer(state).exists() ? rule.timer(state).lines()[0] : null);
   }
 
   long[] countByState() {

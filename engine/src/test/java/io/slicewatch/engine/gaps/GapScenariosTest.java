@@ -240,8 +240,8 @@ class GapScenariosTest extends Scenarios {
 
   @Test
   void anEditDoesNotForgetAClosedAccount() {
-    change(
-        Tallyfin.TEXT.replace("new hold on a closed account", "edited"), Set.of("hold", "close"));
+    String renamed = Tallyfin.TEXT.replaceAll("(->|state) closed", "$1 shut");
+    change(renamed.replace("new hold on a closed account", "edited"), Set.of("hold", "close"));
     trace.close(50, "old").close(110, "new").hold(120, "old", "h").hold(121, "new", "i");
 
     assertThat(verdicts(CLOSED))

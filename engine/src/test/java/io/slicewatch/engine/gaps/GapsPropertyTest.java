@@ -305,12 +305,12 @@ class GapsPropertyTest {
     List<Verdict> verdicts = runWithAnyCuts(given, program, Input.accepted(given.trace));
 
     Interpreter old = new Interpreter(given.rules.rules().getFirst());
-    for (TraceEvent event : given.trace) {
-      if (event.timeNs() >= changeNs && program.rules().size() > 1) {
-        old.drain();
-      }
-      old.apply(event);
+    if (program.rules().size() > 1) {
+      old.replaceFrom(changeNs);
+    } else {
+      old.adjustFrom(changeNs, edited.rules().getFirst());
     }
+    given.trace.forEach(old::apply);
     old.advance(given.endNs);
     assertThat(findings(verdicts, v -> v.rule().version() == oldVersion))
         .as(given.text)

@@ -8,7 +8,8 @@ import java.util.function.Consumer;
  *
  * <p>Arithmetic is exact, and only its result has to fit: an {@code int} in 64 bits, a {@code
  * decimal} under 10^12 in size with at most 6 places. An operation with a decimal on either side
- * gives a decimal.
+ * gives a decimal. Arithmetic on times and durations saturates instead: it stops at the largest or
+ * the smallest int.
  */
 public sealed interface Expr {
   /** The type of the value. */
@@ -20,6 +21,7 @@ public sealed interface Expr {
     switch (this) {
       case Negate negate -> negate.operand().forEach(visitor);
       case Not not -> not.operand().forEach(visitor);
+      case During during -> during.part().forEach(visitor);
       case Binary binary -> {
         binary.left().forEach(visitor);
         binary.right().forEach(visitor);
@@ -28,7 +30,7 @@ public sealed interface Expr {
     }
   }
 
-  /** Whether evaluating an expression could overflow. */
+  /** Whether an expression has an arithmetic operator, without which it cannot overflow. */
   static boolean hasArithmetic(Expr expr) {
     return switch (expr) {
       case Negate _ -> true;
@@ -96,7 +98,7 @@ public sealed interface Expr {
   }
 
   /** Unary minus. */
-  record Negate(Expr operand, FieldType type) implements Expr {}
+  record Negate(Expr operand, FieldType type, boolean saturates) implements Expr {}
 
   /** Logical negation. */
   record Not(Expr operand) implements Expr {
@@ -107,7 +109,28 @@ public sealed interface Expr {
   }
 
   /** An operator with two operands. */
-  record Binary(Operator operator, Expr left, Expr right, FieldType type) implements Expr {}
+  record Binary(Operator operator, Expr left, Expr right, FieldType type, boolean saturates)
+      implements Expr {
+    /** An operation that does not saturate. */
+    public Binary(Operator operator, Expr left, Expr right, FieldType type) {
+      this(operator, left, right, type, false);
+    }
+  }
+
+  /**
+   * A part of a message that was edited while its rule ran. It is shown in steps from {@code
+   * fromNs} and before {@code untilNs}, and is empty in others. No rule file has one.
+   */
+  record During(long fromNs, long untilNs, Expr part) implements Expr {
+    public boolean includes(long timeNs) {
+      return timeNs >= fromNs && timeNs < untilNs;
+    }
+
+    @Override
+    public FieldType type() {
+      return FieldType.TEXT;
+    }
+  }
 
   /** The binary operators. */
   enum Operator {

@@ -2,6 +2,7 @@ package io.slicewatch.rules.ast;
 
 import java.util.List;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A rule that has passed every check.
@@ -10,6 +11,8 @@ import java.util.TreeSet;
  * @param triggers every trigger that a line names, once each, in order of first appearance
  * @param states the first is the state of a fresh instance
  * @param text the rule as it was written, with its comments
+ * @param outline null unless the rule is a one-line form. Then it is the simpler machine from which
+ *     the version's key is made, and which has the same variables, triggers and first states
  */
 public record Rule(
     String name,
@@ -19,7 +22,8 @@ public record Rule(
     List<Trigger> triggers,
     List<State> states,
     String text,
-    Place place) {
+    Place place,
+    @Nullable Rule outline) {
   /** The most parameters that a rule may have. */
   public static final int MAX_PARAMETERS = 16;
 
@@ -31,6 +35,16 @@ public record Rule(
 
   /** The most triggers that a rule may have. */
   public static final int MAX_TRIGGERS = 1024;
+
+  public Rule withStates(List<State> others) {
+    return new Rule(
+        name, parameters, info, variables, triggers, List.copyOf(others), text, place, outline);
+  }
+
+  /** The one-line form that has these states, and this rule for its outline. */
+  public Rule asOutlineOf(List<State> exact) {
+    return new Rule(name, parameters, info, variables, triggers, exact, text, place, this);
+  }
 
   /** The parameters that a trigger binds: bit i stands for parameter i. */
   public int mask(Trigger trigger) {

@@ -39,7 +39,7 @@ public record Transition(
       assignment.value().forEach(visitor);
     }
     if (failure != null) {
-      failure.forEach(visitor);
+      failure.forEach(part -> part.forEach(visitor));
     }
   }
 }

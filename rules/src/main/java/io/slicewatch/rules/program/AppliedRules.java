@@ -15,19 +15,22 @@ import org.jspecify.annotations.Nullable;
  * @param removed null if {@code rules} is the whole set. Otherwise it holds only the rules and
  *     declarations that differ from those before, and these are the names of the rules that are
  *     gone
+ * @param adjusts whether an edit of only messages and limits applies in place. It is false for a
+ *     change that release 0.1.0 made, where every new key was a new version
  */
 public record AppliedRules(
     RuleSet rules,
     long fromNs,
     Set<String> acceptedTypes,
     Set<Integer> retired,
-    @Nullable List<String> removed) {
+    @Nullable List<String> removed,
+    boolean adjusts) {
   /** The time of a change that lanes already route for, but whose time is not yet fixed. */
   public static final long PENDING = Long.MAX_VALUE;
 
   /** A whole set of rules. */
   public AppliedRules(RuleSet rules, long fromNs, Set<String> acceptedTypes) {
-    this(rules, fromNs, acceptedTypes, Set.of(), null);
+    this(rules, fromNs, acceptedTypes, Set.of(), null, true);
   }
 
   /** Rules that have been in force for ever, as in a check of a file. */

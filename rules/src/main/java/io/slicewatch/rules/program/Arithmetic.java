@@ -8,7 +8,7 @@ import io.slicewatch.wire.Values;
  * Exact arithmetic on ints and on decimals in millionths, with no exceptions and no allocation. A
  * result that does not fit sets the frame's overflow flag.
  */
-final class Arithmetic {
+public final class Arithmetic {
   private static final long SCALE = 1_000_000;
 
   /** No decimal brings an int of this size back under 10^12, and its millionths fit in a long. */
@@ -28,6 +28,27 @@ final class Arithmetic {
     long difference = a - b;
     frame.overflowed |= ((a ^ b) & (a ^ difference)) < 0;
     return difference;
+  }
+
+  /**
+   * An operation on times or durations, which stops at the largest or the smallest int. A decimal
+   * only ever multiplies whole milliseconds, which with its millionths gives nanoseconds.
+   */
+  public static long saturating(
+      Operator operator, long a, FieldType typeOfA, long b, FieldType typeOfB) {
+    if (operator == Operator.MULTIPLY) {
+      long x = typeOfB == FieldType.DECIMAL ? a / SCALE : a;
+      long y = typeOfA == FieldType.DECIMAL ? b / SCALE : b;
+      long high = Math.multiplyHigh(x, y);
+      return high == (x * y) >> (Long.SIZE - 1) ? x * y : limit(high);
+    }
+    long result = operator == Operator.ADD ? a + b : a - b;
+    long mayOverflow = operator == Operator.ADD ? ~(a ^ b) : a ^ b;
+    return (mayOverflow & (a ^ result)) < 0 ? limit(a) : result;
+  }
+
+  private static long limit(long sign) {
+    return sign < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
   }
 
   /** An operation with a decimal on at least one side. */

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
@@ -8,7 +9,9 @@ import io.slicewatch.wire.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One declaration of an event type, and the routes from it to rules. */
@@ -20,7 +23,16 @@ public final class EventType {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
+  /** One NUL character, the least int, and a bool that is neither false nor true. */
+  private static final byte[] ABSENT_TEXT = {1, 0};
+
+  private static final byte[] ABSENT_KEY = packed("\0");
+  private static final byte[] ABSENT_NUMBER = {-1, -1, -1, -1, -1, -1, -1, -1, -1, 1};
+  private static final byte[] ABSENT_BOOL = {2};
+
   private final int index;
+  private final EventDeclaration declaration;
+  private final Set<String> optionalFields;
   private final EventSchema schema;
   private final FieldType[] fieldTypes;
   private Route[] routes = {};
@@ -29,11 +41,18 @@ public final class EventType {
   /** Whether some route binds each field. */
   private final boolean[] isBound;
 
-  EventType(int index, EventSchema schema) {
+  EventType(int index, EventDeclaration declaration, Set<String> optionalFields) {
     this.index = index;
-    this.schema = schema;
+    this.declaration = declaration;
+    this.optionalFields = Set.copyOf(optionalFields);
+    this.schema = declaration.schema();
     this.fieldTypes = schema.types();
     this.isBound = new boolean[fieldTypes.length];
+  }
+
+  private static byte[] packed(String key) {
+    byte[] packed = new byte[Keys.MAX_PACKED_BYTES];
+    return Arrays.copyOf(packed, Keys.pack(key, packed, 0));
   }
 
   void connect(List<Route> routes) {
@@ -54,6 +73,45 @@ public final class EventType {
 
   public EventSchema schema() {
     return schema;
+  }
+
+  public EventDeclaration declaration() {
+    return declaration;
+  }
+
+  /** Whether this event mints the field's value, so that no earlier event names it. */
+  public boolean isNewKey(int field) {
+    return declaration.isNewKey(field);
+  }
+
+  /**
+   * Whether an event may lack a field: no rule uses it, and sources may still follow a declaration
+   * that did not have it. The event then holds {@link #absent} in its place.
+   */
+  public boolean isOptional(int field) {
+    return optionalFields.contains(schema.fields().get(field).name());
+  }
+
+  /** The names of the optional fields. */
+  public Set<String> optionalFields() {
+    return optionalFields;
+  }
+
+  /** The encoded value that stands for a missing field. The caller must not change the array. */
+  public byte[] absent(int field) {
+    return switch (fieldTypes[field]) {
+      case KEY -> ABSENT_KEY;
+      case TEXT -> ABSENT_TEXT;
+      case INT, DECIMAL -> ABSENT_NUMBER;
+      case BOOL -> ABSENT_BOOL;
+    };
+  }
+
+  /** Whether the field that is encoded at an offset stands for a missing one. */
+  public boolean isAbsent(int field, byte[] bytes, int offset) {
+    byte[] absent = absent(field);
+    int end = offset + Values.length(fieldTypes[field], bytes, offset);
+    return isOptional(field) && Arrays.equals(bytes, offset, end, absent, 0, absent.length);
   }
 
   /** The types of the fields, in order. The caller must not change the array. */

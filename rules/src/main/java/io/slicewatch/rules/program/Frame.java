@@ -141,7 +141,7 @@ public final class Frame {
 
   private void take(Line line) {
     if (line.fails()) {
-      message = line.fixedMessage() != null ? line.fixedMessage() : format(line.messageParts);
+      message = line.fixedMessage() != null ? line.fixedMessage() : format(line);
     }
     if (line.sets()) {
       assign(line.assignedVariables, line.assignedValues);
@@ -186,9 +186,13 @@ public final class Frame {
     }
   }
 
-  private String format(Node[] parts) {
+  private String format(Line line) {
     StringBuilder out = new StringBuilder();
-    for (Node part : parts) {
+    for (int i = 0; i < line.messageParts.length; i++) {
+      if (!line.showsPart(i, timeNs)) {
+        continue;
+      }
+      Node part = line.messageParts[i];
       switch (part.type) {
         case KEY, TEXT -> out.append(part.text(this, left));
         case INT -> out.append(part.number(this));

@@ -6,6 +6,7 @@ import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code on} or {@code after} line, compiled for one event type. {@link Frame} runs it. */
@@ -101,6 +102,12 @@ public final class Line {
       lines[i - 1].next = lines[i];
     }
     return lines.length == 0 ? null : lines[0];
+  }
+
+  /** Whether a part of the message belongs to the wording that is in force at a time. */
+  boolean showsPart(int part, long timeNs) {
+    return !(Objects.requireNonNull(source.failure()).get(part) instanceof Expr.During during)
+        || during.includes(timeNs);
   }
 
   /** The line as it was checked, for reasoning about it. */

@@ -1,15 +1,21 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Replays a history of rule changes into rule versions, event types and routes.
@@ -18,84 +24,139 @@ import java.util.Set;
  * event's declaration changes under it. Its route from the old declaration then ends, and one from
  * the new declaration starts, at the time of the change. A replaced version keeps the declarations
  * that it had when it was replaced.
+ *
+ * <p>Running sources may follow any declaration that an event has had. So a field that one of these
+ * lacks is {@linkplain EventType#isOptional optional} for as long as no rule uses it.
  */
 final class Linker {
-  final List<RuleVersion> versions = new ArrayList<>();
   final List<EventType> types = new ArrayList<>();
   final Map<String, List<EventType>> typesByName = new HashMap<>();
-  final Map<String, List<RuleVersion>> versionsByName = new HashMap<>();
-  private final Map<String, EventType> declared = new HashMap<>();
-  private Map<String, RuleVersion> current = new HashMap<>();
+
+  /** By event, the type through which it reaches the rules that were applied last. */
+  final Map<String, EventType> inForce = new HashMap<>();
+
+  private final List<VersionHistory> versions = new ArrayList<>();
+  private final Map<String, List<VersionHistory>> versionsByName = new HashMap<>();
+  private final Map<String, EventDeclaration> declared = new LinkedHashMap<>();
+  private final Map<String, VersionHistory> current = new HashMap<>();
+  private final List<VersionHistory> draining = new ArrayList<>();
+
+  /** By event, the fields that are in every declaration that it has had. */
+  private final Map<String, Set<EventSchema.Field>> commonFields = new HashMap<>();
 
   void apply(AppliedRules change) {
-    declare(change.rules());
-    Map<String, RuleVersion> next = new HashMap<>();
+    long timeNs = change.fromNs();
+    for (EventDeclaration event : change.rules().declarations().values()) {
+      List<EventSchema.Field> fields = event.schema().fields();
+      declared.put(event.name(), event);
+      commonFields.computeIfAbsent(event.name(), _ -> new HashSet<>(fields)).retainAll(fields);
+    }
+    Set<String> removed =
+        new HashSet<>(Objects.requireNonNullElse(change.removed(), current.keySet()));
     for (Rule rule : change.rules().rules()) {
-      long key = RuleKey.of(rule);
-      RuleVersion version = current.remove(rule.name());
-      if (version != null && version.key() != key) {
-        version.drainFrom(change.fromNs());
-        version = null;
-      }
-      if (version == null) {
-        version = add(rule, key, change);
-      }
-      version.infoFromNs.put(change.fromNs(), rule.info());
-      version.connect(declared, change.fromNs());
-      next.put(rule.name(), version);
+      removed.remove(rule.name());
+      take(rule, change).infoFromNs.put(timeNs, rule.info());
     }
-    if (change.removed() != null) {
-      Map<String, RuleVersion> untouched = new HashMap<>(current);
-      change.removed().forEach(untouched::remove);
-      untouched.values().forEach(version -> version.connect(declared, change.fromNs()));
-      next.putAll(untouched);
-      current.keySet().removeAll(untouched.keySet());
+    change.retired().forEach(index -> versions.get(index).stopAt(timeNs));
+    for (String name : removed) {
+      current.remove(name);
+      versionsByName.getOrDefault(name, List.of()).forEach(version -> version.stopAt(timeNs));
     }
-    change.retired().forEach(index -> versions.get(index).stopAt(change.fromNs()));
-    for (String removed : current.keySet()) {
-      versionsByName.getOrDefault(removed, List.of()).forEach(old -> old.stopAt(change.fromNs()));
-    }
-    current = next;
+    draining.removeIf(version -> version.untilNs != Long.MAX_VALUE);
+    connect(timeNs);
   }
 
-  void finish() {
+  /** Compiles every version, by index, and gives each event type its routes. */
+  List<RuleVersion> finish() {
+    List<RuleVersion> compiled = versions.stream().map(RuleVersion::new).toList();
     List<List<Route>> routesByType = new ArrayList<>();
     types.forEach(_ -> routesByType.add(new ArrayList<>()));
-    for (RuleVersion version : versions) {
+    for (RuleVersion version : compiled) {
       version.routes().forEach(route -> routesByType.get(route.type().index()).add(route));
     }
     types.forEach(type -> type.connect(routesByType.get(type.index())));
+    return compiled;
   }
 
-  private void declare(RuleSet rules) {
-    for (EventSchema schema : rules.events().values()) {
-      declared.put(schema.name(), typeFor(schema));
+  /** Returns the version that runs a rule's text from this change on. */
+  private VersionHistory take(Rule rule, AppliedRules change) {
+    VersionHistory version = current.get(rule.name());
+    if (version == null) {
+      return add(rule, change);
     }
-  }
-
-  private EventType typeFor(EventSchema schema) {
-    List<EventType> named = typesByName.computeIfAbsent(schema.name(), _ -> new ArrayList<>());
-    for (EventType type : named) {
-      if (type.schema().fields().equals(schema.fields())) {
-        return type;
-      }
+    RuleChange.Kind kind = kindOf(version, rule, change);
+    if (kind == RuleChange.Kind.CHANGED) {
+      version.drainFromNs = change.fromNs();
+      draining.add(version);
+      return add(rule, change);
+    } else if (kind == RuleChange.Kind.ADJUSTED) {
+      version.texts.put(change.fromNs(), rule);
     }
-    EventType type = new EventType(types.size(), schema);
-    types.add(type);
-    named.add(type);
-    return type;
+    version.latest = rule;
+    return version;
   }
 
-  private RuleVersion add(Rule rule, long key, AppliedRules change) {
+  private static RuleChange.Kind kindOf(VersionHistory version, Rule rule, AppliedRules change) {
+    if (change.adjusts()) {
+      return RuleChange.kindOf(version.latest, rule);
+    }
+    return RuleKey.of(rule) == version.key ? RuleChange.Kind.UNCHANGED : RuleChange.Kind.CHANGED;
+  }
+
+  private VersionHistory add(Rule rule, AppliedRules change) {
     Set<String> accepted = new HashSet<>();
-    for (var trigger : rule.triggers()) {
+    for (Trigger trigger : rule.triggers()) {
       if (change.acceptedTypes().contains(trigger.event())) {
         accepted.add(trigger.event());
       }
     }
-    RuleVersion version = new RuleVersion(versions.size(), key, rule, change.fromNs(), accepted);
+    VersionHistory version =
+        new VersionHistory(versions.size(), RuleKey.of(rule), rule, change.fromNs(), accepted);
     versions.add(version);
     versionsByName.computeIfAbsent(rule.name(), _ -> new ArrayList<>()).add(version);
+    current.put(rule.name(), version);
     return version;
+  }
+
+  private void connect(long timeNs) {
+    Map<String, List<VersionHistory>> users = new HashMap<>();
+    for (VersionHistory version : current.values()) {
+      for (Trigger trigger : version.triggers()) {
+        users.computeIfAbsent(trigger.event(), _ -> new ArrayList<>()).add(version);
+      }
+    }
+    declared.forEach(
+        (name, event) -> inForce.put(name, typeFor(event, users.getOrDefault(name, List.of()))));
+    for (VersionHistory version : current.values()) {
+      List<Trigger> triggers = version.triggers();
+      for (int i = 0; i < triggers.size(); i++) {
+        version.connect(i, Objects.requireNonNull(inForce.get(triggers.get(i).event())), timeNs);
+      }
+    }
+    for (VersionHistory version : draining) {
+      version.reconnect(type -> typeFor(type.declaration(), List.of(version)), timeNs);
+    }
+  }
+
+  private EventType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
+    Set<String> optional = new TreeSet<>();
+    for (EventSchema.Field field : event.schema().fields()) {
+      if (!Objects.requireNonNull(commonFields.get(event.name())).contains(field)) {
+        optional.add(field.name());
+      }
+    }
+    if (!optional.isEmpty()) {
+      users.forEach(version -> optional.removeAll(version.fieldsUsed(event.name())));
+    }
+    List<EventType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
+    for (EventType type : named) {
+      if (type.declaration().equals(event) && type.optionalFields().equals(optional)) {
+        return type;
+      }
+    }
+    EventType type = new EventType(types.size(), event, optional);
+    types.add(type);
+    named.add(type);
+    return type;
   }
 }

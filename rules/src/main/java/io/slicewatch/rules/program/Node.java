@@ -30,7 +30,8 @@ final class Node {
     COMPARE,
     COMPARE_MIXED,
     COMPARE_TEXT,
-    ARITHMETIC
+    ARITHMETIC,
+    SATURATING
   }
 
   private static final byte[] NO_TEXT = {};
@@ -81,15 +82,29 @@ final class Node {
         node.left = compile(not.operand(), event);
         yield node;
       }
-      case Expr.Negate negate ->
-          binary(Operator.SUBTRACT, zero(type), compile(negate.operand(), event), type);
-      case Expr.Binary binary ->
-          binary(
-              binary.operator(),
-              compile(binary.left(), event),
-              compile(binary.right(), event),
-              type);
+      case Expr.Negate negate -> {
+        Node operand = compile(negate.operand(), event);
+        yield negate.saturates()
+            ? saturating(Operator.SUBTRACT, zero(type), operand)
+            : binary(Operator.SUBTRACT, zero(type), operand, type);
+      }
+      case Expr.Binary binary -> {
+        Node left = compile(binary.left(), event);
+        Node right = compile(binary.right(), event);
+        yield binary.saturates()
+            ? saturating(binary.operator(), left, right)
+            : binary(binary.operator(), left, right, type);
+      }
+      case Expr.During during -> compile(during.part(), event);
     };
+  }
+
+  private static Node saturating(Operator operator, Node left, Node right) {
+    Node node = new Node(Op.SATURATING, FieldType.INT, 0);
+    node.operator = operator;
+    node.left = left;
+    node.right = right;
+    return node;
   }
 
   /** Widens an int, which overflows from 10^12 on. */
@@ -174,6 +189,8 @@ final class Node {
     }
     long a = first.number(frame);
     return switch (op) {
+      case SATURATING ->
+          Arithmetic.saturating(operator, a, first.type, second.number(frame), second.type);
       case AND -> a == 0 ? 0 : second.number(frame);
       case OR -> a != 0 ? 1 : second.number(frame);
       default ->

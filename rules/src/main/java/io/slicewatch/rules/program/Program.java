@@ -6,6 +6,8 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.RuleInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * What an engine runs: every version of every rule in a history of rule changes, the event types
@@ -22,6 +24,7 @@ public final class Program {
   private final List<RuleVersion> rules;
   private final List<EventType> types;
   private final Map<String, List<EventType>> typesByName;
+  private final Map<String, EventType> latestTypes;
   private final Map<String, List<RuleVersion>> rulesByName;
 
   private Program(List<AppliedRules> history, long seed) {
@@ -30,11 +33,11 @@ public final class Program {
     this.history = List.copyOf(history);
     Linker linker = new Linker();
     history.forEach(linker::apply);
-    linker.finish();
-    this.rules = List.copyOf(linker.versions);
+    this.rules = linker.finish();
     this.types = List.copyOf(linker.types);
     this.typesByName = linker.typesByName;
-    this.rulesByName = linker.versionsByName;
+    this.latestTypes = linker.inForce;
+    this.rulesByName = rules.stream().collect(Collectors.groupingBy(RuleVersion::name));
   }
 
   /**
@@ -93,11 +96,16 @@ public final class Program {
     return typesByName.getOrDefault(name, List.of());
   }
 
+  /** The type through which an event that {@link #latest} declares reaches those rules. */
+  public EventType latestType(String name) {
+    return Objects.requireNonNull(latestTypes.get(name), name);
+  }
+
   /** What the rule of this name said about itself at an effective time. */
   public RuleInfo info(String rule, long timeNs) {
     RuleInfo info = RuleInfo.NONE;
     for (RuleVersion version : rulesNamed(rule)) {
-      Map.Entry<Long, RuleInfo> entry = version.infoFromNs.floorEntry(timeNs);
+      Map.Entry<Long, RuleInfo> entry = version.history.infoFromNs.floorEntry(timeNs);
       if (entry != null) {
         info = entry.getValue();
       }

@@ -40,15 +40,16 @@ public final class Route {
   private final Kind kind;
   private final Line[][] linesByState;
   private final @Nullable Line[] firstLines;
-  private long untilNs = Long.MAX_VALUE;
+  private final long untilNs;
 
-  Route(RuleVersion rule, int trigger, EventType type, long fromNs) {
+  Route(RuleVersion rule, int trigger, EventType type, long fromNs, long untilNs) {
     Rule source = rule.rule();
     Trigger named = source.triggers().get(trigger);
     this.rule = rule;
     this.trigger = trigger;
     this.type = type;
     this.fromNs = fromNs;
+    this.untilNs = untilNs;
     this.mask = source.mask(named);
     this.level = indexOf(rule.levels(), mask);
     this.fieldByParameter = new int[source.parameters().size()];
@@ -109,10 +110,6 @@ public final class Route {
       }
     }
     return last + 1;
-  }
-
-  void stopAt(long timeNs) {
-    untilNs = Math.min(untilNs, timeNs);
   }
 
   public RuleVersion rule() {

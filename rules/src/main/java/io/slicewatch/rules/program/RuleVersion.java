@@ -1,16 +1,16 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Trigger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One text of a rule, compiled, and the stretch of event time in which it runs.
@@ -18,13 +18,20 @@ import java.util.TreeMap;
  * <p>It starts at {@link #fromNs()}. From {@link #drainFromNs()} a newer text has replaced it: it
  * makes no fresh instances, and those that it has run on. At {@link #untilNs()} the rule is
  * removed, and its instances are forgotten. A time that has not come is {@link Long#MAX_VALUE}.
+ *
+ * <p>Edits of messages and limits make no new version. They, and the forgetting of a replaced
+ * version's busy instances, are {@linkplain Splicer spliced} into its lines.
  */
 public final class RuleVersion {
-  final TreeMap<Long, RuleInfo> infoFromNs = new TreeMap<>();
+  final VersionHistory history;
+
   private final int index;
   private final long key;
   private final Rule rule;
   private final long fromNs;
+  private final long drainFromNs;
+  private final long untilNs;
+  private final long nextEditNs;
   private final Set<String> pastGapTypes;
   private final int[] levels;
   private final Layout layout;
@@ -32,45 +39,65 @@ public final class RuleVersion {
   private final Variables variables;
   private final List<Route> routes = new ArrayList<>();
   private final Route[] latestRoutes;
-  private long drainFromNs = Long.MAX_VALUE;
-  private long untilNs = Long.MAX_VALUE;
 
-  RuleVersion(int index, long key, Rule rule, long fromNs, Set<String> pastGapTypes) {
-    this.index = index;
-    this.key = key;
-    this.rule = rule;
-    this.fromNs = fromNs;
-    this.pastGapTypes = Set.copyOf(pastGapTypes);
+  /** The times of the edits that change lines. */
+  private final TreeSet<Long> editsNs;
+
+  /** This version before each of those. */
+  private final Map<Long, RuleVersion> beforeEdit = new ConcurrentHashMap<>();
+
+  RuleVersion(VersionHistory history) {
+    this(history, Long.MAX_VALUE);
+  }
+
+  /** Compiles a version with the edits before a time. */
+  private RuleVersion(VersionHistory history, long nextEditNs) {
+    this.history = history;
+    this.index = history.index;
+    this.key = history.key;
+    this.fromNs = history.fromNs;
+    this.drainFromNs = history.drainFromNs;
+    this.untilNs = history.untilNs;
+    this.nextEditNs = nextEditNs;
+    this.pastGapTypes = history.pastGapTypes;
+    NavigableMap<Long, Rule> texts =
+        history.texts.headMap(nextEditNs, nextEditNs == Long.MAX_VALUE);
+    Rule joined = Splicer.join(texts);
+    this.rule = drainFromNs < nextEditNs ? Splicer.replacedFrom(joined, drainFromNs) : joined;
+    this.editsNs = new TreeSet<>(texts.tailMap(fromNs, false).keySet());
+    if (!rule.equals(joined)) {
+      editsNs.add(drainFromNs);
+    }
     this.levels = rule.levels();
-    this.layout = new Layout(rule);
+    this.layout = new Layout(written());
     this.variables = new Variables(rule.variables());
     this.timers = Timer.compile(rule);
     this.latestRoutes = new Route[rule.triggers().size()];
-  }
-
-  /** Routes each trigger from the type that is now declared, unless it already is. */
-  void connect(Map<String, EventType> declared, long changeNs) {
-    for (int i = 0; i < latestRoutes.length; i++) {
-      EventType type = Objects.requireNonNull(declared.get(rule.triggers().get(i).event()));
-      Route old = latestRoutes[i];
-      if (old != null && old.type().index() == type.index()) {
-        continue;
-      }
-      if (old != null) {
-        old.stopAt(changeNs);
-      }
-      latestRoutes[i] = new Route(this, i, type, changeNs);
-      routes.add(latestRoutes[i]);
+    for (VersionHistory.Connection each : history.connections) {
+      latestRoutes[each.trigger] =
+          new Route(this, each.trigger, each.type, each.fromNs, Math.min(each.untilNs, untilNs));
+      routes.add(latestRoutes[each.trigger]);
     }
   }
 
-  void drainFrom(long timeNs) {
-    drainFromNs = timeNs;
+  /**
+   * This version without the edits that come after a time. Steps up to then are the same in both.
+   * Whatever draws conclusions from a rule's lines as a whole must use this, or they would depend
+   * on when it heard of an edit.
+   */
+  public RuleVersion asOf(long timeNs) {
+    if (editsNs.isEmpty()) {
+      return this;
+    }
+    Long editNs = editsNs.higher(timeNs);
+    return editNs == null || editNs == AppliedRules.PENDING
+        ? this
+        : beforeEdit.computeIfAbsent(editNs, _ -> new RuleVersion(history, editNs));
   }
 
-  void stopAt(long timeNs) {
-    untilNs = Math.min(untilNs, timeNs);
-    routes.forEach(route -> route.stopAt(timeNs));
+  /** The time of the first edit that {@link #asOf} has left out, if any. */
+  public long nextEditNs() {
+    return nextEditNs;
   }
 
   /** The index in the program. Unlike the key, it differs if an old text is applied again. */
@@ -78,7 +105,9 @@ public final class RuleVersion {
     return index;
   }
 
-  /** A hash of the rule's meaning, its name included, that is the same on every node and run. */
+  /**
+   * A hash of the first text's meaning, its name included, that is the same on every node and run.
+   */
   public long key() {
     return key;
   }
@@ -92,7 +121,12 @@ public final class RuleVersion {
     return rule.name();
   }
 
-  /** The checked rule that this was compiled from. */
+  /** The version's first text, as it was written. */
+  public Rule written() {
+    return history.texts.firstEntry().getValue();
+  }
+
+  /** The machine that runs, with every edit spliced in. */
   public Rule rule() {
     return rule;
   }

@@ -5,6 +5,7 @@ import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.syntax.Syntax.Assign;
 import io.slicewatch.rules.syntax.Syntax.EventDecl;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
+import io.slicewatch.rules.syntax.Syntax.FieldDecl;
 import io.slicewatch.rules.syntax.Syntax.LineDecl;
 import io.slicewatch.rules.syntax.Syntax.Machine;
 import io.slicewatch.rules.syntax.Syntax.RuleDecl;
@@ -78,24 +79,51 @@ final class Parser {
 
   private void event() {
     Token name = tokens.name("an event's name");
-    List<Typed> fields = new ArrayList<>();
+    Token spelling = name;
+    List<FieldDecl> fields = new ArrayList<>();
     try {
+      spelling = spelling(name);
       tokens.expect("(", "list the fields, as in " + name.text() + "(id: key)");
       if (!tokens.at(")")) {
         do {
-          fields.add(typed("a field's name"));
+          fields.add(field());
         } while (tokens.accept(","));
       }
       tokens.expect(")", "put ',' between fields and ')' after the last");
     } catch (Abandon e) {
       recover(DECLARATIONS);
     }
-    events.add(new EventDecl(name, fields, skipped));
+    events.add(new EventDecl(name, spelling, fields, skipped));
   }
 
-  private Typed typed(String what) {
+  private FieldDecl field() {
+    Token name = nameAndColon("a field's name");
+    boolean isNew = tokens.accept("new");
+    if (isNew && !tokens.at("key")) {
+      throw tokens.expected("'key'", List.of("key"), "only a key can be new: write 'new key'");
+    }
+    return new FieldDecl(typed(name), isNew, spelling(name));
+  }
+
+  private Token spelling(Token name) {
+    if (!tokens.accept("from")) {
+      return name;
+    }
+    String fix = "write from \"NAME\", as the JSON or the table spells it";
+    Token spelling = tokens.expect(Kind.STRING, "a string", fix);
+    if (spelling.text().isEmpty()) {
+      errors.add(spelling, "this name is empty", fix);
+    }
+    return spelling;
+  }
+
+  private Token nameAndColon(String what) {
     Token name = tokens.name(what);
     tokens.expect(":", "give the type, as in " + name.text() + ": key");
+    return name;
+  }
+
+  private Typed typed(Token name) {
     for (FieldType type : FieldType.values()) {
       if (tokens.accept(type.keyword())) {
         return new Typed(name, type);
@@ -114,10 +142,12 @@ final class Parser {
     tokens.expect("{", "put ',' between parameters and '{' after the last");
     RuleInfo info = RuleInfo.NONE;
     Machine machine = new Machine(new ArrayList<>(), new ArrayList<>(), List.of());
+    Form form = null;
     try {
       info = info();
       if (tokens.at("expect")) {
-        machine = new Shorthands(tokens, terms, this).parse();
+        form = new FormParser(tokens, terms, this).parse();
+        machine = FormMachine.outline(form);
         tokens.expect("}", "a rule has one 'expect', and nothing after it");
       } else {
         body(machine);
@@ -126,7 +156,7 @@ final class Parser {
       recover(DECLARATIONS);
     }
     String text = start.file().text().substring(start.start(), tokens.previous().end());
-    rules.add(new RuleDecl(name, parameters, info, machine, text, skipped));
+    rules.add(new RuleDecl(name, parameters, info, machine, form, text, skipped));
   }
 
   private RuleInfo info() {
@@ -187,7 +217,7 @@ final class Parser {
     if (!machine.states().isEmpty()) {
       errors.add(start, "variables come before states", "move it above the first state");
     }
-    Typed variable = typed("a variable's name");
+    Typed variable = typed(nameAndColon("a variable's name"));
     tokens.expect("=", "give the value that a fresh instance starts with");
     machine
         .variables()

@@ -74,7 +74,8 @@ final class RuleChecker {
             List.copyOf(triggers.firstUse.keySet()),
             List.copyOf(states),
             declared.text(),
-            declared.name().place());
+            declared.name().place(),
+            null);
     if (variables.size() > Rule.MAX_VARIABLES || rule.triggers().size() > Rule.MAX_TRIGGERS) {
       errors.add(
           declared.name(),
@@ -84,7 +85,11 @@ final class RuleChecker {
     } else {
       new SlicingChecker(declared, rule, triggers, errors).check(arrowsResolved);
     }
-    return errors.count() == errorsBefore ? rule : null;
+    return errors.count() == errorsBefore ? Saturation.mark(rule) : null;
+  }
+
+  Triggers triggers() {
+    return triggers;
   }
 
   private void declareNames() {

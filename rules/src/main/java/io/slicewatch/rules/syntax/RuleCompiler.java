@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
@@ -27,6 +28,8 @@ public final class RuleCompiler {
 
   private final Errors errors = new Errors();
   private final Map<String, EventSchema> events = new LinkedHashMap<>();
+  private final Map<String, EventDeclaration> declarations = new LinkedHashMap<>();
+  private final Map<String, Token> eventsBySpelling = new HashMap<>();
   private final Map<String, Token> eventNames = new HashMap<>();
   private final Set<String> brokenEvents = new HashSet<>();
   private final Map<String, Token> ruleNames = new HashMap<>();
@@ -54,7 +57,13 @@ public final class RuleCompiler {
     return new RuleSet(
         List.copyOf(files),
         Collections.unmodifiableMap(compiler.events),
+        Collections.unmodifiableMap(compiler.declarations),
         List.copyOf(compiler.rules));
+  }
+
+  /** Whether a file has nothing but comments and blank space. */
+  public static boolean isBlank(RuleFile file) {
+    return new Tokens(file, new Errors()).atEnd();
   }
 
   private void declare(EventDecl event) {
@@ -63,25 +72,50 @@ public final class RuleCompiler {
       brokenEvents.add(name);
       return;
     }
-    List<EventSchema.Field> fields = new ArrayList<>();
-    Set<String> seen = new HashSet<>();
-    for (Syntax.Typed field : event.fields()) {
-      if (!seen.add(field.name().text())) {
-        errors.add(field.name(), "field " + field.name().describe() + " is declared twice", "");
-      }
-      fields.add(new EventSchema.Field(field.name().text(), field.type()));
-    }
-    refuseIf(fields.size() > MAX_FIELDS, event.name(), "an event", MAX_FIELDS + " fields");
-    EventSchema earlier = events.putIfAbsent(name, new EventSchema(name, fields));
+    refuseIf(event.fields().size() > MAX_FIELDS, event.name(), "an event", MAX_FIELDS + " fields");
+    EventDeclaration declaration = declaration(event);
+    EventDeclaration earlier = declarations.putIfAbsent(name, declaration);
+    events.putIfAbsent(name, declaration.schema());
     Token first = eventNames.computeIfAbsent(name, _ -> event.name());
-    if (earlier != null && !earlier.fields().equals(fields)) {
+    Token namesake = eventsBySpelling.computeIfAbsent(declaration.spelling(), _ -> event.name());
+    if (earlier != null && !earlier.equals(declaration)) {
       errors.add(
           event.name(),
           "event '" + name + "' is declared differently at " + first.place(),
           "remove one, or make both 'event " + earlier + "'");
+    } else if (!namesake.text().equals(name)) {
+      errors.add(
+          event.spelling(),
+          "event " + namesake.describe() + " at " + namesake.place() + " is spelled like this too",
+          "declare one event, and tell its cases apart with 'if'");
     }
     refuseIf(
         events.size() > MAX_DECLARATIONS, event.name(), "a rule set", MAX_DECLARATIONS + " events");
+  }
+
+  private EventDeclaration declaration(EventDecl event) {
+    List<EventSchema.Field> fields = new ArrayList<>();
+    List<String> spellings = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    Set<String> newKeys = new HashSet<>();
+    for (Syntax.FieldDecl declared : event.fields()) {
+      Token name = declared.field().name();
+      if (!names.add(name.text())) {
+        errors.add(name, "field " + name.describe() + " is declared twice", "");
+      } else if (spellings.contains(declared.spelling().text())) {
+        errors.add(declared.spelling(), "another field is spelled like this too", "keep one");
+      }
+      fields.add(new EventSchema.Field(name.text(), declared.field().type()));
+      spellings.add(declared.spelling().text());
+      if (declared.isNew()) {
+        newKeys.add(name.text());
+      }
+    }
+    return new EventDeclaration(
+        new EventSchema(event.name().text(), fields),
+        event.spelling().text(),
+        List.copyOf(spellings),
+        Set.copyOf(newKeys));
   }
 
   private void check(RuleDecl declared) {
@@ -100,7 +134,13 @@ public final class RuleCompiler {
     refuseIf(parameters > Rule.MAX_PARAMETERS, name, "a rule", Rule.MAX_PARAMETERS + " parameters");
     refuseIf(states > Rule.MAX_STATES, name, "a rule", Rule.MAX_STATES + " states");
     refuseIf(variables > Rule.MAX_VARIABLES, name, "a rule", Rule.MAX_VARIABLES + " variables");
-    Rule rule = new RuleChecker(declared, events, brokenEvents, errors).check();
+    RuleChecker checker = new RuleChecker(declared, events, brokenEvents, errors);
+    Rule rule = checker.check();
+    if (rule != null && declared.form() != null) {
+      RuleDecl exact = declared.withMachine(FormMachine.exact(declared.form(), checker.triggers()));
+      Rule machine = new RuleChecker(exact, events, brokenEvents, errors).check();
+      rule = machine == null ? null : rule.asOutlineOf(machine.states());
+    }
     if (rule != null) {
       rules.add(rule);
       countCells(rule);

@@ -14,16 +14,28 @@ final class Syntax {
   record Typed(Token name, FieldType type) {}
 
   /** An event's declaration. A broken one had a syntax error, and may lack fields. */
-  record EventDecl(Token name, List<Typed> fields, boolean broken) {}
+  record EventDecl(Token name, Token spelling, List<FieldDecl> fields, boolean broken) {}
 
-  /** A rule. A broken one had a syntax error, and may lack parts. */
+  /** A field. Its spelling is the string after {@code from}, or else its name. */
+  record FieldDecl(Typed field, boolean isNew, Token spelling) {}
+
+  /**
+   * A rule. A broken one had a syntax error, and may lack parts.
+   *
+   * @param machine for a one-line form, its {@linkplain FormMachine#outline outline}
+   */
   record RuleDecl(
       Token name,
       List<Token> parameters,
       RuleInfo info,
       Machine machine,
+      @Nullable Form form,
       String text,
-      boolean broken) {}
+      boolean broken) {
+    RuleDecl withMachine(Machine other) {
+      return new RuleDecl(name, parameters, info, other, form, text, broken);
+    }
+  }
 
   /** A rule's variables and states, and pairs of events that a shorthand needs to agree. */
   record Machine(List<VarDecl> variables, List<StateDecl> states, List<Covers> covers) {}

@@ -135,7 +135,7 @@ final class TermChecker {
     if (operand != null && !isNumber(operand.type())) {
       return error(term, "'-' takes a number, not " + operand.type().keyword(), "remove the sign");
     }
-    return operand == null ? null : new Expr.Negate(operand, operand.type());
+    return operand == null ? null : new Expr.Negate(operand, operand.type(), false);
   }
 
   private @Nullable Expr binary(Syntax.Binary term) {
@@ -161,9 +161,17 @@ final class TermChecker {
       String types = a.keyword() + " and " + b.keyword();
       return error(term, "'" + operator.symbol() + "' cannot take " + types, fix);
     }
-    FieldType number = a == b ? a : FieldType.DECIMAL;
+    boolean isDuration = operator == Operator.MULTIPLY && (isUnit(left) || isUnit(right));
+    FieldType number = isDuration ? FieldType.INT : a == b ? a : FieldType.DECIMAL;
     return new Expr.Binary(
         operator, left, right, operator.isArithmetic() ? number : FieldType.BOOL);
+  }
+
+  /** Whether this is a duration whose product with any decimal is whole nanoseconds. */
+  private static boolean isUnit(Expr expr) {
+    return expr instanceof Expr.IntLiteral literal
+        && literal.isDuration()
+        && literal.value() % 1_000_000 == 0;
   }
 
   private @Nullable Expr error(Term term, String message, String fix) {

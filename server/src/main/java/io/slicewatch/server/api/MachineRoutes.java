@@ -1,11 +1,11 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.rules.RuleKey;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
@@ -46,8 +46,9 @@ final class MachineRoutes {
 
   private Answer describe(Call call) {
     String name = Call.required(call.parameter("rule"), "rule");
+    Program program = RulesInForce.programOf(cluster.view());
     Rule rule =
-        RulesInForce.ruleSetOf(cluster.view()).rules().stream()
+        program.latest().rules().stream()
             .filter(candidate -> candidate.name().equals(name))
             .findFirst()
             .orElseThrow(() -> new HttpFailure(404, "no rule of this name is in force"));
@@ -58,7 +59,7 @@ final class MachineRoutes {
                     state.name(),
                     state.transitions().stream().map(line -> describe(rule, state, line)).toList()))
             .toList();
-    String version = HexFormat.of().toHexDigits(RuleKey.of(rule));
+    String version = HexFormat.of().toHexDigits(program.rulesNamed(name).getLast().key());
     return Answer.json(
         new Machine(name, version, rule.parameters(), rule.info().about(), rule.text(), states));
   }

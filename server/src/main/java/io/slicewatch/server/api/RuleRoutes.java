@@ -10,16 +10,29 @@ import io.slicewatch.server.http.Route;
 import io.slicewatch.server.security.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and replaces the cluster's rules. */
+/** Reads and changes the cluster's rules. */
 final class RuleRoutes {
-  record Apply(@Nullable Map<String, String> files, boolean fresh, boolean dryRun) {}
+  record Apply(
+      @Nullable Map<String, String> files,
+      @Nullable List<String> remove,
+      boolean prune,
+      boolean fresh,
+      boolean dryRun) {}
 
   record Outcome(String rule, String action, boolean pastIsGap) {}
 
-  record Applied(int change, @Nullable String effective, boolean dryRun, List<Outcome> rules) {}
+  record Applied(
+      int change,
+      @Nullable String effective,
+      boolean dryRun,
+      List<Outcome> rules,
+      List<String> removedFiles,
+      List<String> sourceNotes,
+      List<String> warnings) {}
 
   record Rules(int change, Map<String, String> files) {}
 
@@ -44,14 +57,25 @@ final class RuleRoutes {
     Apply apply = call.json(Apply.class);
     Map<String, String> files = new TreeMap<>(Call.required(apply.files(), "files"));
     files.forEach((name, text) -> Call.required(text, name));
+    List<String> remove = Objects.requireNonNullElse(apply.remove(), List.of());
+    remove.forEach(name -> Call.required(name, "remove"));
     Reply.Applied applied =
         cluster.control(
-            new Request.ApplyRules(files, apply.fresh(), apply.dryRun()), Reply.Applied.class);
+            new Request.ApplyRules(files, remove, apply.prune(), apply.fresh(), apply.dryRun()),
+            Reply.Applied.class);
     List<Outcome> outcomes =
         applied.rules().stream()
             .map(rule -> new Outcome(rule.rule(), Words.of(rule.kind()), rule.pastIsGap()))
             .toList();
     String effective = apply.dryRun() ? null : Words.time(applied.effectiveNs());
-    return Answer.json(new Applied(applied.change(), effective, apply.dryRun(), outcomes));
+    return Answer.json(
+        new Applied(
+            applied.change(),
+            effective,
+            apply.dryRun(),
+            outcomes,
+            applied.removedFiles(),
+            applied.sourceNotes(),
+            applied.warnings()));
   }
 }

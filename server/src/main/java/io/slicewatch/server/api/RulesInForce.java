@@ -6,6 +6,7 @@ import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,11 +32,15 @@ final class RulesInForce {
   }
 
   static RuleSet ruleSetOf(Reply.NodeView view) {
+    return programOf(view).latest();
+  }
+
+  static Program programOf(Reply.NodeView view) {
     ClusterMap map = view.map();
     NodeServices services = view.services();
     return map == null || services == null
-        ? RuleSet.EMPTY
-        : services.programs().of(map, map.inForce().number()).latest();
+        ? Program.of(RuleSet.EMPTY)
+        : services.programs().of(map, map.inForce().number());
   }
 
   static List<String> typesOf(Rule rule) {

@@ -4,7 +4,7 @@ import io.slicewatch.cluster.map.Change;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
-import io.slicewatch.rules.RuleKey;
+import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
@@ -24,6 +24,9 @@ final class RuleHistory {
     final long fromNs;
     final boolean knowsItsPast;
 
+    /** The first text and those that changed only its messages or limits, by their times. */
+    final TreeMap<Long, Rule> texts = new TreeMap<>();
+
     /** When another text replaced it, or it was removed. */
     long replacedNs = Long.MAX_VALUE;
 
@@ -33,6 +36,7 @@ final class RuleHistory {
       this.rule = rule;
       this.fromNs = fromNs;
       this.knowsItsPast = knowsItsPast;
+      texts.put(fromNs, rule);
     }
   }
 
@@ -66,10 +70,9 @@ final class RuleHistory {
     List<Finding> findings = new ArrayList<>();
     for (Version version : versions) {
       Interpreter interpreter = new Interpreter(version.rule);
+      version.texts.forEach(interpreter::adjustFrom);
+      interpreter.replaceFrom(version.replacedNs);
       for (TraceEvent event : trace) {
-        if (event.timeNs() >= version.replacedNs) {
-          interpreter.drain();
-        }
         if (event.timeNs() >= version.fromNs || (withThePast && !version.knowsItsPast)) {
           interpreter.apply(event);
         }
@@ -89,7 +92,8 @@ final class RuleHistory {
     if (rule != null
         && last != null
         && last.removedNs == Long.MAX_VALUE
-        && RuleKey.of(last.rule) == RuleKey.of(rule)) {
+        && RuleChange.kindOf(last.rule, rule) != RuleChange.Kind.CHANGED) {
+      last.texts.put(fromNs, rule);
       return;
     }
     for (Version version : versions) {

@@ -56,6 +56,27 @@ class RuleChangesTest {
   }
 
   @Test
+  void filesThatAreAppliedAtOnceThroughDifferentNodesAllStay() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      List<Reply> replies = new ArrayList<>();
+      for (int team = 0; team < 9; team++) {
+        Map<String, String> file = Map.of("t" + team + ".rules", EVENTS + rule("r" + team, "a", 1));
+        rig.send(team % 3, new Request.ApplyRules(file, false, false), replies::add);
+      }
+      rig.await("every reply", 20, () -> replies.size() == 9);
+      rig.run(1);
+
+      assertThat(rig.map(1).inForce().ruleFiles()).hasSize(9);
+      for (Reply reply : replies) {
+        assertThat(((Reply.Applied) reply).rules())
+            .filteredOn(outcome -> outcome.kind() != RuleOutcome.Kind.UNCHANGED)
+            .extracting(RuleOutcome::kind)
+            .containsExactly(RuleOutcome.Kind.ADDED);
+      }
+    }
+  }
+
+  @Test
   void aChangeOutlivesItsLeaderAndIsMadeOnce() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       List<Reply> replies = new ArrayList<>();

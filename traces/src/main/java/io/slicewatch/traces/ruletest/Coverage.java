@@ -36,7 +36,7 @@ public final class Coverage {
     script.rules().forEach(rule -> rules.add(tellingRules.getOrDefault(rule.name(), rule)));
     ScriptRunner.run(
         script,
-        new RuleSet(ruleSet.files(), ruleSet.events(), rules),
+        ruleSet.withRules(rules),
         script.events().stream().filter(event -> !event.lost()).toList(),
         verdict -> {
           if (verdict.isViolation()) {
@@ -66,21 +66,15 @@ public final class Coverage {
       List<Transition> after = telling(rule, state, state.after());
       states.add(new State(state.name(), on, state.deadline(), after, state.place()));
     }
-    return new Rule(
-        rule.name(),
-        rule.parameters(),
-        rule.info(),
-        rule.variables(),
-        rule.triggers(),
-        states,
-        rule.text(),
-        rule.place());
+    return rule.withStates(states);
   }
 
   private List<Transition> telling(Rule rule, State state, List<Transition> written) {
     List<Transition> telling = new ArrayList<>();
     for (Transition line : written) {
-      List<Expr> number = List.of(new Expr.TextLiteral(Integer.toString(lines.size())));
+      boolean counts = counts(rule, state, line);
+      List<Expr> number =
+          counts ? List.of(new Expr.TextLiteral(Integer.toString(lines.size()))) : null;
       telling.add(
           new Transition(
               line.triggers(),
@@ -89,11 +83,24 @@ public final class Coverage {
               number,
               line.target(),
               line.place()));
-      lines.add(
-          "%s: %s, state %s: %s"
-              .formatted(
-                  line.place(), rule.name(), state.name(), RuleText.line(rule, state, line)));
+      if (counts) {
+        lines.add(
+            "%s: %s, state %s: %s"
+                .formatted(
+                    line.place(), rule.name(), state.name(), RuleText.line(rule, state, line)));
+      }
     }
     return telling;
+  }
+
+  /** Of a one-line form, tests need only reach the lines that stand for those of its outline. */
+  private static boolean counts(Rule rule, State state, Transition line) {
+    Rule outline = rule.outline();
+    return outline == null
+        || outline.states().stream()
+            .filter(plain -> plain.name().equals(state.name()))
+            .flatMap(plain -> plain.transitions().stream())
+            .anyMatch(plain ->
+                plain.triggers().equals(line.triggers()) && plain.target() == line.target());
   }
 }

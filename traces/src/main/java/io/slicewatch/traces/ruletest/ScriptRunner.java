@@ -34,7 +34,7 @@ public final class ScriptRunner {
     List<Verdict> verdicts = new ArrayList<>();
     run(
         script,
-        new RuleSet(ruleSet.files(), ruleSet.events(), script.rules()),
+        ruleSet.withRules(script.rules()),
         script.events(),
         verdict -> {
           if (verdicts.size() < script.expectations().size() + MAX_VERDICTS) {

@@ -1,0 +1,91 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.syntax.RuleCompiler;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The files that a cluster has once a request has been laid over its present ones. A file is known
+ * by its base name. Release 0.1.0 stored paths, so a present name may still have folders in it.
+ *
+ * @param given the names under which the request's files are stored
+ * @param removed the present files that are gone, and that no given file replaces
+ */
+record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> removed) {
+  /** Says why a request makes no sense. */
+  static final class BadRequest extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    BadRequest(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * Merges a request into the present files.
+   *
+   * @throws BadRequest if a file is blank, or a name is unknown or stands for several files
+   */
+  static RuleFileMerge of(Map<String, String> present, Request.ApplyRules request) {
+    Map<String, String> given = byBaseName(request.ruleFiles());
+    Map<String, String> files = new TreeMap<>(present);
+    for (String name : request.remove()) {
+      String found = present.containsKey(name) ? name : find(present, RuleFile.baseName(name));
+      if (found.isEmpty()) {
+        throw new BadRequest(
+            "the cluster has no rule file '%s'. It has %s".formatted(name, present.keySet()));
+      } else if (given.containsKey(name)) {
+        throw new BadRequest(name + " is both given and to be removed");
+      }
+      files.remove(found);
+    }
+    if (request.prune()) {
+      files.clear();
+    }
+    given.keySet().forEach(name -> files.remove(find(files, name)));
+    files.putAll(given);
+    List<String> removed =
+        present.keySet().stream()
+            .filter(name -> !files.containsKey(name) && !given.containsKey(RuleFile.baseName(name)))
+            .sorted()
+            .toList();
+    return new RuleFileMerge(files, given.keySet(), removed);
+  }
+
+  private static Map<String, String> byBaseName(Map<String, String> files) {
+    Map<String, String> given = new TreeMap<>();
+    files.forEach((path, text) -> {
+      String name = RuleFile.baseName(path);
+      if (name.isEmpty()) {
+        throw new BadRequest("'" + path + "' is not the name of a file");
+      } else if (RuleCompiler.isBlank(new RuleFile(name, text))) {
+        throw new BadRequest(
+            path
+                + " has no rules and no events. To take a file out of the cluster, run"
+                + " `slicewatch rules remove "
+                + name
+                + "`");
+      } else if (given.put(name, text) != null) {
+        throw new BadRequest("two of the files are named " + name + ". Rename one");
+      }
+    });
+    return given;
+  }
+
+  /** The name of the one file that has a base name, or an empty string. */
+  private static String find(Map<String, String> files, String baseName) {
+    List<String> found =
+        files.keySet().stream().filter(name -> RuleFile.baseName(name).equals(baseName)).toList();
+    if (found.size() > 1) {
+      throw new BadRequest(
+          ("the cluster has several files named %s: %s. Give them different names, and apply all"
+                  + " of its files with --prune")
+              .formatted(baseName, found));
+    }
+    return found.isEmpty() ? "" : found.getFirst();
+  }
+}

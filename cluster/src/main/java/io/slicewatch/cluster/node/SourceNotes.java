@@ -1,0 +1,67 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.cluster.feed.Conversion;
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.EventSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Says what new rules ask of sources that the present ones do not. */
+final class SourceNotes {
+  private SourceNotes() {}
+
+  /** One sentence for each change that a running source may not be ready for. */
+  static List<String> of(Program present, RuleSet next) {
+    List<EventType> affected =
+        next.declarations().values().stream()
+            .filter(event -> !present.typesNamed(event.name()).isEmpty())
+            .map(event -> present.latestType(event.name()))
+            .filter(type ->
+                !type.optionalFields().isEmpty()
+                    || !type.declaration().equals(next.declaration(type.name())))
+            .toList();
+    if (affected.isEmpty()) {
+      return List.of();
+    }
+    List<AppliedRules> history = new ArrayList<>(present.history());
+    history.add(new AppliedRules(next, AppliedRules.PENDING, Set.of()));
+    Program planned = Program.of(history, present.seed());
+    List<String> notes = new ArrayList<>();
+    affected.forEach(before -> compare(before, planned.latestType(before.name()), notes));
+    return notes;
+  }
+
+  private static void compare(EventType before, EventType after, List<String> notes) {
+    EventDeclaration event = after.declaration();
+    if (!event.spelling().equals(before.declaration().spelling())) {
+      notes.add(
+          "JSON must now call event %s %s. Under its old name it is ignored."
+              .formatted(event.name(), RuleText.quote(event.spelling())));
+    }
+    List<EventSchema.Field> fields = after.schema().fields();
+    for (int i = 0; i < fields.size(); i++) {
+      EventSchema.Field field = fields.get(i);
+      int old = before.schema().indexOf(field.name());
+      if (after.isOptional(i)) {
+        continue;
+      }
+      if (old < 0
+          || before.isOptional(old)
+          || !Conversion.converts(before.fieldTypes()[old], field.type())) {
+        notes.add(
+            "Every %s must now have the %s field %s. One that lacks it is refused, and is a gap for every rule that uses %1$s."
+                .formatted(event.name(), field.type().keyword(), field.name()));
+      } else if (!event.spelling(i).equals(before.declaration().spelling(old))) {
+        notes.add(
+            "JSON must now call the field %s of %s %s. An event that does not is refused."
+                .formatted(field.name(), event.name(), RuleText.quote(event.spelling(i))));
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Interest;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows each tracker its rule {@linkplain RuleVersion#asOf as of} the time that it has reached.
+ *
+ * <p>A tracker draws conclusions from all of a rule's lines, and an edit changes the lines. Twins
+ * hear of an edit at different moments before its time, and a replay knows of it all along. They
+ * agree on what is in doubt only if each takes the edit in exactly at its time.
+ */
+final class Editions {
+  private final Engine engine;
+
+  /** By rule, the time of the last edit that has been passed. */
+  private long[] passedNs = {};
+
+  Editions(Engine engine) {
+    this.engine = engine;
+  }
+
+  /** The rule with the edits whose time has come. */
+  RuleVersion current(int rule) {
+    long timeNs = rule < passedNs.length ? passedNs[rule] : Engine.BEGINNING;
+    return engine.program().rule(rule).asOf(Math.max(timeNs, engine.cutNs(rule)));
+  }
+
+  /** Takes in the edits up to a time. Every step before that time must have been taken. */
+  void pass(int rule, @Nullable Tracker tracker, long timeNs) {
+    for (long editNs = current(rule).nextEditNs();
+        editNs <= timeNs && editNs != Long.MAX_VALUE;
+        editNs = current(rule).nextEditNs()) {
+      if (rule >= passedNs.length) {
+        int known = passedNs.length;
+        passedNs = Arrays.copyOf(passedNs, engine.program().rules().size());
+        Arrays.fill(passedNs, known, passedNs.length, Engine.BEGINNING);
+      }
+      passedNs[rule] = editNs;
+      if (tracker != null) {
+        tracker.reach(editNs);
+        tracker.follow(current(rule));
+      }
+    }
+  }
+
+  /** While an edit lies ahead, adds every event and timer, so that its time is not missed. */
+  static Interest interestOf(Tracker tracker) {
+    Interest own = tracker.interest();
+    if (own.isIdle() || tracker.cases.shape().version.nextEditNs() == Long.MAX_VALUE) {
+      return own;
+    }
+    boolean[] all = new boolean[Math.max(own.events().length, own.timers().length)];
+    Arrays.fill(all, true);
+    return new Interest(all, own.untraced(), all, Interest.Sieve.ALL, own.expectsTimeouts());
+  }
+}

@@ -1,0 +1,151 @@
+package io.slicewatch.engine.rows;
+
+import static io.slicewatch.engine.rows.Rig.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What an edit of a rule does to the instances that are live. Times are in seconds. */
+class RuleEditsTest {
+  private final List<AppliedRules> history = new ArrayList<>();
+
+  @Test
+  void aBusyKeyDoesNotKeepAnOldLimitAlive() {
+    Rig rig = start("expect a at most 5 times in any 5s");
+    for (int half = 1; half < 100; half++) {
+      if (half == 8) {
+        edit(rig, 4, "expect a at most 100 times in any 5s", Set.of());
+      }
+      rig.emit(half * SECOND / 2, "a", "k", "x", "n", 0L);
+    }
+    rig.advance(50 * SECOND);
+
+    assertThat(rig.summaries()).hasSize(2).containsOnly("[x] 3 a more than 5 times in 5s");
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
+  @Test
+  void aNewLimitAndANewMessageReachALiveTotalAtOnceWithNoGap() {
+    String total =
+        """
+        var sum: int = 0
+        state start { on a set sum = n -> open }
+        state open  { on a if sum + n > %d set sum = sum + n fail %s
+                      on a set sum = sum + n
+                      after 20s fail "%s" -> done }
+        """;
+    Rig rig = start(total.formatted(10, "\"over 10\"", "old words"));
+    emit(rig, 1, "a", 8);
+    emit(rig, 2, "a", 8);
+    edit(rig, 3, total.formatted(30, "f\"{sum} and {n} are over 30\"", "new words"), Set.of("a"));
+    emit(rig, 3, "a", 8);
+    emit(rig, 4, "a", 8);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.summaries())
+        .containsExactly("[x] 2 over 10", "[x] 4 24 and 8 are over 30", "[x] 21 new words");
+    assertThat(rig.verdicts).noneMatch(verdict -> verdict.rule().oldText());
+  }
+
+  @Test
+  void aRaisedCountCountsTheEventsThatBrokeTheOldOne() {
+    Rig rig = start("expect a at most 2 times");
+    for (int second = 1; second <= 6; second++) {
+      if (second == 5) {
+        edit(rig, 5, "expect a at most 5 times", Set.of("a"));
+      }
+      emit(rig, second, "a", 0);
+    }
+    rig.flush();
+
+    assertThat(rig.summaries())
+        .containsExactly(
+            "[x] 3 a more than 2 times", "[x] 4 a more than 2 times", "[x] 6 a more than 5 times");
+  }
+
+  @Test
+  void otherInstancesFinishUnderTheOldTextAndSaySo() {
+    Rig rig = start("expect a followed by b within 10s");
+    emit(rig, 1, "a", 0);
+    edit(rig, 2, "expect a followed by b within 20s", Set.of());
+    rig.emit(3 * SECOND, "a", "k", "y", "n", 0L);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.summaries())
+        .containsExactly("[x] 11 no b within 10s of a", "[y] 23 no b within 20s of a");
+    assertThat(rig.verdicts)
+        .extracting(verdict -> verdict.rule().oldText())
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void aTimerThatStartsItselfAgainReportsOnceMore() {
+    Rig rig = start("state start { on a -> nag } state nag { after 2s fail \"still\" -> nag }");
+    emit(rig, 1, "a", 0);
+    edit(rig, 4, "expect a at most once", Set.of());
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.summaries()).containsExactly("[x] 3 still", "[x] 5 still");
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
+  @Test
+  void roundsOfAOneLineFormDoNotKeepItAlive() {
+    Rig rig = start("expect a followed by b or c within 5s, never both for 1h");
+    emit(rig, 1, "a", 0);
+    edit(rig, 2, "expect a followed by b or c within 50s, never both for 1h", Set.of());
+    emit(rig, 3, "b", 0);
+    emit(rig, 4, "a", 0);
+    emit(rig, 20, "b", 0);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.summaries()).isEmpty();
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
+  @Test
+  void aThousandEditsEachHoldForTheirOwnTime() {
+    String limit = "state start { on a if n > %d fail \"over %1$d\" }";
+    history.add(AppliedRules.always(compile(limit.formatted(0))));
+    for (int second = 1; second <= 1_000; second++) {
+      history.add(new AppliedRules(compile(limit.formatted(second)), second * SECOND, Set.of("a")));
+    }
+    Rig rig = new Rig(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    List<String> expected = new ArrayList<>();
+    for (int second = 1; second <= 1_000; second++) {
+      emit(rig, second, "a", second);
+      emit(rig, second, "a", second + 1);
+      expected.add("[x] %d over %1$d".formatted(second));
+    }
+    rig.flush();
+
+    assertThat(rig.summaries()).isEqualTo(expected);
+  }
+
+  private Rig start(String body) {
+    history.add(AppliedRules.always(compile(body)));
+    return new Rig(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+  }
+
+  private void edit(Rig rig, int second, String body, Set<String> past) {
+    rig.flush();
+    history.add(new AppliedRules(compile(body), second * SECOND, past));
+    rig.engine.setProgram(Program.of(history, 0));
+  }
+
+  private static void emit(Rig rig, int second, String type, long n) {
+    rig.emit(second * SECOND, type, "k", "x", "n", n);
+  }
+
+  private static RuleSet compile(String body) {
+    return RuleSet.compile(
+        "event a(k: key, n: int) event b(k: key) event c(k: key) rule r per k { " + body + " }");
+  }
+}

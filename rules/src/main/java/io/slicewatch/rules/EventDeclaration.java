@@ -1,0 +1,46 @@
+package io.slicewatch.rules;
+
+import io.slicewatch.wire.EventSchema;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+
+/**
+ * An event type as a rule file declares it. Only the schema has a bearing on a rule's version.
+ *
+ * @param spelling the event's name in JSON or a table: its {@code from}, or else its own name
+ * @param fieldSpellings the same for each field, in order
+ * @param newKeys the names of the fields that are declared as {@code new key}
+ */
+public record EventDeclaration(
+    EventSchema schema, String spelling, List<String> fieldSpellings, Set<String> newKeys) {
+  public String name() {
+    return schema.name();
+  }
+
+  /** The name in JSON or a table of the field with this index. */
+  public String spelling(int field) {
+    return fieldSpellings.get(field);
+  }
+
+  /** Whether this event mints the field's value, so that no earlier event names it. */
+  public boolean isNewKey(int field) {
+    return newKeys.contains(schema.fields().get(field).name());
+  }
+
+  /** Returns the declaration as a rule file has it, without the word {@code event}. */
+  @Override
+  public String toString() {
+    StringJoiner text = new StringJoiner(", ", name() + from(name(), spelling) + "(", ")");
+    for (int i = 0; i < fieldSpellings.size(); i++) {
+      EventSchema.Field field = schema.fields().get(i);
+      String type = isNewKey(i) ? "new key" : field.type().keyword();
+      text.add(field.name() + ": " + type + from(field.name(), spelling(i)));
+    }
+    return text.toString();
+  }
+
+  private static String from(String name, String spelling) {
+    return name.equals(spelling) ? "" : " from " + RuleText.quote(spelling);
+  }
+}

@@ -1,0 +1,110 @@
+package io.slicewatch.rules.program;
+
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleInfo;
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * What a history of rule changes does to one version of a rule. The {@link Linker} fills it in, and
+ * it does not change once a {@link RuleVersion} has been compiled from it.
+ */
+final class VersionHistory {
+  /** The declaration through which a trigger's events arrive, from a time and before another. */
+  static final class Connection {
+    final int trigger;
+    final EventType type;
+    final long fromNs;
+    long untilNs = Long.MAX_VALUE;
+
+    Connection(int trigger, EventType type, long fromNs) {
+      this.trigger = trigger;
+      this.type = type;
+      this.fromNs = fromNs;
+    }
+  }
+
+  final int index;
+  final long key;
+  final long fromNs;
+  final Set<String> pastGapTypes;
+
+  /** The first text and those that adjusted it, by the time from which each is in force. */
+  final TreeMap<Long, Rule> texts = new TreeMap<>();
+
+  final TreeMap<Long, RuleInfo> infoFromNs = new TreeMap<>();
+  final List<Connection> connections = new ArrayList<>();
+
+  /** The text that was applied last. */
+  Rule latest;
+
+  long drainFromNs = Long.MAX_VALUE;
+  long untilNs = Long.MAX_VALUE;
+
+  private final List<Connection> openByTrigger = new ArrayList<>();
+
+  VersionHistory(int index, long key, Rule rule, long fromNs, Set<String> pastGapTypes) {
+    this.index = index;
+    this.key = key;
+    this.fromNs = fromNs;
+    this.pastGapTypes = Set.copyOf(pastGapTypes);
+    this.latest = rule;
+    texts.put(fromNs, rule);
+  }
+
+  /** The triggers, which are the same in every text. */
+  List<Trigger> triggers() {
+    return texts.firstEntry().getValue().triggers();
+  }
+
+  /** Has a trigger's events arrive through a type from a time on, unless they already do. */
+  void connect(int trigger, EventType type, long timeNs) {
+    Connection next = new Connection(trigger, type, timeNs);
+    if (trigger == openByTrigger.size()) {
+      openByTrigger.add(next);
+      connections.add(next);
+    } else if (openByTrigger.get(trigger).type.index() != type.index()) {
+      openByTrigger.set(trigger, next).untilNs = timeNs;
+      connections.add(next);
+    }
+  }
+
+  /** Moves each trigger from its present type to the one that a function gives for that. */
+  void reconnect(UnaryOperator<EventType> next, long timeNs) {
+    for (int trigger = 0; trigger < openByTrigger.size(); trigger++) {
+      connect(trigger, next.apply(openByTrigger.get(trigger).type), timeNs);
+    }
+  }
+
+  void stopAt(long timeNs) {
+    untilNs = Math.min(untilNs, timeNs);
+  }
+
+  /** The names of an event's fields that the newest text binds or reads. */
+  Set<String> fieldsUsed(String event) {
+    Set<String> used = new HashSet<>();
+    for (State state : texts.lastEntry().getValue().states()) {
+      for (Transition line : state.on()) {
+        for (Trigger trigger : line.triggers()) {
+          if (trigger.event().equals(event)) {
+            used.addAll(trigger.fieldByParameter().values());
+            line.forEachExpr(expr -> {
+              if (expr instanceof Expr.FieldRef field) {
+                used.add(field.name());
+              }
+            });
+          }
+        }
+      }
+    }
+    return used;
+  }
+}

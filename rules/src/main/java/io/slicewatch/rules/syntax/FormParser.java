@@ -1,0 +1,132 @@
+package io.slicewatch.rules.syntax;
+
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.syntax.Form.Events;
+import io.slicewatch.rules.syntax.Form.Sentence;
+import io.slicewatch.rules.syntax.Syntax.EventRef;
+import io.slicewatch.rules.syntax.Token.Kind;
+import java.util.List;
+import java.util.Set;
+
+/** Parses the one-line forms that follow {@code expect}. */
+final class FormParser {
+  private static final Set<String> VERBS = Set.of("followed", "only", "at", "every");
+  private static final String FORMS =
+      "the forms are 'A followed by B within T', 'never both A and B', 'B only after A',"
+          + " 'no B after A until C', 'A at most N times in any T' and 'A every T'";
+
+  private final Tokens tokens;
+  private final TermParser terms;
+  private final Parser parser;
+
+  FormParser(Tokens tokens, TermParser terms, Parser parser) {
+    this.tokens = tokens;
+    this.terms = terms;
+    this.parser = parser;
+  }
+
+  Form parse() {
+    Token origin = tokens.take();
+    Sentence sentence = sentence();
+    if (!tokens.accept("else")) {
+      return new Form(origin, sentence, null);
+    }
+    tokens.expect("fail", "write else fail \"what went wrong\"");
+    return new Form(origin, sentence, terms.message());
+  }
+
+  private Sentence sentence() {
+    Token second = tokens.peek(1);
+    if (tokens.at("never") && second.is("both")) {
+      words("never", "both");
+      Events one = new Events(parser.eventRefs(), null);
+      words("and");
+      return new Form.NeverBoth(one, events(), durationAfter("within"));
+    } else if (tokens.at("no") && second.kind() == Kind.NAME && !VERBS.contains(second.text())) {
+      words("no");
+      Events banned = events();
+      words("after");
+      return new Form.NoneAfter(banned, events(), until(), durationAfter("for"));
+    }
+    Events subject = events();
+    if (tokens.accept("followed")) {
+      return followedBy(subject);
+    } else if (tokens.accept("only")) {
+      words("after");
+      return new Form.OnlyAfter(subject, events(), durationAfter("within"), until());
+    } else if (tokens.accept("at")) {
+      return atMost(subject);
+    } else if (tokens.accept("every")) {
+      long periodNs = terms.timerDurationNs();
+      return new Form.Every(subject, periodNs, tokens.accept("from") ? events() : subject, until());
+    }
+    throw tokens.expected(
+        "'followed by', 'only after', 'at most' or 'every'",
+        List.of("followed", "only", "every"),
+        FORMS);
+  }
+
+  private Sentence followedBy(Events first) {
+    words("by");
+    Events next = events();
+    words("within");
+    long withinNs = terms.timerDurationNs();
+    if (!tokens.accept(",")) {
+      return new Form.FollowedBy(first, next, withinNs, false, 0);
+    }
+    words("never", "both");
+    if (next.refs().size() != 2) {
+      throw tokens.abandon(
+          tokens.previous(), "'never both' needs two outcomes", "write 'followed by B or C'");
+    }
+    return new Form.FollowedBy(first, next, withinNs, true, durationAfter("for"));
+  }
+
+  private Sentence atMost(Events counted) {
+    words("most");
+    Token number = tokens.peek();
+    long limit = tokens.accept("once") ? 1 : times();
+    if (!tokens.accept("in")) {
+      return new Form.AtMost(counted, limit, 0);
+    }
+    words("any");
+    long windowNs = terms.timerDurationNs();
+    if (limit > Rule.MAX_VARIABLES) {
+      throw tokens.abandon(
+          number,
+          "a sliding window remembers at most " + Rule.MAX_VARIABLES + " events",
+          "use a shorter window with a lower limit, or a token bucket in variables");
+    }
+    return new Form.AtMost(counted, limit, windowNs);
+  }
+
+  private long times() {
+    String fix = "write 'at most once', or a whole number above 0 as in 'at most 5 times'";
+    Token number = tokens.expect(Kind.NUMBER, "a count", fix);
+    if (!number.text().matches("0*[1-9][0-9]{0,17}")) {
+      throw tokens.abandon(number, number.describe() + " is not a count", fix);
+    }
+    words("times");
+    return Long.parseLong(number.text());
+  }
+
+  private Events until() {
+    return tokens.accept("until") ? events() : Events.NONE;
+  }
+
+  private Events events() {
+    List<EventRef> refs = parser.eventRefs();
+    return new Events(refs, tokens.accept("if") ? terms.expression() : null);
+  }
+
+  private void words(String... words) {
+    for (String word : words) {
+      tokens.expect(word, FORMS);
+    }
+  }
+
+  /** The duration after an optional word, or 0. */
+  private long durationAfter(String word) {
+    return tokens.accept(word) ? terms.timerDurationNs() : 0;
+  }
+}
