@@ -32,6 +32,7 @@ final class Members {
   private static final Kind[] KINDS = Kind.values();
   private static final int REPEATED = -2;
   private static final int SHOWN_BYTES = 60;
+  private static final int MAX_MEMBERS = 1 << 16;
 
   /** Holds the values. */
   byte[] bytes = {};
@@ -100,6 +101,9 @@ final class Members {
   }
 
   private void grow() {
+    if (count >= MAX_MEMBERS) {
+      throw new TraceException("this record has over " + MAX_MEMBERS + " members");
+    }
     kinds = Arrays.copyOf(kinds, 2 * count);
     starts = Arrays.copyOf(starts, 2 * count);
     ends = Arrays.copyOf(ends, 2 * count);

@@ -1,5 +1,6 @@
 package io.slicewatch.server.http;
 
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -33,6 +34,9 @@ public final class HttpService {
           "(localhost\\.?|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?", Pattern.CASE_INSENSITIVE);
   private static final String BEARER = "Bearer ";
 
+  /** Left alone, the kernel would take megabytes of answers for each client that does not read. */
+  private static final int SEND_BUFFER_BYTES = 128 << 10;
+
   private final List<Route> routes;
   private final @Nullable Guard guard;
   private final HttpBudget budget;
@@ -46,7 +50,8 @@ public final class HttpService {
 
   /** Makes a connection speak HTTP. */
   public void install(ChannelPipeline pipeline) {
-    HttpConnection connection = new HttpConnection(this, budget, pipeline.channel());
+    pipeline.channel().config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+ HttpConnection connection = new HttpConnection(this, budget, pipeline.channel());
     pipeline.addLast(connection.decoder(), new HttpResponseEncoder(), connection);
   }
 

@@ -39,15 +39,15 @@ abstract class FrameSplitter implements HeldBytes.Holder {
     return 0;
   }
 
-  /** Hands over no more frames. */
+  /** Hands over no more frames, and lets go of a half-read one at once. */
   final void stopReading() {
     stopped = true;
+    partial = NONE;
   }
 
   /** The connection has ended. */
   void ended() {
     stopReading();
-    partial = NONE;
     held.release(this);
   }
 
@@ -75,8 +75,7 @@ abstract class FrameSplitter implements HeldBytes.Holder {
       frame(bytes, at + Integer.BYTES, length);
       at += Integer.BYTES + length;
     }
-    if (at < end && !stopped) {
-      makeRoom(end - at);
+    if (at < end && makeRoom(end - at)) {
       System.arraycopy(bytes, at, partial, 0, end - at);
       partialBytes = end - at;
     }
@@ -84,7 +83,9 @@ abstract class FrameSplitter implements HeldBytes.Holder {
 
   private void continueFrame(ByteBuf in) {
     int count = Math.min(wantedBytes() - partialBytes, in.readableBytes());
-    makeRoom(partialBytes + count);
+    if (!makeRoom(partialBytes + count)) {
+ return;
+ }
     in.readBytes(partial, partialBytes, count);
     partialBytes += count;
     if (partialBytes == wantedBytes() && !stopped) {
@@ -112,14 +113,14 @@ abstract class FrameSplitter implements HeldBytes.Holder {
     return length;
   }
 
-  private void makeRoom(int bytes) {
-    if (bytes > partial.length) {
+  /** Says whether the connection is still being read, since it may be the one to give way. */
+  private boolean makeRoom(int bytes) {
+    if (bytes > partial.length && !stopped) {
       partial =
           Arrays.copyOf(
               partial, Math.max(bytes, Math.min(2 * bytes, maxFrameBytes + Integer.BYTES)));
-      if (!stopped) {
-        held.hold(this, loop, partial.length);
-      }
-    }
+      held.hold(this, loop, partial.length);
+ }
+ return !stopped;
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import java.util.HashMap;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ public final class HeldBytes {
 
   private final long limitBytes;
   private final LinkedHashMap<Holder, Holding> holders = new LinkedHashMap<>();
+  private final Map<EventExecutor, List<Holder>> toEvict = new HashMap<>();
   private long totalBytes;
 
   /** A holder that is alone may exceed the limit, so that the largest message can always pass. */
@@ -32,16 +34,16 @@ public final class HeldBytes {
   /**
    * Records what a connection holds now. It keeps its place in line until it is released.
    *
-   * @param loop the thread on which it is to be evicted
+   * @param loop the calling thread, on which it is also evicted
    */
   public void hold(Holder holder, EventExecutor loop, long bytes) {
-    for (Map.Entry<Holder, Holding> evicted : record(holder, new Holding(loop, bytes))) {
-      if (evicted.getValue().loop().inEventLoop()) {
-        evicted.getKey().abort();
-      } else if (!evicted.getValue().loop().isShuttingDown()) {
-        evicted.getValue().loop().execute(evicted.getKey()::abort);
+    for (EventExecutor other : record(holder, new Holding(loop, bytes))) {
+      if (!other.inEventLoop() && !other.isShuttingDown()) {
+        other.execute(() -> evictOn(other));
       }
     }
+    // A loop that reads a flood may not get to its tasks for thousands of sockets.
+    evictOn(loop);
   }
 
   public synchronized void release(Holder holder) {
@@ -49,15 +51,29 @@ public final class HeldBytes {
     totalBytes -= before == null ? 0 : before.bytes();
   }
 
-  /** Returns those that must go to make room. */
-  private synchronized List<Map.Entry<Holder, Holding>> record(Holder holder, Holding holding) {
+  /** Chooses who must go to make room, and returns the loops that have yet to hear of it. */
+  private synchronized List<EventExecutor> record(Holder holder, Holding holding) {
     Holding before = holders.put(holder, holding);
     totalBytes += holding.bytes() - (before == null ? 0 : before.bytes());
-    List<Map.Entry<Holder, Holding>> evicted = new ArrayList<>();
+    List<EventExecutor> toTell = new ArrayList<>();
     while (totalBytes > limitBytes && holders.size() > 1) {
-      evicted.add(holders.firstEntry());
-      release(evicted.getLast().getKey());
+      Map.Entry<Holder, Holding> oldest = holders.firstEntry();
+      release(oldest.getKey());
+      if (!toEvict.containsKey(oldest.getValue().loop())) {
+        toTell.add(oldest.getValue().loop());
+      }
+      toEvict.computeIfAbsent(oldest.getValue().loop(), _ -> new ArrayList<>()).add(oldest.getKey());
     }
-    return evicted;
+    return toTell;
+  }
+
+  private void evictOn(EventExecutor loop) {
+    List<Holder> evicted;
+    synchronized (this) {
+      evicted = toEvict.remove(loop);
+    }
+    if (evicted != null) {
+      evicted.forEach(Holder::abort);
+    }
   }
 }

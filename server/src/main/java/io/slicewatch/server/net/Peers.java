@@ -149,6 +149,7 @@ public final class Peers implements AutoCloseable {
 
           @Override
           public void abort() {
+ stopReading();
             Sockets.abort(channel);
           }
 

@@ -60,6 +60,7 @@ final class PipelineEmitter extends EmitterConnection {
 
   @Override
   public void abort() {
+ stopReading();
     Sockets.abort(channel);
   }
 }
