@@ -185,7 +185,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     try {
-      lease = budget.admit(requireNonNull(route), decoder.heldBytes() + CallCosts.ofRequest(bytes));
+      long costBytes = decoder.heldBytes() + CallCosts.ofRequest(requireNonNull(route), bytes);
+      lease = budget.admit(route, costBytes);
       budget.connections.release(closer);
       service.run(route, new Call(query, head.headers(), bytes, lease), done);
     } catch (HttpFailure noRoom) {

@@ -51,7 +51,7 @@ public final class HttpService {
   /** Makes a connection speak HTTP. */
   public void install(ChannelPipeline pipeline) {
     pipeline.channel().config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
- HttpConnection connection = new HttpConnection(this, budget, pipeline.channel());
+    HttpConnection connection = new HttpConnection(this, budget, pipeline.channel());
     pipeline.addLast(connection.decoder(), new HttpResponseEncoder(), connection);
   }
 

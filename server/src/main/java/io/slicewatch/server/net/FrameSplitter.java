@@ -84,8 +84,8 @@ abstract class FrameSplitter implements HeldBytes.Holder {
   private void continueFrame(ByteBuf in) {
     int count = Math.min(wantedBytes() - partialBytes, in.readableBytes());
     if (!makeRoom(partialBytes + count)) {
- return;
- }
+      return;
+    }
     in.readBytes(partial, partialBytes, count);
     partialBytes += count;
     if (partialBytes == wantedBytes() && !stopped) {
@@ -120,7 +120,7 @@ abstract class FrameSplitter implements HeldBytes.Holder {
           Arrays.copyOf(
               partial, Math.max(bytes, Math.min(2 * bytes, maxFrameBytes + Integer.BYTES)));
       held.hold(this, loop, partial.length);
- }
- return !stopped;
+    }
+    return !stopped;
   }
 }

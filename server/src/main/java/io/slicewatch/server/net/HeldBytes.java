@@ -1,8 +1,8 @@
 package io.slicewatch.server.net;
 
-import java.util.HashMap;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +62,9 @@ public final class HeldBytes {
       if (!toEvict.containsKey(oldest.getValue().loop())) {
         toTell.add(oldest.getValue().loop());
       }
-      toEvict.computeIfAbsent(oldest.getValue().loop(), _ -> new ArrayList<>()).add(oldest.getKey());
+      toEvict
+          .computeIfAbsent(oldest.getValue().loop(), _ -> new ArrayList<>())
+          .add(oldest.getKey());
     }
     return toTell;
   }

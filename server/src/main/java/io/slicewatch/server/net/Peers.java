@@ -149,7 +149,7 @@ public final class Peers implements AutoCloseable {
 
           @Override
           public void abort() {
- stopReading();
+            stopReading();
             Sockets.abort(channel);
           }
 

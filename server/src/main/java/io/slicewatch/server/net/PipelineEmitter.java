@@ -60,7 +60,7 @@ final class PipelineEmitter extends EmitterConnection {
 
   @Override
   public void abort() {
- stopReading();
+    stopReading();
     Sockets.abort(channel);
   }
 }
