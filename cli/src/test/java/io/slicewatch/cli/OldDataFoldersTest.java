@@ -77,6 +77,49 @@ class OldDataFoldersTest {
     }
   }
 
+  /**
+   * Release 0.1.0 stored these files under their paths. It saw h1 released and h2 captured three
+   * times. Then d1 was locked, the message of {@code locked} was edited, which made a new version,
+   * and d2 was locked.
+   */
+  @Test
+  void oneLineRulesOfTheFirstReleaseKeepTheirInstancesAndVersions() throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/stored-rules/0.1.0.zip"))) {
+      copy(zip.getPath("/"), folder);
+    }
+    String holds =
+        """
+        event hold(hold: key) event capture(hold: key) event release(hold: key)
+        rule settled per hold { expect hold followed by capture or release within 1s, never both }
+        rule few per hold { expect capture at most 2 times else fail "reworded" }
+        """;
+
+    try (LocalCluster cluster = LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      JsonNode applied = client.applyRules(Map.of("holds.rules", holds), false, false);
+      post(client, 0, Map.of("event", "enter", "door", "d1"));
+      post(client, 1, Map.of("event", "enter", "door", "d2"));
+      post(client, 2, Map.of("event", "capture", "hold", "h2"));
+      post(client, 3, Map.of("event", "hold", "hold", "h1"));
+
+      assertThat(applied.findValuesAsString("action"))
+          .containsExactly("unchanged", "adjusted", "unchanged");
+      assertThat(client.call("GET", "/v1/rules", null).path("files").propertyNames())
+          .containsExactly("holds.rules", "shop/doors.rules");
+      eventually(() -> verdicts(client, "within 1s"), found -> !found.isEmpty());
+      assertThat(verdicts(client, "\"source\":\"bank\""))
+          .extracting(
+              v -> v.path("verdict").asString() + " " + v.path("binding") + v.path("message"))
+          .containsExactlyInAnyOrder(
+              "violation {\"door\":\"d1\"}\"first words\"",
+              "violation {\"door\":\"d2\"}\"second words\"",
+              "violation {\"hold\":\"h2\"}\"reworded\"",
+              "violation {\"hold\":\"h1\"}\"no capture or release within 1s of hold\"");
+      assertThat(verdicts(client, "reworded").getFirst().path("version").asString())
+          .isEqualTo("2cb5cb19fcb3ab98");
+    }
+  }
+
   @Test
   @EnabledIfSystemProperty(named = "writeFolder", matches = ".+")
   void writeThisVersionsFolder() throws IOException {
