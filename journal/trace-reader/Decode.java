@@ -11,7 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** CPU nanoseconds a line for three ways to read JSON Lines: java Decode RULES TRACE. */
 public class Decode {
   public static void main(String[] args) throws Exception {
-    var declared = new Declarations(RuleSet.compile(Files.readString(Path.of(args[0]))).events().values());
+    var declared = new Declarations(RuleSet.compile(Files.readString(Path.of(args[0]))));
     byte[] file = Files.readAllBytes(Path.of(args[1]));
     byte[] bytes = Arrays.copyOf(file, file.length + Pieces.PADDING);
     bytes[file.length] = '\n';

@@ -1,8 +1,12 @@
 package io.slicewatch.cli;
 
+import static io.slicewatch.cli.TraceFileOptions.note;
+
 import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.Spelling;
+import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Ignored;
 import io.slicewatch.traces.Times;
 import io.slicewatch.traces.TraceException;
@@ -145,11 +149,13 @@ final class CheckCommand implements Callable<Integer> {
   private static void printNotes(TraceCheck.Result result, RuleSet rules) {
     Ignored ignored = result.trace().ignored();
     if (ignored.events() > 0) {
+      List<String> spellings =
+          Declarations.typesOf(rules).stream().map(EventDeclaration::spelling).toList();
       List<String> types =
           ignored.linesByType().keySet().stream()
               .limit(NAMES_SHOWN + 1)
               .map(name ->
-                  Spelling.nearest(name, rules.events().keySet())
+                  Spelling.nearest(name, spellings)
                       .map(near -> name + " (did you mean " + near + "?)")
                       .orElse(name))
               .toList();
@@ -161,14 +167,7 @@ final class CheckCommand implements Callable<Integer> {
     if (ignored.traceIds() > 0) {
       note("ignored " + count(ignored.traceIds(), "value") + " of 'trace' with no W3C trace ID");
     }
-    if (result.trace().backwards() > 0) {
-      note(
-          "moved "
-              + count(result.trace().backwards(), "event")
-              + " up to the time of the same source's line before, first at line "
-              + result.trace().firstBackwardsLine()
-              + ". If the file mixes sources, it must name them (see --source-column)");
-    }
+    TraceFileOptions.printNotes(result.trace());
     if (result.eventsAfterEnd() > 0) {
       note("did not check " + count(result.eventsAfterEnd(), "event") + " later than --until");
     }
@@ -180,10 +179,6 @@ final class CheckCommand implements Callable<Integer> {
   private static String some(List<String> names) {
     String shown = String.join(", ", names.subList(0, Math.min(names.size(), NAMES_SHOWN)));
     return names.size() > NAMES_SHOWN ? shown + " and others" : shown;
-  }
-
-  private static void note(String text) {
-    System.err.println("note: " + Terminal.safe(text));
   }
 
   /** A number with its thousands marked, and its noun. Formatter would load locale data. */

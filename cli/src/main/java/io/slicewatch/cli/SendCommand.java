@@ -105,8 +105,7 @@ final class SendCommand implements Callable<Integer> {
       RuleSet rules =
           ruleFiles == null ? RuleFiles.inForce(cluster) : RuleFiles.declarations(ruleFiles);
       Path path = copy == null ? Path.of(file) : copy;
-      Recording recording =
-          Recording.read(path, rules.events().values(), reading.options(), resources);
+      Recording recording = Recording.read(path, rules, reading.options(), resources);
       printNotes(recording, rules);
       return recording;
     } catch (TraceException e) {
@@ -140,6 +139,7 @@ final class SendCommand implements Callable<Integer> {
   }
 
   private static void printNotes(Recording recording, RuleSet rules) {
+    TraceFileOptions.printNotes(recording.summary());
     List<EventSchema> all = recording.schemas();
     all.stream()
         .skip(rules.events().size())
@@ -148,7 +148,9 @@ final class SendCommand implements Callable<Integer> {
     long skipped = recording.summary().ignored().events();
     if (skipped > 0) {
       System.err.println(
-          "note: skipping " + CheckCommand.count(skipped, "event") + " whose type is not a name");
+          "note: skipping "
+              + CheckCommand.count(skipped, "event")
+              + " whose type is not a free name");
     }
   }
 }

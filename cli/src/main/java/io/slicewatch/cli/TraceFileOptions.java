@@ -4,6 +4,7 @@ import io.slicewatch.traces.Resources;
 import io.slicewatch.traces.Times;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.TraceSummary;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -31,8 +32,26 @@ final class TraceFileOptions {
   @Option(
       names = "--source-column",
       paramLabel = "NAME",
-      description = "The column or member with the source. Default: source.")
-  String sourceColumn = TraceOptions.DEFAULT.sourceColumn();
+      description =
+          "The column or member with the source. Default: source in JSON, and none in a table.")
+  @Nullable String sourceColumn;
+
+  @Option(
+      names = {"--after-column", "--tag-column"},
+      paramLabel = "NAME",
+      description = "The same for the causal tag. Default: after in JSON, and none in a table.")
+  @Nullable String afterColumn;
+
+  @Option(
+      names = "--lost-column",
+      paramLabel = "NAME",
+      description = "The same for the mark of a drop. Default: lost in JSON, and none in a table.")
+  @Nullable String lostColumn;
+
+  @Option(
+      names = "--exact-keys",
+      description = "Take a table's keys as they are, even NULL, 1E+11, or both 17 and 17.0.")
+  boolean exactKeys;
 
   @Option(
       names = "--time-unit",
@@ -53,7 +72,8 @@ final class TraceFileOptions {
   @Nullable Path tempDirectory;
 
   TraceOptions options() {
-    return new TraceOptions(eventColumn, timeColumn, sourceColumn, timeUnit, zone);
+    return new TraceOptions(
+        eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, timeUnit, zone, exactKeys);
   }
 
   Resources resources() {
@@ -73,6 +93,23 @@ final class TraceFileOptions {
       throw CommandFailure.badInput(file + " is a folder, and a trace is one file");
     }
     return Files.newInputStream(Path.of(file));
+  }
+
+  /** Says what was made of a trace, where that may not be what its author meant. */
+  static void printNotes(TraceSummary trace) {
+    trace.notes().forEach(TraceFileOptions::note);
+    if (trace.backwards() > 0) {
+      note(
+          "moved "
+              + CheckCommand.count(trace.backwards(), "event")
+              + " up to the time of the same source's line before, first at line "
+              + trace.firstBackwardsLine()
+              + ". A source's lines must be in the order of emission");
+    }
+  }
+
+  static void note(String text) {
+    System.err.println("note: " + Terminal.safe(text));
   }
 
   static CommandFailure unreadable(String file, TraceException cause) {

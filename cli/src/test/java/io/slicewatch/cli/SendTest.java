@@ -61,8 +61,7 @@ class SendTest {
 
     try (LocalCluster cluster =
             LocalCluster.start(folder.resolve("data"), 2, LocalCluster.freePorts(2));
-        Recording recording =
-            Recording.read(trace, rules.events().values(), TraceOptions.DEFAULT, resources)) {
+        Recording recording = Recording.read(trace, rules, TraceOptions.DEFAULT, resources)) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       client.applyRules(Map.of("rules", RULES), false, false);
       String endpoints = String.join(",", cluster.endpoints());
@@ -82,7 +81,10 @@ class SendTest {
     }
   }
 
-  /** Many ties, tags, clocks that go back, drops and an undeclared type, over one second. */
+  /**
+   * Many ties, tags, clocks that go back, lines with no source, drops and an undeclared type, over
+   * one second.
+   */
   private String trace() {
     SplittableRandom random = new SplittableRandom(1);
     StringBuilder text = new StringBuilder();
@@ -91,12 +93,12 @@ class SendTest {
       boolean drop = random.nextInt(100) == 0;
       lost += drop ? 1 : 0;
       text.append(
-          "{\"event\":\"%s\",\"time\":%d,\"after\":%d,\"source\":\"s%d\",\"hold\":%d,\"amount\":%d.5,\"lost\":%b}\n"
+          "{\"event\":\"%s\",\"time\":%d,\"after\":%d,\"source\":\"%s\",\"hold\":%d,\"amount\":%d.5,\"lost\":%b}\n"
               .formatted(
                   List.of("hold", "capture", "other").get(random.nextInt(3)),
                   timeMs,
                   timeMs - random.nextInt(4) * 10L,
-                  random.nextInt(6),
+                  List.of("", "s1", "s2", "s3", "s4", "s5").get(random.nextInt(6)),
                   random.nextInt(300),
                   random.nextInt(9),
                   drop));

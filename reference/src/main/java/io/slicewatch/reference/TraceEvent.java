@@ -44,7 +44,9 @@ public record TraceEvent(
     List<TraceEvent> trace = new ArrayList<>();
     for (TraceEvent event : emitted) {
       long ownNs = Math.max(event.timeNs, event.tagNs + 1);
-      long effectiveNs = clocks.merge(event.source, ownNs, Math::max);
+      // An event with no source moves no clock.
+      long effectiveNs =
+          event.source.isEmpty() ? ownNs : clocks.merge(event.source, ownNs, Math::max);
       trace.add(of(event.type, event.source, effectiveNs, event.fields));
     }
     // The sort is stable, which keeps the emission order.

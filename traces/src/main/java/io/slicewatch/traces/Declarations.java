@@ -1,55 +1,104 @@
 package io.slicewatch.traces;
 
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The event types that a trace is read against, as tables. Threads may share one. */
 public final class Declarations {
+  /** The number of no name, which no line has a member for. */
+  static final int NONE = -1;
+
+  /** The members that JSON reserves, and that a table has only where an option names them. */
+  record Optionals(int source, int after, int lost) {}
+
+  /** The event types, as traces spell them. */
   final NameTable events = new NameTable();
 
-  /** The reserved members, and then the fields of all event types. */
+  /** The reserved members, and then the fields of all event types, as traces spell them. */
   final NameTable members = new NameTable();
+
+  /** The members that a name with dots leads into, such as {@code a} and {@code a.b} for a.b.c. */
+  final BitSet parents = new BitSet();
 
   final int event;
   final int time;
-  final int source;
-  final int after;
   final int trace;
-  final int lost;
+  final Optionals inJson;
+  final Optionals inTables;
   final int reservedCount;
   final int[][] membersByType;
   final FieldType[][] fieldTypesByType;
+
+  private final BitSet fields = new BitSet();
+  private final BitSet keys = new BitSet();
   private final List<EventSchema> schemas;
   private final TraceOptions options;
 
-  /** Declares types with different names, which events then refer to by their index here. */
-  public Declarations(Collection<EventSchema> schemas, TraceOptions options) {
-    this.schemas = List.copyOf(schemas);
+  /** Declares types with different spellings, which events then refer to by their index here. */
+  public Declarations(List<EventDeclaration> types, TraceOptions options) {
+    this.schemas = types.stream().map(EventDeclaration::schema).toList();
     this.options = options;
     this.event = members.add(options.eventColumn());
     this.time = members.add(options.timeColumn());
-    this.source = members.add(options.sourceColumn());
-    this.after = members.add("after");
     this.trace = members.add("trace");
-    this.lost = members.add("lost");
+    this.inTables =
+        new Optionals(
+            named(options.sourceColumn()),
+            named(options.afterColumn()),
+            named(options.lostColumn()));
+    this.inJson =
+        new Optionals(
+            orElse(inTables.source(), "source"),
+            orElse(inTables.after(), "after"),
+            orElse(inTables.lost(), "lost"));
     this.reservedCount = members.size();
-    this.membersByType = new int[schemas.size()][];
-    this.fieldTypesByType = new FieldType[schemas.size()][];
-    for (EventSchema schema : schemas) {
-      int type = events.add(schema.name());
-      fieldTypesByType[type] = schema.types();
-      membersByType[type] = new int[schema.fields().size()];
-      for (int field = 0; field < schema.fields().size(); field++) {
-        membersByType[type][field] = members.add(schema.fields().get(field).name());
+    this.membersByType = new int[types.size()][];
+    this.fieldTypesByType = new FieldType[types.size()][];
+    for (EventDeclaration declaration : types) {
+      int type = events.add(declaration.spelling());
+      fieldTypesByType[type] = declaration.schema().types();
+      membersByType[type] = declaration.fieldSpellings().stream().mapToInt(members::add).toArray();
+      for (int field = 0; field < membersByType[type].length; field++) {
+        fields.set(membersByType[type][field]);
+        if (fieldTypesByType[type][field] == FieldType.KEY) {
+          keys.set(membersByType[type][field]);
+        }
+      }
+    }
+    for (int id = 0; id < members.size(); id++) {
+      int dot = members.name(id).lastIndexOf('.');
+      for (; dot > 0; dot = members.name(id).lastIndexOf('.', dot - 1)) {
+        parents.set(members.add(members.name(id).substring(0, dot)));
       }
     }
   }
 
-  /** Declares types for a trace in the usual layout. */
+  /** Declares a rule set's types, for a trace in the usual layout. */
+  public Declarations(RuleSet rules) {
+    this(typesOf(rules), TraceOptions.DEFAULT);
+  }
+
+  /** Declares types that traces spell as rules do. */
   public Declarations(Collection<EventSchema> schemas) {
-    this(schemas, TraceOptions.DEFAULT);
+    this(schemas.stream().map(Declarations::plain).toList(), TraceOptions.DEFAULT);
+  }
+
+  /** A type that traces spell as rules do. */
+  public static EventDeclaration plain(EventSchema schema) {
+    List<String> fields = schema.fields().stream().map(EventSchema.Field::name).toList();
+    return new EventDeclaration(schema, schema.name(), fields, Set.of());
+  }
+
+  /** All the types that a rule set declares. */
+  public static List<EventDeclaration> typesOf(RuleSet rules) {
+    return List.copyOf(rules.declarations().values());
   }
 
   public List<EventSchema> schemas() {
@@ -58,5 +107,23 @@ public final class Declarations {
 
   public TraceOptions options() {
     return options;
+  }
+
+  /** Whether some event type reads a field from the member with this name. */
+  boolean isField(int id) {
+    return id >= 0 && fields.get(id);
+  }
+
+  /** Whether a column holds text, or keys that are to be taken as they are. */
+  boolean isExact(int id) {
+    return isField(id) && (!keys.get(id) || options.exactKeys());
+  }
+
+  private int named(@Nullable String column) {
+    return column == null ? NONE : members.add(column);
+  }
+
+  private int orElse(int id, String name) {
+    return id != NONE ? id : members.add(name);
   }
 }

@@ -4,8 +4,10 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.Spelling;
 import io.slicewatch.traces.Members.Kind;
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Utf8;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ final class EventDecoder {
   private final Sources sources;
   private final Times times;
   private final boolean needsTime;
+  private final boolean checksKeys;
 
   EventDecoder(Declarations declared, Sources sources, Ignored ignored, boolean needsTime) {
     this.line = new Members(declared);
@@ -35,6 +38,7 @@ final class EventDecoder {
     this.ignored = ignored;
     this.times = new Times(declared.options());
     this.needsTime = needsTime;
+    this.checksKeys = !declared.options().exactKeys();
   }
 
   /** Appends the event in {@link #line}, which is this many lines into its piece of the input. */
@@ -47,11 +51,12 @@ final class EventDecoder {
     }
     int type = declared.events.find(line.bytes, line.starts[name], line.ends[name]);
     int time = needsTime ? required(declared.time, "--time-column") : line.find(declared.time);
-    int lost = line.find(declared.lost);
+    int lost = line.find(line.optionals.lost());
     events.lines[event] = lineOffset;
     events.types[event] = type;
     events.timesNs[event] = timeNs(time);
-    events.tagsNs[event] = timeNs(line.find(declared.after));
+    events.tagsNs[event] = tagNs(line.find(line.optionals.after()));
+    events.sourceless[event] = false;
     events.sources[event] = source();
     events.lost[event] = line.hasValue(lost) && FieldValues.bool(line, lost);
     events.traceOffsets[event] = -1;
@@ -100,9 +105,22 @@ final class EventDecoder {
     }
   }
 
-  private int source() {
-    int member = line.find(declared.source);
+  private long tagNs(int member) {
     if (!line.hasValue(member)) {
+      return Events.ABSENT;
+    }
+    try {
+      long tagNs = times.parseTag(line.bytes, line.starts[member], line.ends[member]);
+      return tagNs == Tags.NONE ? Events.ABSENT : tagNs;
+    } catch (DateTimeException e) {
+      throw line.wrong(member, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private int source() {
+    int member = line.find(line.optionals.source());
+    if (!line.hasValue(member) || line.starts[member] == line.ends[member]) {
+      events.sourceless[events.size] = true;
       return sources.intern(line.bytes, 0, 0, 0);
     }
     int start = line.starts[member];
@@ -152,11 +170,15 @@ final class EventDecoder {
       if (!given && !emptyText) {
         throw missing(ids[field], member, "; '" + declared.events.name(type) + "' declares it");
       }
+      if (types[field] == FieldType.KEY && line.kind(member) == Kind.CELL && checksKeys) {
+        EventSchema.Field key = declared.schemas().get(type).fields().get(field);
+        events.tableKeys.see(key, line, member, events.lines[events.size]);
+      }
       int room = line.ends[member] - line.starts[member] + FieldValues.MAX_GROWTH;
       offset =
           FieldValues.encode(types[field], line, member, events.bytesUpTo(offset + room), offset);
     }
-    ignored.fields += line.values - used;
+    ignored.fields += Math.max(0, line.values - used);
     return offset;
   }
 }

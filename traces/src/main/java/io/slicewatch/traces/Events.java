@@ -25,9 +25,12 @@ public final class Events {
   long[] tagsNs = new long[FIRST_CAPACITY];
   long[] sequences = new long[FIRST_CAPACITY];
   boolean[] lost = new boolean[FIRST_CAPACITY];
+  boolean[] sourceless = new boolean[FIRST_CAPACITY];
   int[] traceOffsets = new int[FIRST_CAPACITY];
   int[] starts = new int[FIRST_CAPACITY];
   int[] ends = new int[FIRST_CAPACITY];
+
+  final TableKeys tableKeys = new TableKeys();
 
   Events() {}
 
@@ -42,6 +45,7 @@ public final class Events {
       tagsNs = Arrays.copyOf(tagsNs, capacity);
       sequences = Arrays.copyOf(sequences, capacity);
       lost = Arrays.copyOf(lost, capacity);
+      sourceless = Arrays.copyOf(sourceless, capacity);
       traceOffsets = Arrays.copyOf(traceOffsets, capacity);
       starts = Arrays.copyOf(starts, capacity);
       ends = Arrays.copyOf(ends, capacity);

@@ -85,9 +85,8 @@ final class FieldValues {
   /** An int if {@code places} is 0, or else a decimal in millionths. */
   static long number(Members line, int member, int places) {
     Kind kind = line.kind(member);
-    if (kind != Kind.WHOLE && kind != Kind.FRACTION && kind != Kind.CELL) {
-      String hint = kind == Kind.STRING ? ", with no quotes" : "";
-      throw line.wrong(member, "but " + typeName(places) + " is a number" + hint);
+    if (kind != Kind.WHOLE && kind != Kind.FRACTION && kind != Kind.CELL && kind != Kind.STRING) {
+      throw line.wrong(member, "but " + typeName(places) + " is a number");
     }
     byte[] bytes = line.bytes;
     int end = line.ends[member];
@@ -134,8 +133,8 @@ final class FieldValues {
       throw line.wrong(
           member, places == 0 ? "which does not fit in 64 bits" : "but a decimal is under 10^12");
     }
-    // In a table, 1.000 is as likely to be a thousand as it is to be one.
-    if (places == 0 && line.kind(member) == Kind.CELL && text.matches("-?\\d{1,3}\\.000")) {
+    // Outside a JSON number, 1.000 is as likely to be a thousand as it is to be one.
+    if (places == 0 && line.kind(member) != Kind.FRACTION && text.matches("-?\\d{1,3}\\.000")) {
       throw line.wrong(member, "which is ambiguous: write an int with no point");
     }
     return value.longValue();

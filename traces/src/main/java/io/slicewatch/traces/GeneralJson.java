@@ -2,7 +2,9 @@ package io.slicewatch.traces;
 
 import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.wire.Utf8;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -23,7 +25,10 @@ final class GeneralJson {
                   .build())
           .build();
 
+  private record Nested(int id, int depth, Kind kind, int start, int end) {}
+
   private final Members line;
+  private final List<Nested> nested = new ArrayList<>();
   private byte[] unescaped = new byte[1024];
   private int size;
 
@@ -34,6 +39,7 @@ final class GeneralJson {
   /** Puts the object that starts at {@code start} in the members, and returns its end. */
   int read(byte[] bytes, int start, int limit) {
     size = 0;
+    nested.clear();
     line.reset(unescaped, unescaped);
     if (limit - start > 1 && bytes[start + 1] == 0) {
       throw new TraceException("this is UTF-16 with no byte-order mark: save the file as UTF-8");
@@ -42,8 +48,10 @@ final class GeneralJson {
         JSON.createParser(ObjectReadContext.empty(), bytes, start, limit - start)) {
       json.nextToken();
       while (json.nextToken() == JsonToken.PROPERTY_NAME) {
-        member(json);
+        member(json, Declarations.NONE, 0);
       }
+      nested.forEach(
+          one -> line.addNested(one.id(), one.depth(), one.kind(), one.start(), one.end()));
       return start + (int) json.currentLocation().getByteOffset();
     } catch (StreamConstraintsException e) {
       throw new TraceException(
@@ -55,12 +63,17 @@ final class GeneralJson {
     }
   }
 
-  private void member(JsonParser json) {
+  /**
+   * Reads a member of the line itself, or of the nested object that has the name {@code parent}.
+   */
+  private void member(JsonParser json, int parent, int depth) {
     int nameStart = size;
-    append(json.currentName());
+    boolean named = append(json.currentName());
     int nameEnd = size;
+    int id = depth == 0 ? line.idOf(nameStart, nameEnd) : line.idInside(parent, nameStart, nameEnd);
+    JsonToken token = json.nextToken();
     Kind kind =
-        switch (json.nextToken()) {
+        switch (token) {
           case VALUE_STRING -> Kind.STRING;
           case VALUE_NUMBER_INT -> Kind.WHOLE;
           case VALUE_NUMBER_FLOAT -> Kind.FRACTION;
@@ -69,12 +82,21 @@ final class GeneralJson {
           case VALUE_NULL -> Kind.NULL;
           default -> Kind.NESTED;
         };
-    if (kind == Kind.NESTED) {
-      json.skipChildren();
-    } else if (!append(json.getString())) {
+    if (kind != Kind.NESTED && !append(json.getString())) {
       kind = Kind.BROKEN;
     }
-    line.add(line.idOf(nameStart, nameEnd), nameStart, nameEnd, kind, nameEnd, size);
+    if (depth == 0) {
+      line.add(id, nameStart, nameEnd, kind, nameEnd, size);
+    } else if (id >= 0 && named) {
+      nested.add(new Nested(id, depth, kind, nameEnd, size));
+    }
+    if (token == JsonToken.START_OBJECT && line.isParent(id)) {
+      while (json.nextToken() == JsonToken.PROPERTY_NAME) {
+        member(json, id, depth + 1);
+      }
+    } else {
+      json.skipChildren();
+    }
   }
 
   private boolean append(String text) {

@@ -106,7 +106,42 @@ final class JsonScanner extends Format.Scanner {
     } else if (escapes) {
       unescape();
     }
+    if (line.hasPaths()) {
+      addNestedMembers();
+    }
     return i;
+  }
+
+  private void addNestedMembers() {
+    int linesSoFar = lines;
+    for (int member = 0, own = line.count; member < own; member++) {
+      if (line.kind(member) == Kind.NESTED && line.isParent(line.id(member))) {
+        addMembersOf(line.id(member), line.starts[member], 1);
+      }
+    }
+    lines = linesSoFar;
+  }
+
+  /** Goes through a value that is known to be valid, if it is an object, for the declared paths. */
+  private void addMembersOf(int parent, int start, int depth) {
+    int i = bytes[start] == '{' ? skipSpace(start + 1) : start;
+    while (bytes[i] == '"') {
+      int nameEnd = JsonText.closingQuote(bytes, i + 1);
+      int id = line.idInside(parent, i + 1, JsonText.unescape(bytes, i + 1, nameEnd));
+      int value = skipSpace(skipSpace(nameEnd + 1) + 1);
+      int after = endOfValue(value, 0);
+      if (id >= 0 && bytes[value] == '"') {
+        int textEnd = JsonText.unescape(bytes, value + 1, after - 1);
+        line.addNested(id, depth, Kind.STRING, value + 1, textEnd);
+      } else if (id >= 0) {
+        line.addNested(id, depth, kind, value, after);
+        if (line.isParent(id)) {
+          addMembersOf(id, value, depth + 1);
+        }
+      }
+      i = skipSpace(after);
+      i = bytes[i] == ',' ? skipSpace(i + 1) : i;
+    }
   }
 
   /** This changes the input, so it waits until Jackson cannot be needed. */
@@ -156,7 +191,7 @@ final class JsonScanner extends Format.Scanner {
     return quote == UNUSUAL ? UNUSUAL : quote + 1;
   }
 
-  /** Passes an object or an array. No field can be one, so it is only checked. */
+  /** Passes an object or an array, and checks it. */
   private int endOfNest(int start, int depth) {
     boolean isObject = bytes[start] == '{';
     int closer = isObject ? '}' : ']';

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.RuleText;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * One line of a trace, whatever its format, as named slices of UTF-8. A scanner fills it and the
@@ -45,6 +46,9 @@ final class Members {
   /** How many members have a value, and a name that is not reserved. */
   int values;
 
+  /** Which members hold the source, the tag and the mark of a drop, in this line's format. */
+  Declarations.Optionals optionals;
+
   int[] starts = new int[16];
   int[] ends = new int[16];
   private byte[] kinds = new byte[16];
@@ -54,11 +58,20 @@ final class Members {
   private final NameTable names;
   private final int reservedCount;
   private final int[] memberById;
+  private final BitSet parents;
+
+  /** How deep in nested objects the member with each name lies, if it is in one. */
+  private final int[] depthById;
+
+  private byte[] path = new byte[64];
 
   Members(Declarations declared) {
     this.names = declared.members;
     this.reservedCount = declared.reservedCount;
     this.memberById = new int[names.size()];
+    this.parents = declared.parents;
+    this.depthById = new int[names.size()];
+    this.optionals = declared.inJson;
     Arrays.fill(memberById, ABSENT);
   }
 
@@ -66,6 +79,7 @@ final class Members {
     for (int member = 0; member < count; member++) {
       if (ids[member] >= 0) {
         memberById[ids[member]] = ABSENT;
+        depthById[ids[member]] = 0;
       }
     }
     this.count = 0;
@@ -96,6 +110,39 @@ final class Members {
     values += kind == Kind.NULL || (kind == Kind.CELL && start == end) || isReserved(id) ? 0 : 1;
   }
 
+  /** Whether any declared name has dots, so that nested objects matter. */
+  boolean hasPaths() {
+    return !parents.isEmpty();
+  }
+
+  /** Whether a declared name leads into the object with this name. */
+  boolean isParent(int id) {
+    return id >= 0 && parents.get(id);
+  }
+
+  /** The number of the path to a member of a nested object, or -1. */
+  int idInside(int parent, int nameStart, int nameEnd) {
+    byte[] prefix = names.utf8(parent);
+    int length = prefix.length + 1 + nameEnd - nameStart;
+    path = length > path.length ? new byte[length] : path;
+    System.arraycopy(prefix, 0, path, 0, prefix.length);
+    path[prefix.length] = '.';
+    System.arraycopy(nameBytes, nameStart, path, prefix.length + 1, nameEnd - nameStart);
+    return names.find(path, 0, length);
+  }
+
+  /**
+   * Adds a member of a nested object, after all of the line's own. Of two that have the same path,
+   * as {@code "a.b"} and {@code b} inside {@code a} do, the one that is less deep counts.
+   */
+  void addNested(int id, int depth, Kind kind, int start, int end) {
+    if (memberById[id] == ABSENT || depth <= depthById[id]) {
+      memberById[id] = depth < depthById[id] ? ABSENT : memberById[id];
+      depthById[id] = depth;
+      add(id, 0, 0, kind, start, end);
+    }
+  }
+
   boolean isReserved(int id) {
     return id >= 0 && id < reservedCount;
   }
@@ -114,7 +161,7 @@ final class Members {
 
   /** The member with a name, or {@link #ABSENT}. */
   int find(int id) {
-    int member = memberById[id];
+    int member = id == Declarations.NONE ? ABSENT : memberById[id];
     if (member == REPEATED) {
       throw new TraceException(1, names.name(id), "is given twice");
     }
@@ -137,7 +184,9 @@ final class Members {
   }
 
   String name(int member) {
-    return new String(nameBytes, nameStarts[member], nameEnds[member] - nameStarts[member], UTF_8);
+    return ids[member] >= 0
+        ? names.name(ids[member])
+        : new String(nameBytes, nameStarts[member], nameEnds[member] - nameStarts[member], UTF_8);
   }
 
   String text(int member) {

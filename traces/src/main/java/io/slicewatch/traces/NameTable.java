@@ -64,6 +64,10 @@ final class NameTable {
     return names.get(id);
   }
 
+  byte[] utf8(int id) {
+    return utf8[id];
+  }
+
   private void place(int id) {
     int slot = hash(heads[id], utf8[id], 0, utf8[id].length);
     while (slots[slot & (slots.length - 1)] != 0) {

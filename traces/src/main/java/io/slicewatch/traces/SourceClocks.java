@@ -2,7 +2,10 @@ package io.slicewatch.traces;
 
 import java.util.Arrays;
 
-/** Gives each line its effective time and its sequence number. Lines must come in file order. */
+/**
+ * Gives each line its effective time and its sequence number. Lines must come in file order. Those
+ * with no source are not taken to be in order of time, so none of them delays another.
+ */
 final class SourceClocks {
   long lines;
   long lost;
@@ -24,7 +27,7 @@ final class SourceClocks {
       long timeNs = Math.max(events.timesNs[event], events.tagsNs[event] + 1);
       if (sequences[source] == 0) {
         sources++;
-      } else if (timeNs < clocksNs[source]) {
+      } else if (timeNs < clocksNs[source] && !events.sourceless[event]) {
         timeNs = clocksNs[source];
         firstBackwardsLine = backwards++ == 0 ? events.line(event) : firstBackwardsLine;
       }

@@ -2,6 +2,7 @@ package io.slicewatch.traces;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.traces.Members.Kind;
 import java.io.ByteArrayOutputStream;
@@ -13,19 +14,26 @@ import java.util.List;
  * CSV and its relatives: a header, then one event a row, quoted as in RFC 4180.
  *
  * <p>The separator is whichever of comma, tab, semicolon and bar gives the header a column for the
- * event's type. Cells are taken as they are, spaces included, unless the header is itself padded.
+ * event's type. Blanks around a cell are no part of it, since nobody can see them in a spreadsheet.
+ * Only text in quotes keeps them.
  */
 final class TableFormat implements Format {
   private static final byte[] SEPARATORS = {',', '\t', ';', '|'};
 
   private byte separator;
-  private boolean padded;
+
   private final byte[] names;
 
   /** Where each column's name starts in {@link #names}, and then where the last one ends. */
   private final int[] nameOffsets;
 
   private final int[] ids;
+  private final Declarations declared;
+
+  /** The columns whose blanks count when they are in quotes. */
+  private final boolean[] exact;
+
+  private final List<String> notes = new ArrayList<>();
 
   /** Reads the header, which starts at {@code first}, and blanks it out. */
   TableFormat(byte[] bytes, int first, int length, Declarations declared) {
@@ -40,13 +48,46 @@ final class TableFormat implements Format {
     ByteArrayOutputStream joined = new ByteArrayOutputStream();
     this.nameOffsets = new int[header.size() + 1];
     this.ids = new int[header.size()];
+    this.exact = new boolean[header.size()];
+    this.declared = declared;
     for (int column = 0; column < ids.length; column++) {
       byte[] name = spelling(header.get(column), header, declared.members).getBytes(UTF_8);
       ids[column] = declared.members.find(name, 0, name.length);
+      exact[column] = declared.isExact(ids[column]);
       joined.writeBytes(name);
       nameOffsets[column + 1] = joined.size();
     }
     this.names = joined.toByteArray();
+    checkOptional(header, declared.inTables.source(), "source", "the events' source");
+    checkOptional(header, declared.inTables.after(), "after", "the causal tag");
+    checkOptional(header, declared.inTables.lost(), "lost", "the mark of a rehearsed drop");
+  }
+
+  /** What the header shows that its reader may not expect. */
+  List<String> notes() {
+    return notes;
+  }
+
+  /** An option must name a column that exists, and a column that has none is only data. */
+  private void checkOptional(List<String> header, int id, String word, String meaning) {
+    if (id != Declarations.NONE && Arrays.stream(ids).noneMatch(column -> column == id)) {
+      throw new TraceException(
+          "the header has no column '%s', which --%s-column names"
+              .formatted(declared.members.name(id), word));
+    }
+    for (int column = 0; id == Declarations.NONE && column < ids.length; column++) {
+      if (header.get(column).equalsIgnoreCase(word) && !declared.isField(ids[column])) {
+        notes.add(
+            "ignored the column '"
+                + header.get(column)
+                + "'. If it is "
+                + meaning
+                + ", pass --"
+                + word
+                + "-column "
+                + header.get(column));
+      }
+    }
   }
 
   /** The length of the line {@code sep=;} that spreadsheets put above a header, or 0. */
@@ -72,12 +113,7 @@ final class TableFormat implements Format {
   private List<String> header(byte[] text, TraceOptions options) {
     for (byte candidate : SEPARATORS) {
       separator = candidate;
-      padded = false;
       List<String> cells = cells(text);
-      if (cells.stream().anyMatch(cell -> !cell.equals(cell.strip()))) {
-        padded = true;
-        cells = cells(text).stream().map(String::strip).toList();
-      }
       if (cells.size() > 1 && cells.stream().anyMatch(options.eventColumn()::equalsIgnoreCase)) {
         return cells;
       }
@@ -90,7 +126,7 @@ final class TableFormat implements Format {
   }
 
   private List<String> cells(byte[] text) {
-    Rows rows = new Rows(new Members(new Declarations(List.of())));
+    Rows rows = new Rows(new Members(new Declarations(RuleSet.EMPTY)));
     byte[] copy = Arrays.copyOf(text, text.length + 1);
     copy[text.length] = '\n';
     rows.start(copy, text.length);
@@ -98,7 +134,8 @@ final class TableFormat implements Format {
     try {
       do {
         rows.cell();
-        cells.add(new String(copy, rows.cellStart, rows.cellEnd - rows.cellStart, UTF_8));
+        int start = Blanks.skip(copy, rows.cellStart, rows.cellEnd);
+        cells.add(new String(copy, start, Blanks.trim(copy, start, rows.cellEnd) - start, UTF_8));
       } while (copy[rows.at++] == separator);
     } catch (TraceException e) {
       return List.of();
@@ -129,7 +166,7 @@ final class TableFormat implements Format {
       if (c == '"') {
         quoted = !quoted && mayOpen;
       } else if (!quoted) {
-        mayOpen = c == separator || endsLine(c) || (mayOpen && padded && c == ' ');
+        mayOpen = c == separator || endsLine(c) || (mayOpen && c == ' ');
         if (c == '\n' || (c == '\r' && at + 1 < length && bytes[at + 1] != '\n')) {
           cut = at + 1;
         }
@@ -140,6 +177,7 @@ final class TableFormat implements Format {
 
   @Override
   public Scanner scanner(Members line) {
+    line.optionals = declared.inTables;
     return new Rows(line);
   }
 
@@ -169,10 +207,15 @@ final class TableFormat implements Format {
       boolean filled = false;
       int column = 0;
       do {
-        cell();
-        boolean blank = FieldValues.skipSpaces(bytes, cellStart, cellEnd) == cellEnd;
+        boolean quoted = cell();
+        int start = Blanks.skip(bytes, cellStart, cellEnd);
+        boolean blank = start == cellEnd;
         filled |= !blank;
         if (column < ids.length) {
+          if (!quoted || !exact[column]) {
+            cellStart = start;
+            cellEnd = Blanks.trim(bytes, start, cellEnd);
+          }
           int nameStart = nameOffsets[column];
           line.add(ids[column], nameStart, nameOffsets[column + 1], Kind.CELL, cellStart, cellEnd);
         } else if (!blank) {
@@ -188,20 +231,21 @@ final class TableFormat implements Format {
       return filled;
     }
 
-    /** Reads a cell, and stops at the separator or line break after it. */
-    private void cell() {
-      at = padded ? FieldValues.skipSpaces(bytes, at, end) : at;
+    /** Reads a cell up to the separator or line break after it, and says if it was in quotes. */
+    private boolean cell() {
+      at = FieldValues.skipSpaces(bytes, at, end);
       if (bytes[at] == '"') {
         quotedCell();
-        return;
+        return true;
       }
       int i = at;
       while (bytes[i] != separator && !endsLine(bytes[i])) {
         i++;
       }
       cellStart = at;
-      cellEnd = padded ? FieldValues.trimSpaces(bytes, at, i) : i;
+      cellEnd = i;
       at = i;
+      return false;
     }
 
     /** Undoes doubled quotes in place. */

@@ -3,12 +3,14 @@ package io.slicewatch.traces;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.wire.Tags;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ public final class Times {
   private static final long LIMIT_S = 9_214_646_400L;
   private static final int MINUTES_KEPT = 16;
   private static final int MAX_NUMBER_CHARS = 40;
+  private static final int MINUTES_END = "2027-01-04T10:00".length();
+  private static final int SECONDS_END = "2027-01-04T10:00:00".length();
+  private static final int HEX_TAG_CHARS = Tags.format(Tags.NONE).length();
   private static final List<Unit> UNITS = List.of(Unit.values());
   private static final String NOT_A_TIME =
       "which is not a time: write RFC 3339, as in 2027-01-04T10:00:00.120Z, or a number since 1970";
@@ -79,14 +84,41 @@ public final class Times {
     return isDate ? dateTime(bytes, start, end) : number(bytes, start, end);
   }
 
+  /** Reads a causal tag: a time, or the hex digits that an emitter gives. Empty and 0 are none. */
+  long parseTag(byte[] bytes, int from, int to) {
+    if (from == to || (to - from == 1 && bytes[from] == '0')) {
+      return Tags.NONE;
+    } else if (to - from != HEX_TAG_CHARS || !isHex(bytes, from, to)) {
+      return parse(bytes, from, to);
+    }
+    String text = new String(bytes, from, to - from, ISO_8859_1);
+    if (!Tags.isHex(text)) {
+      throw new DateTimeException("which is a damaged tag: its check digits are wrong");
+    }
+    long tagNs = Tags.parse(text);
+    if (tagNs < -LIMIT_S * SECOND_NS || tagNs >= LIMIT_S * SECOND_NS) {
+      throw new DateTimeException(OUT_OF_RANGE);
+    }
+    return tagNs;
+  }
+
+  private static boolean isHex(byte[] bytes, int from, int to) {
+    int at = from;
+    while (at < to && HexFormat.isHexDigit(bytes[at])) {
+      at++;
+    }
+    return at == to;
+  }
+
   private long dateTime(byte[] bytes, int start, int end) {
-    int second = end - start < 19 || bytes[start + 16] != ':' ? 99 : digits(bytes, start + 17, 2);
-    if (second > 60) {
+    boolean hasSeconds = end - start >= SECONDS_END && bytes[start + MINUTES_END] == ':';
+    int second = hasSeconds ? digits(bytes, start + MINUTES_END + 1, 2) : 0;
+    if (second > 60 || end - start < MINUTES_END) {
       throw new DateTimeException(NOT_A_TIME);
     }
-    int at = start + 19;
+    int at = start + (hasSeconds ? SECONDS_END : MINUTES_END);
     long nanos = 0;
-    if (at < end && (bytes[at] == '.' || bytes[at] == ',')) {
+    if (hasSeconds && at < end && (bytes[at] == '.' || bytes[at] == ',')) {
       int first = ++at;
       for (int digit; at < end && (digit = bytes[at] - '0') >= 0 && digit <= 9; at++) {
         nanos = nanos * 10 + digit;

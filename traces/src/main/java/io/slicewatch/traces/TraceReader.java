@@ -6,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class TraceReader {
   private final boolean guesses;
   private final Pieces pieces;
   private final SourceClocks clocks = new SourceClocks();
+  private final TableKeys tableKeys = new TableKeys();
   private final Ignored ignored;
   private long piecesTaken;
   private long linesDone;
@@ -113,6 +115,7 @@ public final class TraceReader {
     } finally {
       others.join();
     }
+    tableKeys.checkAllSeen();
     return new TraceSummary(
         clocks.lines,
         clocks.lost,
@@ -121,7 +124,8 @@ public final class TraceReader {
         clocks.sources,
         clocks.firstNs,
         clocks.lastNs,
-        ignored);
+        ignored,
+        pieces.format() instanceof TableFormat table ? table.notes() : List.of());
   }
 
   /** Decodes a piece onto the end of the decoder's events, and returns its line breaks. */
@@ -158,6 +162,7 @@ public final class TraceReader {
     }
     job.events.firstLine = linesDone + 1;
     clocks.stamp(job.events);
+    tableKeys.takeFrom(job.events.tableKeys, linesDone);
     linesDone += job.lines;
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.traces;
 
+import java.util.List;
+
 /**
  * What a whole trace held.
  *
@@ -7,6 +9,7 @@ package io.slicewatch.traces;
  * @param backwards lines that were moved up to the time of their source's line before
  * @param firstNs the earliest effective time, if there is an event
  * @param lastNs the latest effective time, if there is an event
+ * @param notes what its reader should know about how it was read
  */
 public record TraceSummary(
     long events,
@@ -16,4 +19,5 @@ public record TraceSummary(
     int sources,
     long firstNs,
     long lastNs,
-    Ignored ignored) {}
+    Ignored ignored,
+    List<String> notes) {}

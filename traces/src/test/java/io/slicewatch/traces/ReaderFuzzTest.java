@@ -17,11 +17,17 @@ class ReaderFuzzTest {
       "a":{"b":[1.5,{},[],"\\n",null],"c":true},"ok":false,"note":"\\"x\\\\\\t\\u53e3"}\
       """;
 
+  private static final String NESTED_MEMBERS =
+      """
+      "event":"deep","time":1799056800,"a":{"x":[{"id":1}],"id":"\\u00e9","b":{"":{},"n":25}},"a.b":{"m":1}}\
+      """;
+
   /** An escape in a name sends a line to Jackson, which thereby judges our own short cut. */
   @Test
   void theShortCutAgreesWithJackson() {
     agreeOnDamaged(TraceReaderTest.JSON.lines().toList().getLast().substring(1));
     agreeOnDamaged(RICH_MEMBERS);
+    agreeOnDamaged(NESTED_MEMBERS);
   }
 
   private static void agreeOnDamaged(String members) {
@@ -52,7 +58,7 @@ class ReaderFuzzTest {
 
   private static List<String> outcome(String text, int pieceBytes) {
     try {
-      return Reading.of(text.getBytes(UTF_8), TraceOptions.DEFAULT, pieceBytes, 1).events();
+      return Reading.of(text.getBytes(UTF_8), Reading.optionsFor(text), pieceBytes, 1).events();
     } catch (TraceException e) {
       return List.of("line " + e.line() + " " + e.field());
     }

@@ -12,7 +12,6 @@ import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.io.ByteArrayInputStream;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -20,18 +19,28 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A trace that has been read, with each event as a line of text. */
 record Reading(List<String> events, TraceSummary summary) {
-  static final Collection<EventSchema> SCHEMAS =
+  static final TraceOptions WITH_SOURCE = new TraceOptions("event", "time", "source", null, null);
+  static final RuleSet RULES =
       RuleSet.compile(
-              "event pay(id: key, n: int, price: decimal, ok: bool, note: text) event ping(id: key)")
-          .events()
-          .values();
+          "event pay(id: key, n: int, price: decimal, ok: bool, note: text) event ping(id: key)"
+              + " event deep(id: key from \"a.id\", n: int from \"a.b.n\")");
+
+  /** The usual options, but a table's column {@code source} is named as such. */
+  static TraceOptions optionsFor(String text) {
+    return text.contains("source") ? WITH_SOURCE : TraceOptions.DEFAULT;
+  }
 
   static Reading of(String text) {
-    return of(text.getBytes(UTF_8), TraceOptions.DEFAULT, 1 << 16, 1);
+    return of(text.getBytes(UTF_8), optionsFor(text), 1 << 16, 1);
   }
 
   static Reading of(byte[] bytes, TraceOptions options, int pieceBytes, int threads) {
-    Declarations declared = new Declarations(SCHEMAS, options);
+    return of(RULES, bytes, options, pieceBytes, threads);
+  }
+
+  static Reading of(
+      RuleSet rules, byte[] bytes, TraceOptions options, int pieceBytes, int threads) {
+    Declarations declared = new Declarations(Declarations.typesOf(rules), options);
     Sources sources = new Sources();
     Map<String, String> ordered = new ConcurrentSkipListMap<>();
     TraceInput input = new TraceInput(new ByteArrayInputStream(bytes));

@@ -9,6 +9,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +54,22 @@ class TimesTest {
   })
   void whatIsAmbiguousIsRefusedWithItsCause(String text, String cause) {
     assertThatThrownBy(() -> times.parse(text)).hasMessageContaining(cause);
+  }
+
+  @Test
+  void secondsMayBeLeftOut() {
+    Times inTokyo = new Times(new TraceOptions("e", "t", null, null, ZoneId.of("Asia/Tokyo")));
+
+    assertThat(
+            Stream.of(
+                "2027-01-04T10:00Z",
+                "2027-01-04 11:00+01:00",
+                "2027-01-04 10:00 UTC",
+                "2027-01-04 19:00"))
+        .map(inTokyo::parse)
+        .containsOnly(1_799_056_800_000_000_000L);
+    assertThatThrownBy(() -> times.parse("2027-01-04 10:00")).hasMessageContaining("--zone");
+    assertThatThrownBy(() -> times.parse("2027-01-04 10:00.5Z")).hasMessageContaining("not a time");
   }
 
   @Test

@@ -63,7 +63,7 @@ class TraceReaderTest {
             gzip(CSV));
     for (int form = 0; form < forms.size(); form++) {
       for (int pieceBytes = 1; pieceBytes < 500; pieceBytes += 1 + pieceBytes / 8) {
-        assertThat(Reading.of(forms.get(form), TraceOptions.DEFAULT, pieceBytes, 3).events())
+        assertThat(Reading.of(forms.get(form), Reading.WITH_SOURCE, pieceBytes, 3).events())
             .as("form %d in pieces of %d", form, pieceBytes)
             .isEqualTo(EVENTS);
       }
@@ -84,7 +84,7 @@ class TraceReaderTest {
     assertThat(reading.events())
         .containsExactly(
             " 2027-01-04T10:00:01.000000001Z ping(3)",
-            " 2027-01-04T10:00:01.000000001Z ?",
+            " 2027-01-04T10:00:00Z ?",
             "a 2027-01-04T10:00:05Z ?",
             "a 2027-01-04T10:00:05Z ping(1)",
             "a 2027-01-04T10:00:06Z pay(2)");
@@ -104,6 +104,8 @@ class TraceReaderTest {
           "n":-7        | "n":-9223372036854775808  | -9223372036854775808
           "n":-7        | "n":1.2e3                 | 1200
           "price":12.50 | "price":999999999999.999999 | 999999999999.999999
+          "price":12.50 | "price":"120.50"          | 120.5
+          "n":-7        | "n":"-8"                  | -8
           "price":12.50 | "price":-1E-6             | -0.000001
           "price":12.50 | "price":0.100000000       | 0.1
           """)
@@ -125,7 +127,7 @@ class TraceReaderTest {
           "id":42       | "id":"\\ud800"            | half of a surrogate pair
           "id":42       | "id":42,"id":43           | field 'id' is given twice
           "id":42       | "id":042                  | not valid JSON
-          "n":-7        | "n":"7"                   | with no quotes
+          "n":-7        | "n":"7 EUR"               | plain digits
           "n":-7        | "n":7.5                   | whole number
           "n":-7        | "n":9223372036854775808   | 64 bits
           "price":12.50 | "price":0.0000001         | 6 places
@@ -186,7 +188,7 @@ class TraceReaderTest {
     String id = "4bf92f3577b34da6a3ce929d0e0e4736";
     String body =
         "\uFEFF[{\"event\":\"ping\",\"id\":1,\"trace\":\"00-" + id + "-00f067aa0ba902b7-01\"},\n";
-    Declarations declared = new Declarations(Reading.SCHEMAS);
+    Declarations declared = new Declarations(Reading.RULES);
     Events events =
         TraceReader.decodeJson((body + PING + "]").getBytes(UTF_8), declared, new Sources());
     assertThat(events.timeNs(0)).isEqualTo(Events.ABSENT);

@@ -79,6 +79,7 @@ public final class TraceCheck {
   /** Prepares a check that stops at {@code untilNs}, or else at the last effective time. */
   public TraceCheck(
       RuleSet rules, TraceOptions options, OptionalLong untilNs, Resources resources) {
+
     this.program = Program.of(rules);
     this.options = options;
     this.untilNs = untilNs;
@@ -94,7 +95,7 @@ public final class TraceCheck {
    */
   public Result run(TraceInput input, VerdictSink sink) {
     Declarations declared =
-        new Declarations(program.types().stream().map(EventType::schema).toList(), options);
+        new Declarations(program.types().stream().map(EventType::declaration).toList(), options);
     try {
       TraceSummary trace =
           new TraceReader(input, declared, sources, false)

@@ -6,6 +6,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.traces.Declarations;
@@ -27,7 +28,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -91,13 +91,17 @@ public final class Recording implements AutoCloseable {
    *
    * @throws TraceException if the trace cannot be read
    */
-  public static Recording read(
-      Path file, Collection<EventSchema> schemas, TraceOptions options, Resources resources)
+  public static Recording read(Path file, RuleSet rules, TraceOptions options, Resources resources)
       throws IOException {
-    Recording first = new Recording(file, new Declarations(schemas, options), true, resources);
-    List<EventSchema> all = new ArrayList<>(schemas);
-    all.addAll(first.summary.ignored().guessedSchemas());
-    if (all.size() == schemas.size()) {
+    List<EventDeclaration> all = new ArrayList<>(Declarations.typesOf(rules));
+    Recording first = new Recording(file, new Declarations(all, options), true, resources);
+    for (EventSchema guess : first.summary.ignored().guessedSchemas()) {
+      // A declared type that traces spell otherwise is not this one, so its name is taken.
+      if (!rules.events().containsKey(guess.name())) {
+        all.add(Declarations.plain(guess));
+      }
+    }
+    if (all.size() == rules.events().size()) {
       return first;
     }
     first.close();

@@ -101,6 +101,23 @@ class TraceCheckTest {
   }
 
   @Test
+  void aTableWithNoSourcesIsSortedByTimeAndThenByPlace() {
+    StringBuilder newestFirst = new StringBuilder("hold,event,time\n");
+    for (int hold = 40_000; hold > 0; hold--) {
+      long timeS = START_NS / SECOND_NS + hold;
+      int capturedAfterS = hold == 7 ? 31 : hold == 8 ? 0 : 20;
+      newestFirst.append(hold + ",capture," + (timeS + capturedAfterS) + "\n");
+      newestFirst.append(hold + ",hold," + timeS + "\n");
+    }
+
+    for (long sortBytes : new long[] {1 << 30, 20_000}) {
+      assertThat(check(SETTLED, newestFirst.toString(), OptionalLong.empty(), 3, sortBytes))
+          .extracting(verdict -> verdict.binding().get("hold"))
+          .containsExactlyInAnyOrder("7", "8");
+    }
+  }
+
+  @Test
   void deadlinesFireUpToWhereTimeStops() {
     String hold = "{\"event\":\"hold\",\"time\":1799056800,\"hold\":\"h\"}\n";
     long deadlineNs = START_NS + 30 * SECOND_NS;
