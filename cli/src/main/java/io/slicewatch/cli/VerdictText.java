@@ -33,16 +33,7 @@ final class VerdictText {
       }
     }
     out.append(evidence(verdict.path("evidence")));
-    for (JsonNode gap : verdict.path("gaps")) {
-      out.append(INDENT)
-          .append("gap ")
-          .append(text(gap.path("id")))
-          .append(" of source ")
-          .append(text(gap.path("source")));
-      out.append(gap.has("from") ? ", from " + text(gap.path("from")) : "");
-      out.append(gap.has("until") ? ", until " + text(gap.path("until")) : ", still open")
-          .append('\n');
-    }
+    out.append(gaps(verdict.path("gaps")));
     String facts =
         Stream.of("time", "id", "owner", "severity", "runbook")
             .filter(verdict::has)
@@ -68,6 +59,22 @@ final class VerdictText {
     }
     if (verdict.path("shadow").asBoolean(false)) {
       out.append(" (shadow)");
+    }
+    return out.toString();
+  }
+
+  /** A line for each gap. */
+  static String gaps(JsonNode gaps) {
+    StringBuilder out = new StringBuilder();
+    for (JsonNode gap : gaps) {
+      out.append(INDENT)
+          .append("gap ")
+          .append(text(gap.path("id")))
+          .append(" of source ")
+          .append(text(gap.path("source")));
+      out.append(gap.has("from") ? ", from " + text(gap.path("from")) : "");
+      out.append(gap.has("until") ? ", until " + text(gap.path("until")) : ", still open")
+          .append('\n');
     }
     return out.toString();
   }

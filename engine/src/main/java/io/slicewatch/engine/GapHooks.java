@@ -4,6 +4,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.rules.program.Route;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,12 @@ public interface GapHooks {
 
   /** Sets who hears of events in a stretch that was judged without them. At first nobody does. */
   void onLateNews(Consumer<LateNews> listener);
+
+  /**
+   * Returns some of the gaps that put a binding in doubt at its rule's cut, whether or not it has
+   * an instance. With none, the rows show it exactly. This changes nothing.
+   */
+  List<Verdict.Gap> gapsDoubting(int rule, Binding binding);
 
   /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
   Rehearsal rehearse(int rule);

@@ -44,6 +44,7 @@ public final class Fleet {
 
   private long doubtBytesAtEnd;
   private long budgetedBytesAtEnd;
+  private List<Long> digestsAtEnd = List.of();
 
   private Fleet(Program program, @Nullable RandomGenerator random) {
     this.program = program;
@@ -70,6 +71,7 @@ public final class Fleet {
     for (Input input : inputs.stream().sorted(Input.ORDER).toList()) {
       if (random != null && input.placeNs() > lastNs && random.nextInt(6) == 0) {
         advance(random.nextBoolean() ? lastNs : input.placeNs() - 1);
+        inspectSomeRows();
         reshape(random);
       }
       lastNs = input.placeNs();
@@ -79,6 +81,10 @@ public final class Fleet {
 
     doubtBytesAtEnd = engines.stream().mapToLong(engine -> engine.gaps().bytes()).sum();
     budgetedBytesAtEnd = engines.stream().mapToLong(Engine::bytes).sum();
+    if (engines.size() > 1) {
+      replace(0, engines.size(), List.of(PositionRange.ALL));
+    }
+    digestsAtEnd = allRules.stream().mapToObj(engines.getFirst()::digest).toList();
     engines.forEach(Engine::close);
     return verdicts.values().stream()
         .sorted(Comparator.comparingLong(Verdict::timeNs).thenComparing(Verdict::id))
@@ -92,6 +98,11 @@ public final class Fleet {
         .filter(withdrawer::wantsLike)
         .flatMap(verdict -> Stream.ofNullable(withdrawer.review(verdict)))
         .toList();
+  }
+
+  /** What twins would compare when {@link #run} ended, by rule. */
+  public List<Long> digestsAtEnd() {
+    return digestsAtEnd;
   }
 
   /** The memory that doubt took when {@link #run} ended. */
@@ -149,6 +160,18 @@ public final class Fleet {
     for (Engine engine : engines) {
       while (!engine.interrupted().isEmpty()) {
         startTurn(engine);
+      }
+    }
+  }
+
+  /** Asking what is in doubt must change no verdict. */
+  private void inspectSomeRows() {
+    for (Engine engine : engines) {
+      for (int rule : allRules.stream().toArray()) {
+        List<Binding> bindings = new ArrayList<>();
+        engine.forEachDue(
+            rule, Long.MIN_VALUE, Long.MAX_VALUE, _ -> true, row -> bindings.add(row.binding()));
+        bindings.stream().limit(3).forEach(binding -> engine.gaps().gapsDoubting(rule, binding));
       }
     }
   }

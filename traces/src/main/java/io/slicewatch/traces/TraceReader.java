@@ -31,6 +31,9 @@ public final class TraceReader {
     /** Shows the first piece before any consumer is made, and says whether more follow. */
     default void start(Events sample, boolean isLarge) {}
 
+    /** Shows each piece in the file's order, before a consumer gets it. It must be quick. */
+    default void preview(Events events) {}
+
     /** Makes what one thread hands its events to. Together they get every line once. */
     Consumer<Events> newConsumer();
   }
@@ -100,7 +103,8 @@ public final class TraceReader {
    * @throws TraceException at the first line that is wrong
    */
   public TraceSummary read(int threads, Sink sink) {
-    Turns<Job> turns = new Turns<>(PIECES_FOR_A_THREAD * threads, Job::new, this::stamp);
+    Turns<Job> turns =
+        new Turns<>(PIECES_FOR_A_THREAD * threads, Job::new, job -> stamp(job, sink));
     Worker own = new Worker(turns);
     Job first = own.decodeNext();
     boolean isLarge = pieces.hasMore() && !unreadable;
@@ -156,13 +160,14 @@ public final class TraceReader {
   }
 
   /** The step that is in file order. */
-  private void stamp(Job job) {
+  private void stamp(Job job, Sink sink) {
     if (job.error != null) {
       throw job.error instanceof TraceException wrong ? wrong.movedBy(linesDone) : job.error;
     }
     job.events.firstLine = linesDone + 1;
     clocks.stamp(job.events);
     tableKeys.takeFrom(job.events.tableKeys, linesDone);
+    sink.preview(job.events);
     linesDone += job.lines;
   }
 

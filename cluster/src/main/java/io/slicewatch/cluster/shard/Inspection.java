@@ -5,10 +5,14 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -17,8 +21,10 @@ import java.util.function.Consumer;
  * @param running false if the copy has no state yet, so that its twin must be asked
  * @param problem what is wrong with the query, or ""
  * @param more whether the limit cut the list short
+ * @param gaps some of those that put the very binding asked for in doubt, instance or not
  */
-public record Inspection(boolean running, String problem, List<Found> instances, boolean more)
+public record Inspection(
+    boolean running, String problem, List<Found> instances, boolean more, List<Verdict.Gap> gaps)
     implements Message {
   /** Asks for up to {@code limit} instances of a rule that have these keys, by parameter. */
   public record Query(String rule, Map<String, String> binding, int limit) implements Message {}
@@ -28,6 +34,7 @@ public record Inspection(boolean running, String problem, List<Found> instances,
    *
    * @param asOfNs the rule's cut
    * @param deadlineNs {@code Long.MAX_VALUE} if it has none
+   * @param gaps some of those that put it in doubt
    */
   public record Found(
       String version,
@@ -37,7 +44,8 @@ public record Inspection(boolean running, String problem, List<Found> instances,
       long deadlineNs,
       boolean overflowed,
       long asOfNs,
-      List<Step> evidence) {}
+      List<Step> evidence,
+      List<Verdict.Gap> gaps) {}
 
   /** One of an instance's last transitions. A deadline has "" for its event and source. */
   public record Step(long timeNs, String event, String source, String from, String to) {}
@@ -49,25 +57,29 @@ public record Inspection(boolean running, String problem, List<Found> instances,
 
   private static final int MAX_INSTANCES = 1000;
 
-  static final Inspection NOT_RUNNING = new Inspection(false, "", List.of(), false);
+  static final Inspection NOT_RUNNING = new Inspection(false, "", List.of(), false, List.of());
 
   static Inspection of(Engine engine, Query query) {
     List<RuleVersion> versions = engine.program().rulesNamed(query.rule);
     List<Found> found = new ArrayList<>();
+    Set<Verdict.Gap> gaps = new LinkedHashSet<>();
     String problem = versions.isEmpty() ? "there is no rule named " + query.rule : "";
     for (RuleVersion rule : versions.reversed()) {
       try {
         Binding binding = Binding.of(rule, query.binding);
         if (engine.range().overlaps(binding.range(engine.program(), rule))) {
+          if (Arrays.binarySearch(rule.levels(), binding.mask()) >= 0) {
+            gaps.addAll(engine.gaps().gapsDoubting(rule.index(), binding));
+          }
           collect(engine, rule, binding, Math.min(query.limit, MAX_INSTANCES), found);
         }
       } catch (IllegalArgumentException e) {
         problem = rule.equals(versions.getLast()) ? String.valueOf(e.getMessage()) : problem;
       } catch (Enough _) {
-        return new Inspection(true, problem, found, true);
+        return new Inspection(true, problem, found, true, List.copyOf(gaps));
       }
     }
-    return new Inspection(true, problem, found, false);
+    return new Inspection(true, problem, found, false, List.copyOf(gaps));
   }
 
   private static void collect(
@@ -78,7 +90,7 @@ public record Inspection(boolean running, String problem, List<Found> instances,
             if (found.size() >= limit) {
               throw new Enough();
             }
-            found.add(describe(instance, engine.cutNs(rule.index())));
+            found.add(describe(instance, engine));
           }
         };
     Instance exact = engine.find(rule.index(), binding);
@@ -97,7 +109,8 @@ public record Inspection(boolean running, String problem, List<Found> instances,
     }
   }
 
-  private static Found describe(Instance instance, long cutNs) {
+  private static Found describe(Instance instance, Engine engine) {
+    int rule = instance.rule().index();
     return new Found(
         instance.rule().version(),
         instance.binding().toMap(instance.rule()),
@@ -105,8 +118,9 @@ public record Inspection(boolean running, String problem, List<Found> instances,
         instance.variables(),
         instance.deadlineNs(),
         instance.overflowed(),
-        cutNs,
-        instance.evidence().stream().map(Inspection::describe).toList());
+        engine.cutNs(rule),
+        instance.evidence().stream().map(Inspection::describe).toList(),
+        engine.gaps().gapsDoubting(rule, instance.binding()));
   }
 
   private static Step describe(Evidence step) {

@@ -23,6 +23,10 @@ final class Abandoned {
     return dropsByBinding.size() == 0;
   }
 
+  long digest() {
+    return dropsByBinding.digest();
+  }
+
   boolean has(Binding binding) {
     return dropsByBinding.has(binding);
   }

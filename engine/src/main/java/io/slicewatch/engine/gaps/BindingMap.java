@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
@@ -21,7 +22,13 @@ final class BindingMap {
     void visit(Binding binding, byte[] value, long dueNs);
   }
 
+  /** Hashes the part of an entry on which twins agree at a cut, or gives 0 to leave it out. */
+  interface Fingerprint {
+    int of(byte[] value, long dueNs);
+  }
+
   private final Room room;
+  private final Fingerprint fingerprint;
 
   /** For its hashes, which stay the same when rules change. */
   private final Program program;
@@ -34,6 +41,12 @@ final class BindingMap {
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
   BindingMap(Room room, Program program, int[] partMasks) {
+    this(room, program, partMasks, (value, _) -> Hashing.komihash5_0().hashBytesToInt(value));
+  }
+
+  /** Does the same for values of which only a part goes into the {@link #digest}. */
+  BindingMap(Room room, Program program, int[] partMasks, Fingerprint fingerprint) {
+    this.fingerprint = fingerprint;
     this.room = room;
     this.program = program;
     this.partMasks = partMasks;
@@ -42,6 +55,11 @@ final class BindingMap {
 
   int size() {
     return slots == null ? 0 : slots.size();
+  }
+
+  /** A hash of the entries, which is 0 if there are none. It takes no time. */
+  long digest() {
+    return slots == null ? 0 : slots.digest();
   }
 
   /** Whether any binding has none of the parts' masks. */
@@ -72,10 +90,11 @@ final class BindingMap {
   }
 
   void put(Binding binding, byte[] value, long dueNs) {
+    int print = fingerprint.of(value, dueNs) * hash(binding);
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots == null || slot == Slots.NONE) {
       count(binding, 1);
-    } else if (slots.overwrite(slot, value, dueNs)) {
+    } else if (slots.overwrite(slot, value, dueNs, print)) {
       return;
     } else {
       slots.remove(slot);
@@ -87,7 +106,7 @@ final class BindingMap {
     }
     int bytes = binding.keys().length + value.length;
     (slots != null && slots.makeRoomFor(bytes) ? slots : resize(bytes))
-        .add(binding, hashes, value, dueNs);
+        .add(binding, hashes, value, dueNs, print);
   }
 
   void remove(Binding binding) {

@@ -22,16 +22,6 @@ final class Case {
   record Outcome(Move inRow, List<Move> moves) {
     static final Outcome NOTHING =
         new Outcome(Move.staying(World.NONE), List.of(Move.staying(World.NONE)));
-
-    /** Whether every move ends in one world, with every value known. */
-    boolean isCertain() {
-      for (Move move : moves) {
-        if (!move.to().isExact() || !move.to().covers(inRow.to())) {
-          return false;
-        }
-      }
-      return true;
-    }
   }
 
   /** Hears of each deadline that a case passes. */

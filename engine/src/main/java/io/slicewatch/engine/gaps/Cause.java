@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+
 /**
  * The condition on which a possibility rests: that a gap hid an event of one of some types, at some
  * time in a stretch. Once no gap could have done so, the possibility is dropped. Naming types and
@@ -16,6 +18,10 @@ record Cause(long types, long fromNs, long untilNs) {
         ? this
         : new Cause(
             types | other.types, Math.min(fromNs, other.fromNs), Math.max(untilNs, other.untilNs));
+  }
+
+  long digest() {
+    return Hashing.komihash5_0().hashLongLongLongToLong(types, fromNs, untilNs) | 1;
   }
 
   boolean covers(Cause other) {

@@ -37,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A violation is reported when every {@linkplain World world} that its binding could be in fails
  * at the same step. Failures are rare, so under a gap with unknown keys those worlds are worked out
  * only when a row fails, by a {@link Replay} of what the row remembers. Events cost nothing, but
- * for the few that a {@link Marker} must note. A dropped event with known keys goes to the rows if
- * its effect is certain, and otherwise starts a {@link Case} that follows each step. A rule that no
- * gap has touched has no {@link Tracker}, and costs the engine one array read.
+ * for the few that a {@link Marker} must note. A dropped event with known keys starts a {@link
+ * Case} that follows each step. A rule that no gap has touched has no {@link Tracker}, and costs
+ * the engine one array read.
  *
  * <p>There is no limit on work or memory here, so a verdict is a function of its binding's slice
  * and the gaps. A gap with unknown keys never changes a row, so when it proves empty all that is
@@ -121,14 +121,13 @@ public final class Doubts implements GapHooks {
     }
     Tracker tracker = tracker(rule);
     tracker.reach(dropped.timeNs());
-    boolean isForRows = false;
     if (drop.gap().reason() == Gap.Reason.LATE) {
       if (tracker.cases.shape().isWriter(route.trigger()) && tracker.isSurprisedBy(drop)) {
         lateNews.accept(new LateNews(rule.name(), dropped.binding().toMap(rule), drop));
       }
       tracker.losses.late(dropped, drop);
     } else {
-      isForRows = tracker.losses.lost(dropped, drop);
+      tracker.losses.lost(dropped, drop);
     }
     if (told.size() == REMEMBERED_REPORTS) {
       told.clear();
@@ -139,7 +138,7 @@ public final class Doubts implements GapHooks {
       Stretch second = Drops.wholeSecond(drop, List.of());
       tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }
-    return isForRows ? dropped.standIn() : null;
+    return null;
   }
 
   @Override
@@ -267,6 +266,14 @@ public final class Doubts implements GapHooks {
       }
       started.set(index);
     }
+  }
+
+  @Override
+  public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
+    Tracker tracker = find(rule);
+    return tracker == null
+        ? List.of()
+        : Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
   }
 
   @Override

@@ -14,6 +14,11 @@ final class Explanations {
   static final String MAY_BE_FROZEN =
       " A missing value could have overflowed this rule's arithmetic, and that never times out.";
 
+  static final String MASS_LOSS =
+      " This stands for every binding that the loss may have touched. For ten minutes only a"
+          + " sample of its suspects is listed, and `slicewatch inspect` tells whether a binding is"
+          + " in doubt.";
+
   private Explanations() {}
 
   /** The reason of an inconclusive verdict that hangs on these gaps. */
@@ -67,7 +72,7 @@ final class Explanations {
         gap.reason() == Gap.Reason.SILENT && stretch.untilNs() != Timeline.OPEN
             ? "went silent and never accounted for that time"
             : gap.reason().phrase();
-    return isKnownDrop(gap)
+    return isKnownDrop(gap) && !stretch.isMassLoss()
         ? "%s %s (%s %s)".formatted(who, why, types, when)
         : "%s %s, and may have emitted %s %s".formatted(who, why, types, when);
   }

@@ -15,12 +15,16 @@ import java.util.Objects;
 
 /** The binary form of a notice: a version, a kind, its place in time, then its own fields. */
 final class GapCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** Its stretches have no number of lost events. */
+  private static final int FIRST_VERSION = 1;
+
   private static final int OPENED = 0;
   private static final int STRETCH = 1;
   private static final int ENDED = 2;
   private static final int DISMISSED = 3;
-  private static final int MAX_FIXED_BYTES = 40;
+  private static final int MAX_FIXED_BYTES = 48;
   private static final int MAX_UTF8_BYTES = 3;
   private static final List<Gap.Reason> REASONS = List.of(Gap.Reason.values());
 
@@ -46,7 +50,8 @@ final class GapCodec {
     out.put((byte) VERSION).put((byte) kind(notice)).putLong(notice.atNs());
     switch (notice) {
       case Opened opened -> writeGap(out, opened.gap());
-      case Stretch stretch -> writeGap(out, stretch.gap()).putLong(stretch.untilNs());
+      case Stretch stretch ->
+          writeGap(out, stretch.gap()).putLong(stretch.untilNs()).putLong(stretch.lostEvents());
       case Ended ended ->
           out.putLong(ended.gapId()).putLong(ended.untilNs()).put((byte) (ended.known() ? 1 : 0));
       case Dismissed dismissed -> out.putLong(dismissed.gapId());
@@ -58,14 +63,16 @@ final class GapCodec {
     try {
       ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
       int version = Byte.toUnsignedInt(in.get());
-      if (version != VERSION) {
+      if (version != VERSION && version != FIRST_VERSION) {
         throw new IllegalArgumentException("a gap notice has the unknown version " + version);
       }
       int kind = Byte.toUnsignedInt(in.get());
       long atNs = in.getLong();
       return switch (kind) {
         case OPENED -> new Opened(atNs, readGap(in));
-        case STRETCH -> new Stretch(atNs, readGap(in), in.getLong());
+        case STRETCH ->
+            new Stretch(
+                atNs, readGap(in), in.getLong(), version == FIRST_VERSION ? 0 : in.getLong());
         case ENDED -> new Ended(atNs, in.getLong(), in.getLong(), in.get() != 0);
         case DISMISSED -> new Dismissed(atNs, in.getLong());
         default -> throw new IllegalArgumentException("a gap notice has the unknown kind " + kind);

@@ -49,8 +49,22 @@ public sealed interface GapNotice {
    * A gap that lasts up to and including {@code untilNs}, and whose contents will never be known.
    * Place it at its start if that has not been judged. One that lies inside an open gap must come
    * no later than that gap's end.
+   *
+   * @param lostEvents if this is a piece of a mass loss, how many events that has lost so far, and
+   *     otherwise 0
    */
-  record Stretch(long atNs, Gap gap, long untilNs) implements GapNotice {
+  record Stretch(long atNs, Gap gap, long untilNs, long lostEvents) implements GapNotice {
+    /** More drops than this in a row, or in one lane's second, are a mass loss. */
+    public static final int MOST_KEYED_DROPS = 1000;
+
+    public Stretch(long atNs, Gap gap, long untilNs) {
+      this(atNs, gap, untilNs, 0);
+    }
+
+    public boolean isMassLoss() {
+      return lostEvents > 0;
+    }
+
     @Override
     public long gapId() {
       return gap.id();

@@ -6,6 +6,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,9 +30,9 @@ final class HeldBack {
   private final BindingMap map;
   private final Timeline timeline;
 
-  /** Makes an empty list, given a map that can look for the masks of all the rule's events. */
-  HeldBack(BindingMap map, Timeline timeline) {
-    this.map = map;
+  /** Makes an empty list, given the masks of all the rule's events. */
+  HeldBack(Room room, Program program, int[] masks, Timeline timeline) {
+    this.map = new BindingMap(room, program, masks, HeldBack::fingerprint);
     this.timeline = timeline;
   }
 
@@ -87,6 +88,19 @@ final class HeldBack {
       sink.accept(violation);
     }
     map.trim();
+  }
+
+  long digest() {
+    return map.digest();
+  }
+
+  /**
+   * The key has the violation's ID. One that has waited its day is left out, since twins free those
+   * at different times.
+   */
+  private static int fingerprint(byte[] value, long dueNs) {
+    long timeNs = new ByteReader(value, 0, value.length).readLong();
+    return dueNs == Value.later(timeNs, WAIT_FOR_DISMISSAL_NS + 1) ? 1 : 0;
   }
 
   boolean isEmpty() {

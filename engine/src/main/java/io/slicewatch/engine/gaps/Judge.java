@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,13 @@ import org.jspecify.annotations.Nullable;
  * waits here until the engine raises that, and then confirms it, weakens it or drops it.
  */
 final class Judge implements Case.TimerListener {
-  private static final int MAX_GAPS_NAMED = 4;
-  private static final int REMEMBERED_WORDINGS = 4096;
+  static final int MAX_GAPS_NAMED = 4;
+
+  /** About this many suspects are listed for a mass loss that makes one of each lost event. */
+  private static final int SAMPLE_SIZE = 250;
+
+  private static final long SAMPLED_FOR_NS = 600_000_000_000L;
+  private static final int REMEMBERED_WORDINGS = 64;
 
   /** A ruling, and the dropped events behind it. */
   private record Decision(Ruling ruling, List<Stretch> drops, boolean mayBeFrozen) {}
@@ -50,8 +56,7 @@ final class Judge implements Case.TimerListener {
     this.cases = cases;
     this.rows = rows;
     this.sink = sink;
-    this.heldBack =
-        new HeldBack(new BindingMap(room, rows.program(), cases.shape().masks), cases.timeline);
+    this.heldBack = new HeldBack(room, rows.program(), cases.shape().masks, cases.timeline);
   }
 
   @Override
@@ -84,7 +89,7 @@ final class Judge implements Case.TimerListener {
   void drifted(Case doubt, long timeNs) {
     if (doubt.mayHaveFailed && !doubt.reported && owns(doubt.binding)) {
       VerdictId id = Verdicts.id(doubt.binding, rule(), timeNs, 0);
-      sink.accept(inconclusive(draft(id, doubt.binding, timeNs, List.of()), id, doubt.drops, ""));
+      sink.accept(inconclusive(draft(id, doubt.binding, timeNs, List.of()), id, doubt.drops));
     }
     doubt.reported |= doubt.mayHaveFailed;
     doubt.mayHaveFailed = false;
@@ -158,8 +163,24 @@ final class Judge implements Case.TimerListener {
   void gap(Stretch stretch, long decidedNs) {
     long timeNs = Math.max(stretch.gap().fromNs(), rule().fromNs());
     VerdictId id = Verdicts.id(Binding.EMPTY, rule(), timeNs, stretch.gapId());
-    Verdict told = reworded(draft(id, Binding.EMPTY, timeNs, List.of()), "events may be missing");
-    sink.accept(inconclusive(told, id, List.of(stretch), "").decidedAt(decidedNs));
+    List<Stretch> gaps = List.of(stretch);
+    sink.accept(
+        new Verdict(
+            id,
+            INCONCLUSIVE,
+            about(timeNs),
+            Map.of(),
+            timeNs,
+            decidedNs,
+            stretch.isMassLoss()
+                ? "mass loss of " + stretch.lostEvents() + " events"
+                : "events may be missing",
+            List.of(),
+            Explanations.reason(gaps) + (stretch.isMassLoss() ? Explanations.MASS_LOSS : ""),
+            Explanations.describe(gaps),
+            false,
+            null,
+            stretch.lostEvents()));
   }
 
   boolean awaits(VerdictId id) {
@@ -180,12 +201,19 @@ final class Judge implements Case.TimerListener {
   }
 
   /** Takes a violation from the engine that an overflow may well have prevented. */
-  void saved(Binding binding, Verdict violation, boolean owned, Stretch overflow) {
-    if (owned) {
-      VerdictId id = Verdicts.id(binding, rule(), violation.timeNs(), violation.id().low());
+  void saved(Binding binding, Verdict violation, boolean owned, Cause cause) {
+    VerdictId id = Verdicts.id(binding, rule(), violation.timeNs(), violation.id().low());
+    if (owned && isListed(id, violation.timeNs(), cause)) {
+      Stretch overflow = Objects.requireNonNull(cases.timeline.overflowAllowing(cause));
       Wording wording = wording(new Topic(overflow.gapId(), Step.TIMER), () -> overflow);
-      sink.accept(inconclusive(violation, id, wording.reason, wording.gaps));
+      sink.accept(inconclusive(violation, id, wording.reason, wording.gaps, true));
     }
+  }
+
+  /** Whether a suspect is listed. Of those that hang on a recent mass loss, only a sample is. */
+  private boolean isListed(VerdictId id, long timeNs, Cause cause) {
+    long lostEvents = cases.timeline.lostEventsAllowing(cause, timeNs - SAMPLED_FOR_NS);
+    return lostEvents == 0 || Long.remainderUnsigned(id.high(), lostEvents) < SAMPLE_SIZE;
   }
 
   /** Whether the engine has yet to raise a violation that has been ruled on. */
@@ -214,6 +242,10 @@ final class Judge implements Case.TimerListener {
       sink.accept(violation);
     } else if (ruling.kind() != Ruling.Kind.SILENT) {
       Cause cause = ruling.cause();
+      VerdictId id = Verdicts.id(binding, rule(), draft.timeNs(), draft.id().low());
+      if (cause != null && !isListed(id, draft.timeNs(), cause)) {
+        return;
+      }
       boolean isHeld = ruling.kind() == Ruling.Kind.HELD_BACK;
       List<Stretch> gaps = new ArrayList<>(isHeld ? List.of() : decision.drops);
       String note = decision.mayBeFrozen ? Explanations.MAY_BE_FROZEN : "";
@@ -223,15 +255,16 @@ final class Judge implements Case.TimerListener {
           heldBack.hold(binding, violation, cause);
         }
       }
-      VerdictId id = Verdicts.id(binding, rule(), draft.timeNs(), draft.id().low());
-      sink.accept(inconclusive(violation, id, gaps, note));
+      String reason = Explanations.reason(gaps) + note;
+      boolean isSuspect = decided.ruling.kind() == Ruling.Kind.VIOLATION || ruling.move().fails();
+      sink.accept(inconclusive(violation, id, reason, Explanations.describe(gaps), isSuspect));
     }
   }
 
   /** Dismissing such a gap says that it is over, not that nothing happened in it. */
   private static boolean heldEvents(Stretch stretch) {
     Gap.Reason reason = stretch.gap().reason();
-    return reason == Gap.Reason.PAST || reason == Gap.Reason.OVERFLOW;
+    return reason == Gap.Reason.PAST || reason == Gap.Reason.OVERFLOW || stretch.isMassLoss();
   }
 
   private boolean owns(Binding binding) {
@@ -252,12 +285,12 @@ final class Judge implements Case.TimerListener {
         id, VIOLATION, about(timeNs), keys, timeNs, timeNs, "", evidence, "", List.of());
   }
 
-  private static Verdict inconclusive(Verdict v, VerdictId id, List<Stretch> gaps, String note) {
-    return inconclusive(v, id, Explanations.reason(gaps) + note, Explanations.describe(gaps));
+  private static Verdict inconclusive(Verdict v, VerdictId id, List<Stretch> gaps) {
+    return inconclusive(v, id, Explanations.reason(gaps), Explanations.describe(gaps), false);
   }
 
   private static Verdict inconclusive(
-      Verdict v, VerdictId id, String reason, List<Verdict.Gap> gaps) {
+      Verdict v, VerdictId id, String reason, List<Verdict.Gap> gaps, boolean isSuspect) {
     return new Verdict(
         id,
         INCONCLUSIVE,
@@ -268,7 +301,10 @@ final class Judge implements Case.TimerListener {
         v.message(),
         v.evidence(),
         reason,
-        gaps);
+        gaps,
+        isSuspect,
+        null,
+        0);
   }
 
   private static Verdict reworded(Verdict v, String message) {

@@ -55,7 +55,9 @@ final class Ledger {
         case Opened opened ->
             gaps.put(opened.gapId(), new Stretch(timeNs, opened.gap(), Timeline.OPEN));
         case Stretch stretch ->
-            gaps.put(stretch.gapId(), new Stretch(timeNs, stretch.gap(), stretch.untilNs()));
+            gaps.put(
+                stretch.gapId(),
+                new Stretch(timeNs, stretch.gap(), stretch.untilNs(), stretch.lostEvents()));
         case Ended ended ->
             gaps.computeIfPresent(
                 ended.gapId(),

@@ -2,7 +2,6 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import java.util.ArrayList;
@@ -12,22 +11,20 @@ import java.util.List;
 /**
  * Takes one rule's lost and late events, whose keys are known.
  *
- * <p>A lost event did happen. Most do the same whatever their other fields were, and the rows then
- * take them like any event, so that all they cost is their reports. Only the rest need a case.
+ * <p>Rows never take such an event, so they show what would have failed without it. Each binding
+ * that it may change gets a {@link Case}, which does take it.
  */
 final class Losses {
   private final Cases cases;
-  private final Instances rows;
   private final Judge judge;
 
-  Losses(Cases cases, Instances rows, Judge judge) {
+  Losses(Cases cases, Judge judge) {
     this.cases = cases;
-    this.rows = rows;
     this.judge = judge;
   }
 
-  /** Takes an event that was dropped at its place in time. Tells whether rows are to take it. */
-  boolean lost(Occasion.Event event, Stretch drop) {
+  /** Takes an event that was dropped at its place in time. */
+  void lost(Occasion.Event event, Stretch drop) {
     RuleShape shape = cases.shape();
     int trigger = event.route().trigger();
     Binding binding = event.binding();
@@ -37,50 +34,29 @@ final class Losses {
       Case plain = cases.fromRows(binding, row, event.timeNs());
       Outcome outcome = plain.attempt(step);
       judge.dropped(plain, row, outcome, event, drop);
-      if (!shape.isWriter(trigger)) {
-        return false;
-      } else if (cases.abandoned.addIfListed(binding, drop)) {
-        return false;
-      } else if (shape.isFlat() && outcome.isCertain()) {
-        return true;
+      if (shape.isWriter(trigger) && !cases.abandoned.addIfListed(binding, drop)) {
+        // A case that is abandoned at once need not know what other gaps may have done.
+        boolean isHopeless =
+            shape.masks.length == 1 && plain.reported && Ruling.mayBeFrozen(outcome);
+        Case opened = isHopeless ? plain : cases.open(binding, row, event.timeNs());
+        opened.reported = plain.reported;
+        follow(opened, step, event, drop);
       }
-      // A case that is abandoned at once need not know what other gaps may have done.
-      boolean isHopeless = shape.masks.length == 1 && plain.reported && Ruling.mayBeFrozen(outcome);
-      Case opened = isHopeless ? plain : cases.open(binding, row, event.timeNs());
-      opened.reported = plain.reported;
-      follow(opened, step, false, event, drop);
-      return false;
+      return;
     }
-    boolean isForRows = shape.isFlat() && !shape.isFull(trigger) && !shape.readsFields(trigger);
     if (shape.isFlat() && !shape.isFull(trigger)) {
-      cases.marker.partial(event, isForRows);
+      cases.marker.partial(event, false);
     }
-    if (isForRows) {
-      reportRowsWithoutCases(event, step, drop);
-    }
-    for (Case doubt : touchedBy(event, !isForRows)) {
+    for (Case doubt : touchedBy(event)) {
       tellDrift(doubt, event);
       judge.dropped(doubt, cases.rowOf(doubt.binding), doubt.attempt(step), event, drop);
-      follow(doubt, step, isForRows, event, drop);
+      follow(doubt, step, event, drop);
     }
-    return isForRows;
   }
 
-  private void reportRowsWithoutCases(Occasion.Event event, Step step, Stretch drop) {
-    rows.forEachContaining(
-        cases.shape().version.index(),
-        event.binding(),
-        row -> {
-          if (!cases.concern(row.binding())) {
-            Case plain = cases.fromRows(row.binding(), row, event.timeNs());
-            judge.dropped(plain, row, plain.attempt(step), event, drop);
-          }
-        });
-  }
-
-  private void follow(Case doubt, Step step, boolean inRows, Occasion.Event event, Stretch drop) {
+  private void follow(Case doubt, Step step, Occasion.Event event, Stretch drop) {
     Belief[] before = doubt.possible;
-    doubt.take(step, inRows);
+    doubt.take(step, false);
     if (!doubt.isWithin(before) || !doubt.agreesWithRows()) {
       doubt.blame(drop);
     }
@@ -98,7 +74,7 @@ final class Losses {
     if (shape.isWriter(trigger)) {
       judge.heldBack.forget(event.binding(), eventNs);
     }
-    List<Case> touched = new ArrayList<>(touchedBy(event, true));
+    List<Case> touched = new ArrayList<>(touchedBy(event));
     if (shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger))) {
       touched.removeIf(doubt -> doubt.binding.mask() == shape.mask(trigger));
       touched.addFirst(cases.pin(event.binding(), timeNs));
@@ -131,10 +107,10 @@ final class Losses {
     }
   }
 
-  private Collection<Case> touchedBy(Occasion.Event event, boolean all) {
+  private Collection<Case> touchedBy(Occasion.Event event) {
     return event.route().isReader()
         ? List.of(cases.peek(event.binding(), event.timeNs()))
-        : cases.matching(event.binding(), event.timeNs(), all, judge);
+        : cases.matching(event.binding(), event.timeNs(), true, judge);
   }
 
   /** A reader reaches one engine only, which may not be the one that reports for the binding. */

@@ -50,7 +50,7 @@ final class Marks {
   private final int fullMask;
 
   Marks(RuleShape shape, Timeline timeline, Instances rows, Room room) {
-    this.map = new BindingMap(room, rows.program(), shape.partMasks);
+    this.map = new BindingMap(room, rows.program(), shape.partMasks, Marks::fingerprint);
     this.timeline = timeline;
     this.rows = rows;
     this.extensionNs = Math.max(LEAST_RESPITE_NS, shape.quietLifetimeNs());
@@ -60,6 +60,16 @@ final class Marks {
 
   boolean isEmpty() {
     return map.size() == 0;
+  }
+
+  long digest() {
+    return map.digest();
+  }
+
+  /** A mark that has expired is left out, since twins remove those at different times. */
+  private static int fingerprint(byte[] bytes, long dueNs) {
+    long timeNs = new ByteReader(bytes, 0, bytes.length).readLong();
+    return dueNs == expiryNs(bytes) ? Long.hashCode(timeNs) : 0;
   }
 
   /** Whether any whole binding has a mark, expired or not. */

@@ -1,7 +1,6 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Sources;
@@ -10,8 +9,6 @@ import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.Keys;
 
 /** The event or deadline that a verdict is about. */
 sealed interface Occasion {
@@ -40,23 +37,6 @@ sealed interface Occasion {
 
     Binding binding() {
       return Binding.of(route, block, index);
-    }
-
-    /** Returns the fields of a lost event, with zeros and empty texts for all but its keys. */
-    byte[] standIn() {
-      byte[] bytes = block.bytes(index);
-      int offset = block.offset(index);
-      ByteWriter fields = new ByteWriter(64);
-      for (FieldType type : route.type().fieldTypes()) {
-        if (type == FieldType.KEY) {
-          int length = Keys.length(bytes, offset);
-          fields.writeRaw(bytes, offset, length);
-          offset += length;
-        } else {
-          fields.writeByte(0);
-        }
-      }
-      return fields.array();
     }
 
     Step step(RuleShape shape) {

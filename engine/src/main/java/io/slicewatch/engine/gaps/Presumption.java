@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.Deviations.Presumed;
@@ -226,6 +227,10 @@ final class Presumption {
   private void forgetReach() {
     reach = null;
     Arrays.fill(unmarked, null);
+  }
+
+  long digest() {
+    return isExact() ? 0 : Hashing.komihash5_0().hashLongLongLongToLong(sinceNs, blurredNs, endNs);
   }
 
   void write(ByteWriter out) {

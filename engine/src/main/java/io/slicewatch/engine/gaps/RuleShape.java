@@ -159,7 +159,12 @@ final class RuleShape {
 
   /** The bits of the types that must be allowed for inside a gap. */
   long hiddenBy(Gap gap) {
-    return gap.reason() == Gap.Reason.DELAYED ? Cause.ALL_TYPES : writerBits(gap.types());
+    return unsettlesOrder(gap) ? Cause.ALL_TYPES : writerBits(gap.types());
+  }
+
+  /** Whether accepted events may have happened at any moment of a gap, in any order. */
+  static boolean unsettlesOrder(Gap gap) {
+    return gap.reason() == Gap.Reason.DELAYED || gap.reason() == Gap.Reason.CLOCK;
   }
 
   boolean isWriter(int trigger) {

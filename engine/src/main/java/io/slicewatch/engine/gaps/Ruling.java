@@ -62,8 +62,7 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
       return new Ruling(saving == null ? Kind.VIOLATION : Kind.HELD_BACK, lead, message, saving);
     }
     Move shown = rowFails || anyFailure == null ? outcome.inRow() : anyFailure;
-    boolean isNews =
-        rowFails ? anyFailure != null || !reported : !reported && !outcome.inRow().overflows();
+    boolean isNews = rowFails || (!reported && !outcome.inRow().overflows());
     return new Ruling(
         isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false), saving);
   }

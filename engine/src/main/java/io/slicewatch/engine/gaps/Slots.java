@@ -22,7 +22,8 @@ final class Slots {
   private static final int KEY_LENGTH = 20;
   private static final int VALUE_LENGTH = 24;
   private static final int PLACE = 28;
-  private static final int LINKS = 32;
+  private static final int FINGERPRINT = 32;
+  private static final int LINKS = 36;
   private static final int HASH = 0;
   private static final int PREVIOUS = 4;
   private static final int NEXT = 8;
@@ -45,6 +46,7 @@ final class Slots {
   private int everUsed;
   private long dataEnd;
   private long liveBytes;
+  private long fingerprintSum;
 
   Slots(Room room, int indexes, int capacity, long dataBytes) {
     this.room = room;
@@ -65,6 +67,11 @@ final class Slots {
   /** The size of all keys and values. */
   long liveBytes() {
     return liveBytes;
+  }
+
+  /** The sum of the entries' fingerprints. */
+  long digest() {
+    return fingerprintSum;
   }
 
   /** Makes room for an entry, unless so much is wasted that all should move to new memory. */
@@ -154,8 +161,8 @@ final class Slots {
   }
 
   /** Adds an entry, which is in each index for which its hash is not 0. */
-  void add(Binding binding, int[] hashes, byte[] value, long dueNs) {
-    int slot = take(binding.mask(), binding.keys().length, value.length, dueNs);
+  void add(Binding binding, int[] hashes, byte[] value, long dueNs, int fingerprint) {
+    int slot = take(binding.mask(), binding.keys().length, value.length, dueNs, fingerprint);
     data.putBytes(dataOf(slot), binding.keys());
     data.putBytes(dataOf(slot) + binding.keys().length, value);
     for (int index = 0; index < indexes; index++) {
@@ -169,7 +176,13 @@ final class Slots {
       int old = from.at(place);
       int keyLength = from.get(old, KEY_LENGTH);
       int valueLength = from.get(old, VALUE_LENGTH);
-      int slot = take(from.get(old, MASK), keyLength, valueLength, from.dueNs(old));
+      int slot =
+          take(
+              from.get(old, MASK),
+              keyLength,
+              valueLength,
+              from.dueNs(old),
+              from.get(old, FINGERPRINT));
       data.copy(from.data, from.dataOf(old), dataOf(slot), keyLength + valueLength);
       for (int index = 0; index < indexes; index++) {
         link(slot, index, from.get(old, link(index) + HASH));
@@ -179,10 +192,12 @@ final class Slots {
   }
 
   /** Changes an entry where it is, or returns false if the value does not fit there. */
-  boolean overwrite(int slot, byte[] value, long dueNs) {
+  boolean overwrite(int slot, byte[] value, long dueNs, int fingerprint) {
     int spare = bytesOf(slot) - padded(get(slot, KEY_LENGTH) + value.length);
     if (spare >= 0) {
       liveBytes -= spare;
+      fingerprintSum += (long) fingerprint - get(slot, FINGERPRINT);
+      put(slot, FINGERPRINT, fingerprint);
       put(slot, VALUE_LENGTH, value.length);
       data.putBytes(dataOf(slot) + get(slot, KEY_LENGTH), value);
       slots.putLong(offset(slot) + DUE, dueNs);
@@ -196,6 +211,7 @@ final class Slots {
       unlink(slot, index);
     }
     liveBytes -= bytesOf(slot);
+    fingerprintSum -= get(slot, FINGERPRINT);
     int last = at(--size);
     if (last != slot) {
       settle(last, get(slot, PLACE));
@@ -211,7 +227,7 @@ final class Slots {
     filter.free();
   }
 
-  private int take(int mask, int keyLength, int valueLength, long dueNs) {
+  private int take(int mask, int keyLength, int valueLength, long dueNs, int fingerprint) {
     int slot = size < everUsed ? at(size) : ++everUsed;
     slots.putLong(offset(slot) + DUE, dueNs);
     int bytes = padded(keyLength + valueLength);
@@ -222,6 +238,8 @@ final class Slots {
     put(slot, MASK, mask);
     put(slot, KEY_LENGTH, keyLength);
     put(slot, VALUE_LENGTH, valueLength);
+    put(slot, FINGERPRINT, fingerprint);
+    fingerprintSum += fingerprint;
     liveBytes += bytes;
     settle(slot, size++);
     return slot;

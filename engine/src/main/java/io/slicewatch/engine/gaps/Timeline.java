@@ -62,8 +62,24 @@ final class Timeline {
     closed.add(entry);
     closed.sort(Entry.BY_END);
     if (closed.size() > MAX_CLOSED_GAPS) {
-      int oldest = closed.getFirst().stretch.gap().reason() == Gap.Reason.PAST ? 1 : 0;
-      closed.add(oldest, merge(closed.remove(oldest), closed.remove(oldest)));
+      mergeOldest();
+    }
+  }
+
+  /** Mass loss is merged only with mass loss, since the suspects of other gaps are all listed. */
+  private void mergeOldest() {
+    Map<Boolean, Entry> oldestByKind = new HashMap<>();
+    for (int i = 0; ; i++) {
+      Entry entry = closed.get(i);
+      Entry older =
+          i == 0 && entry.stretch.gap().reason() == Gap.Reason.PAST
+              ? null
+              : oldestByKind.putIfAbsent(entry.stretch.isMassLoss(), entry);
+      if (older != null) {
+        closed.set(i, merge(older, entry));
+        closed.remove(older);
+        return;
+      }
     }
   }
 
@@ -89,7 +105,11 @@ final class Timeline {
             Stream.concat(one.types().stream(), other.types().stream()).distinct().toList(),
             reach.fromNs(),
             other.reason());
-    return new Entry(new Stretch(second.stretch.atNs(), both, reach.untilNs()), reach);
+    long lostEvents =
+        second.stretch.isMassLoss()
+            ? Math.max(first.stretch.lostEvents(), second.stretch.lostEvents())
+            : 0;
+    return new Entry(new Stretch(second.stretch.atNs(), both, reach.untilNs(), lostEvents), reach);
   }
 
   /** Gives an open gap an end. */
@@ -173,6 +193,19 @@ final class Timeline {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the size of the largest mass loss that allows a cause and lasted until a time, or 0.
+   */
+  long lostEventsAllowing(Cause cause, long sinceNs) {
+    long lostEvents = 0;
+    for (Entry entry : closed) {
+      if (entry.reach.overlaps(cause) && entry.reach.untilNs() >= sinceNs) {
+        lostEvents = Math.max(lostEvents, entry.stretch.lostEvents());
+      }
+    }
+    return lostEvents;
   }
 
   /** Whether an overflow could have held an event of one type at a time, and replays imagine so. */
@@ -302,9 +335,12 @@ final class Timeline {
     windows.clear();
   }
 
-  /** Returns a hash of the open gaps, which every engine sees alike. */
-  long digest() {
-    return open.keySet().stream().mapToLong(id -> id * 0x9E37_79B9_7F4A_7C15L).sum();
+  /** Returns a hash of the open gaps, and perhaps of the closed ones and the windows. */
+  long digest(boolean withClosed) {
+    Stream<Entry> entries =
+        Stream.concat(open.values().stream(), closed.stream().filter(_ -> withClosed));
+    return entries.mapToLong(entry -> entry.id() * entry.reach.digest()).sum()
+        + windows.stream().filter(_ -> withClosed).distinct().mapToLong(Cause::digest).sum();
   }
 
   void write(ByteWriter out) {

@@ -11,9 +11,12 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +50,7 @@ final class Tracker {
   Tracker(RuleVersion rule, Instances rows, VerdictSink sink, Room room) {
     this.cases = new Cases(new RuleShape(rule), rows, room);
     this.judge = new Judge(cases, rows, sink, room);
-    this.losses = new Losses(cases, rows, judge);
+    this.losses = new Losses(cases, judge);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
     this.marker = cases.marker;
@@ -225,9 +228,9 @@ final class Tracker {
         cases.put(stored, timeNs);
       } else if (marker.isNeeded()) {
         Instance row = event == null ? rowDueAt(binding, timeNs) : cases.rowOf(binding);
-        Stretch overflow = overflowThatMayHaveSaved(binding, row, event);
-        if (overflow != null) {
-          judge.saved(binding, violation, owned, overflow);
+        Cause saving = overflowThatMayHaveSaved(binding, row, event);
+        if (saving != null) {
+          judge.saved(binding, violation, owned, saving);
           return;
         }
         reckon(cases.open(binding, row, timeNs), event);
@@ -248,7 +251,7 @@ final class Tracker {
    * An overflow makes steps fail by the million: deadlines whose event it lost, and events whose
    * instance it lost. This spares those a replay.
    */
-  private @Nullable Stretch overflowThatMayHaveSaved(
+  private @Nullable Cause overflowThatMayHaveSaved(
       Binding binding, @Nullable Instance row, Occasion.@Nullable Event event) {
     if (event == null) {
       return row == null ? null : overflowThatMayHaveStopped(row);
@@ -256,24 +259,25 @@ final class Tracker {
     return row == null ? overflowThatMayHaveStarted(binding, event) : null;
   }
 
-  private @Nullable Stretch overflowThatMayHaveStarted(Binding binding, Occasion.Event event) {
+  private @Nullable Cause overflowThatMayHaveStarted(Binding binding, Occasion.Event event) {
     long timeNs = event.timeNs();
     for (Preludes.Prelude prelude : cases.shape().preludes.of(event.route().trigger())) {
       long fromNs = Math.max(Presumption.BEGINNING_NS, timeNs - prelude.stayNs());
-      Stretch overflow = timeline.overflowAllowing(new Cause(prelude.typeBit(), fromNs, timeNs));
-      if (overflow != null
+      Cause start = new Cause(prelude.typeBit(), fromNs, timeNs);
+      if (timeline.overflowAllowing(start) != null
           && !cases.concern(binding)
           && cases.marks.find(binding, timeNs) == null) {
-        return overflow;
+        return start;
       }
     }
     return null;
   }
 
-  private @Nullable Stretch overflowThatMayHaveStopped(Instance row) {
+  private @Nullable Cause overflowThatMayHaveStopped(Instance row) {
     long types = cases.shape().typesThatStopTimer(row.state());
     long fromNs = Math.max(row.story().openedNs(), row.story().enteredNs());
-    return timeline.overflowAllowing(new Cause(types, fromNs, row.deadlineNs()));
+    Cause stop = new Cause(types, fromNs, row.deadlineNs());
+    return timeline.overflowAllowing(stop) == null ? null : stop;
   }
 
   private void reckon(Case presumed, Occasion.@Nullable Event event) {
@@ -334,7 +338,7 @@ final class Tracker {
     Cause judged =
         new Cause(types, Math.max(fromNs, historyFromNs), Math.min(stretch.untilNs(), atNs - 1));
     boolean isTooLate = judged.fromNs() <= judged.untilNs() && !presumption.allowsFor(judged);
-    boolean isDelay = stretch.gap().reason() == Gap.Reason.DELAYED;
+    boolean isDelay = RuleShape.unsettlesOrder(stretch.gap());
     timeline.add(stretch, types);
     presumption.doubtFrom(Math.min(fromNs, atNs));
     if (isTooLate) {
@@ -399,16 +403,43 @@ final class Tracker {
     Arrays.fill(interests, null);
   }
 
+  /** Returns some of the gaps that leave a binding's instance uncertain, just before a time. */
+  List<Stretch> gapsDoubting(Binding binding, long timeNs) {
+    Case doubt = cases.peek(binding, timeNs);
+    List<Stretch> gaps = new ArrayList<>(cases.abandoned.drops(binding));
+    if (!doubt.agreesWithRows()) {
+      gaps.addAll(doubt.drops);
+      IntStream.range(0, doubt.possible.length)
+          .filter(doubt::isAbout)
+          .mapToObj(level -> doubt.possible[level].hidden())
+          .flatMap(List::stream)
+          .map(world -> Objects.requireNonNull(world.cause()))
+          .reduce(Cause::join)
+          .ifPresent(cause -> gaps.addAll(timeline.blamedFor(cause, Judge.MAX_GAPS_NAMED)));
+    }
+    return gaps;
+  }
+
   boolean holdsNothing() {
-    return interest().isIdle() && digest() == 0 && judge.heldBack.isEmpty();
+    return interest().isIdle() && !timeline.hasOpenGap() && judge.heldBack.isEmpty();
   }
 
   private boolean holdsNoBinding() {
     return cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting();
   }
 
+  /** A hash of all that bears on later verdicts, which is 0 if nothing does. */
   long digest() {
-    return timeline.digest();
+    long digest = timeline.digest(!presumption.isExact()) + presumption.digest();
+    for (long part :
+        List.of(
+            cases.table.digest(),
+            cases.marks.digest(),
+            cases.abandoned.digest(),
+            judge.heldBack.digest())) {
+      digest = digest * 31 + part;
+    }
+    return digest;
   }
 
   /** Gives back the memory. */

@@ -2,26 +2,32 @@ package io.slicewatch.engine.gaps;
 
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
-import io.slicewatch.engine.Fleet;
-import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
-import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What lost and late events, whose keys are known, do to verdicts. */
 class DropScenariosTest extends Scenarios {
   @Test
-  void aLostCaptureIsReportedOnceAndNeverTimesOut() {
+  void aLostCaptureIsReportedAtOnceAndItsTimeoutIsOnlyASuspect() {
     trace.hold(0, "a", "h1").hold(0, "a", "h2").capture(5, "h1", 100).lost();
 
     assertThat(verdicts(SETTLED))
         .containsExactlyInAnyOrder(
-            "* 5 inconclusive", "h1 5 inconclusive", "h2 30 neither captured nor released");
+            "* 5 inconclusive",
+            "h1 5 inconclusive",
+            "h1 30 inconclusive",
+            "h2 30 neither captured nor released");
+    assertThat(run())
+        .filteredOn(Verdict::suspect)
+        .extracting(Verdict::binding, Verdict::message)
+        .containsExactly(tuple(Map.of("hold", "h1"), "neither captured nor released"));
     assertThat(verdicts(CLOSED)).isEmpty();
   }
 
@@ -124,25 +130,6 @@ class DropScenariosTest extends Scenarios {
     assertThat(verdicts.subList(10 + drops, verdicts.size()))
         .containsExactlyInAnyOrder(
             "other 21 new hold on a closed account", "a7 21 new hold on a closed account");
-  }
-
-  @Test
-  void massLossInAGapTakesNoMemoryAndEveryDropIsReported() {
-    int drops = 20_000;
-    trace.notice(new Stretch(at(0), silent(0, "capture"), at(10)));
-    for (int i = 0; i < drops; i++) {
-      trace.hold(1, "a", "h" + i).capture(2, "h" + i, 1).lost();
-    }
-    Fleet fleet = Fleet.plain(program);
-    fleet.run(trace.inputs(), at(3));
-    trace.hold(11, "a", "afterwards");
-
-    assertThat(fleet.doubtBytesAtEnd()).isZero();
-    List<String> verdicts = Tallyfin.summaries(run());
-    assertThat(verdicts.stream().filter(summary -> summary.matches(".*h\\d+ 2 inconclusive")))
-        .hasSize(3 * drops);
-    assertThat(verdicts.stream().filter(summary -> !summary.endsWith("inconclusive")))
-        .containsExactly(SETTLED + " afterwards 41 neither captured nor released");
   }
 
   @Test

@@ -296,7 +296,7 @@ class GapScenariosTest extends Scenarios {
     Fleet after = Fleet.plain(program);
 
     during.run(trace.inputs(), at(11));
-    after.run(trace.inputs(), at(2 * 86_400));
+    after.run(trace.inputs(), at(8 * 86_400));
 
     assertThat(during.doubtBytesAtEnd()).isBetween(5_000 * 200L, 5_000 * 1_000L);
     assertThat(during.budgetedBytesAtEnd()).isGreaterThan(during.doubtBytesAtEnd());

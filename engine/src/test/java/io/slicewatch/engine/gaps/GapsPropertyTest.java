@@ -109,14 +109,13 @@ class GapsPropertyTest {
     List<Verdict> verdicts = runWithAnyCuts(given, given.program, gaps.inputs());
 
     assertSound(given, gaps, verdicts);
-    if (gaps.dropped().isEmpty()) {
-      assertThat(verdicts.stream().map(v -> step(Fleet.finding(v))).collect(Collectors.toSet()))
-          .as("a slice that would have failed is reported\n" + given.text)
-          .containsAll(
-              interpret(given.rules, gaps.accepted(), given.endNs).stream()
-                  .map(GapsPropertyTest::step)
-                  .toList());
-    }
+    List<Finding> failures = findings(verdicts, v -> v.isViolation() || v.suspect());
+    assertThat(interpret(given.rules, gaps.accepted(), given.endNs))
+        .as("a slice that would have failed is a violation or a suspect\n" + given.text)
+        .allMatch(real ->
+            real.isViolation()
+                ? failures.stream().anyMatch(told -> step(told).equals(step(real)))
+                : verdicts.stream().anyMatch(v -> step(Fleet.finding(v)).equals(step(real))));
   }
 
   /** Random rules seldom have events whose keys are not one inside the other, so these all do. */
@@ -240,6 +239,27 @@ class GapsPropertyTest {
             .as(given.text)
             .allMatch(told -> failing.contains(step(told)) || hasOverflowed(told, truth));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void twinsHaveOneDigestOfTheirDoubtWhateverTheirPasts(int seed) {
+    for (int variant = 0; variant < 4; variant++) {
+      RandomCase given =
+          variant == 0
+              ? new RandomCase(4 * seed, RULES, EVENTS)
+              : new RandomCase(4 * seed + variant, EVENTS / 3, BriefRules::write);
+      long cutNs = given.someTimeNs() + given.random.nextInt(20) * given.tickNs;
+      List<Input> inputs =
+          someGaps(given).inputs().stream().filter(input -> input.placeNs() <= cutNs).toList();
+      Fleet plain = Fleet.plain(given.program);
+      Fleet restless = Fleet.restless(given.program, given.random);
+
+      plain.run(inputs, cutNs);
+      restless.run(inputs, cutNs);
+
+      assertThat(restless.digestsAtEnd()).as(given.text).isEqualTo(plain.digestsAtEnd());
     }
   }
 

@@ -66,6 +66,7 @@ public final class TraceCheck {
   private final Resources resources;
   private final OptionalLong untilNs;
   private final Sources sources = new Sources();
+  private final MassLosses massLosses = new MassLosses();
   private final boolean[] typeWasSeen;
   private final LongAdder violations = new LongAdder();
   private final LongAdder inconclusive = new LongAdder();
@@ -163,6 +164,11 @@ public final class TraceCheck {
     }
 
     @Override
+    public void preview(Events events) {
+      massLosses.note(events);
+    }
+
+    @Override
     public Consumer<Events> newConsumer() {
       TraceSorter.Input own = requireNonNull(sorter).newInput();
       return events -> route(events, own);
@@ -220,7 +226,7 @@ public final class TraceCheck {
         Engine.create(program, sorted.ranges().get(range), sources, found -> report(found, sink))) {
       sorted.play(
           range,
-          TraceSink.of(engine),
+          massLosses.playedTo(TraceSink.of(engine), program, sources),
           untilNs.orElse(trace.lastNs()),
           cutNs ->
               permilleByRange.set(

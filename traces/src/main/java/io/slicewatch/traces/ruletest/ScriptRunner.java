@@ -53,7 +53,7 @@ public final class ScriptRunner {
     }
     for (Verdict verdict : verdicts) {
       // Every drop is also reported for the whole rule, which would say nothing new in a test.
-      if (!verdict.binding().isEmpty()) {
+      if (!verdict.binding().isEmpty() && !followsExpectedDoubt(verdict, script)) {
         differences.add(new Difference(verdict.decidedNs(), unexpected(script, verdict)));
       }
     }
@@ -81,6 +81,17 @@ public final class ScriptRunner {
       }
       engine.advance(all, script.endNs());
     }
+  }
+
+  /** A test that has expected a binding to be inconclusive need not list its later suspects. */
+  private static boolean followsExpectedDoubt(Verdict verdict, Script script) {
+    return verdict.suspect()
+        && script.expectations().stream()
+            .anyMatch(expected ->
+                !expected.violation()
+                    && expected.rule().equals(verdict.rule().name())
+                    && verdict.binding().entrySet().containsAll(expected.binding().entrySet())
+                    && expected.fromNs() <= verdict.decidedNs());
   }
 
   private static boolean removeMatch(Expectation expected, List<Verdict> verdicts) {

@@ -100,6 +100,38 @@ class TraceCheckTest {
     return new Finding(v.isViolation(), v.rule().name(), v.binding(), v.timeNs(), v.message());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1_001, 30_000})
+  void aRunOfOverAThousandLostLinesIsOneGapWithASampleOfItsSuspects(int lost) {
+    String line =
+        "{\"event\":\"%s\",\"source\":\"%1$s\",\"time\":%d,\"hold\":\"%s\",\"lost\":%b}\n";
+    StringBuilder trace = new StringBuilder();
+    for (int i = 0; i < lost; i++) {
+      trace.append(line.formatted("hold", 1799056800, "h" + i, false));
+      trace.append(line.formatted("capture", 1799056801, "h" + i, true));
+    }
+    trace.append(line.formatted("hold", 1799056802, "afterwards", false));
+    OptionalLong untilNs = OptionalLong.of(START_NS + 60 * SECOND_NS);
+
+    List<Verdict> verdicts = check(SETTLED, trace.toString(), untilNs, 3, 1 << 20);
+
+    assertThat(verdicts)
+        .filteredOn(Verdict::isViolation)
+        .extracting(Verdict::binding)
+        .containsExactly(Map.of("hold", "afterwards"));
+    assertThat(verdicts)
+        .filteredOn(verdict -> verdict.binding().isEmpty())
+        .extracting(Verdict::lostEvents)
+        .containsExactly(lost > 1_000 ? lost : 0L);
+    if (lost > 1_000) {
+      assertThat(verdicts).filteredOn(Verdict::suspect).hasSize(verdicts.size() - 2);
+      assertThat(verdicts).hasSizeBetween(150, 350);
+    } else {
+      assertThat(verdicts).filteredOn(Verdict::suspect).hasSize(lost);
+    }
+    assertThat(check(SETTLED, trace.toString(), untilNs, 1, 1 << 30)).isEqualTo(verdicts);
+  }
+
   @Test
   void aTableWithNoSourcesIsSortedByTimeAndThenByPlace() {
     StringBuilder newestFirst = new StringBuilder("hold,event,time\n");

@@ -1,0 +1,87 @@
+package io.slicewatch.engine.gaps;
+
+import static io.slicewatch.engine.Tallyfin.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Fleet;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** What is reported of a loss that is too large to report binding by binding. */
+class MassLossTest extends Scenarios {
+  private static final int LOST = 20_000;
+
+  @Test
+  void itIsReportedWithItsSizeAndASampleOfItsSuspectsAndTakesNoMemory() {
+    holds(1, "h", LOST);
+    trace.notice(loss(GAP, 2, "capture", LOST)).hold(11, "a", "afterwards");
+    Fleet early = Fleet.plain(program);
+    early.run(trace.inputs(), at(12));
+
+    List<Verdict> verdicts = run();
+
+    assertThat(early.doubtBytesAtEnd()).isZero();
+    assertThat(verdicts)
+        .filteredOn(verdict -> verdict.binding().isEmpty())
+        .hasSize(3)
+        .allMatch(verdict -> verdict.lostEvents() == LOST);
+    assertThat(verdicts).filteredOn(Verdict::suspect).hasSizeBetween(150, 350);
+    assertThat(verdicts(SETTLED))
+        .filteredOn(summary -> !summary.endsWith("inconclusive"))
+        .containsExactly("afterwards 41 neither captured nor released");
+    assertThat(Fleet.restless(program, new SplittableRandom(1)).run(trace.inputs(), at(1_000)))
+        .isEqualTo(verdicts);
+  }
+
+  @Test
+  void suspectsAreAllListedOnceTenMinutesHavePassed() {
+    for (int i = 0; i < 100; i++) {
+      trace.close(0, "a" + i).hold(602, "a" + i, "sampled").hold(604, "a" + i, "listed");
+    }
+    trace.notice(loss(GAP, 2, "reopen", 1_000_000));
+
+    assertThat(verdicts(CLOSED))
+        .filteredOn(summary -> summary.contains(" 602 "))
+        .hasSizeLessThan(3);
+    assertThat(verdicts(CLOSED)).filteredOn(summary -> summary.contains(" 604 ")).hasSize(100);
+  }
+
+  @Test
+  void theSuspectsOfAnotherGapAreAllListedHoweverManyGapsHaveBeenMerged() {
+    for (int piece = 0; piece < 100; piece++) {
+      trace.notice(loss(100 + piece, piece, "capture", LOST));
+    }
+    holds(200, "h", 100);
+    for (int other = 0; other < 100; other++) {
+      Gap gap = new Gap(200 + other, "gone", List.of("capture"), at(201), Gap.Reason.DIED);
+      trace.notice(new Stretch(at(201), gap, at(202)));
+    }
+
+    assertThat(verdicts(SETTLED)).filteredOn(summary -> summary.startsWith("h")).hasSize(100);
+  }
+
+  @Test
+  void aNoticeThatTheFirstReleaseLoggedIsRead() {
+    byte[] logged =
+        Base64.getDecoder()
+            .decode("AQEAAAAAAAAAAQAAAAAAAAAHAAAAAXMAAAABAAAAAXQAAAAAAAAAAgEAAAAAAAAAAw==");
+
+    assertThat(GapNotice.decode(logged, 0, logged.length))
+        .isEqualTo(new Stretch(1, new Gap(7, "s", List.of("t"), 2, Gap.Reason.OVERFLOW), 3));
+  }
+
+  private void holds(int second, String prefix, int count) {
+    for (int i = 0; i < count; i++) {
+      trace.hold(second, "a", prefix + i);
+    }
+  }
+
+  private static Stretch loss(long id, int second, String type, long lostEvents) {
+    Gap gap = new Gap(id, "busy", List.of(type), at(second), Gap.Reason.OVERFLOW);
+    return new Stretch(at(second), gap, at(second + 1), lostEvents);
+  }
+}
