@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.rules.Warnings;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -22,6 +23,7 @@ final class RuleFiles {
       String names = paths.stream().map(Path::toString).collect(Collectors.joining(", "));
       throw CommandFailure.badInput("there are no rules in " + names);
     }
+    rules.rules().forEach(rule -> Warnings.ofFalseAlerts(rule).forEach(System.err::println));
     return rules;
   }
 

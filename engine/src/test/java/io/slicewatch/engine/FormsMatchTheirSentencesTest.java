@@ -41,7 +41,12 @@ class FormsMatchTheirSentencesTest {
   }
 
   /** An event of the parent, or with a child's number of that child. Times are in seconds. */
-  private record Event(String type, long time, long n, int child) {}
+  private record Event(String type, long time, long n, int child) {
+    /** One of six texts, of which one is empty. */
+    String word() {
+      return "w".repeat((int) n + 3 * child);
+    }
+  }
 
   private SplittableRandom random = new SplittableRandom(0);
   private List<Event> trace = List.of();
@@ -149,6 +154,25 @@ class FormsMatchTheirSentencesTest {
               is(a, i)
                   && IntStream.rangeClosed(0, i)
                           .filter(j -> is(a, j) && isRecent(j, i, window))
+                          .count()
+                      > limit));
+    });
+  }
+
+  @Test
+  void atMostDistinct() {
+    forEachSeed(() -> {
+      Part a = part();
+      int limit = random.nextInt(1, 5);
+      long window = random.nextBoolean() ? optionalDuration() : 3 * duration();
+      check(
+          "%s at most %d distinct word%s".formatted(a, limit, clause("in any", window)),
+          timesOf(i ->
+              is(a, i)
+                  && IntStream.rangeClosed(0, i)
+                          .filter(j -> is(a, j) && isRecent(j, i, window))
+                          .mapToObj(j -> trace.get(j).word())
+                          .distinct()
                           .count()
                       > limit));
     });
@@ -288,7 +312,7 @@ class FormsMatchTheirSentencesTest {
 
   private void check(String sentence, List<Long> failures) {
     StringBuilder rules = new StringBuilder("rule r per k { expect " + sentence + " }");
-    TYPES.forEach(type -> rules.append(" event ").append(type).append("(k: key, n: int)"));
+    TYPES.forEach(type -> rules.append(" event ").append(type).append("(k: key, n: int, word: text)"));
     List<Verdict> verdicts = run(rules.toString());
     assertThat(verdicts).allMatch(Verdict::isViolation);
     assertThat(verdicts.stream().map(verdict -> verdict.timeNs() / SECOND).toList())
@@ -299,7 +323,7 @@ class FormsMatchTheirSentencesTest {
   private List<Verdict> run(String rules) {
     List<TraceEvent> events = new ArrayList<>();
     for (Event event : trace) {
-      Map<String, Object> fields = Map.of("k", "k", "child", "" + event.child, "n", event.n);
+      Map<String, Object> fields = Map.of("k", "k", "child", "" + event.child, "n", event.n, "word", event.word());
       events.add(TraceEvent.of(event.type, "app", event.time * SECOND, fields));
     }
     return Fleet.plain(Program.of(RuleSet.compile(rules)))

@@ -30,6 +30,11 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
       case Expr.Time _ -> timeNs;
       case Expr.Negate negate ->
           fit(number(negate.operand()).negate(), negate.type(), negate.saturates());
+      case Expr.Round round -> {
+        Ratio exact = ratio(round.operand());
+        BigDecimal rounded = exact.over.divide(exact.under, round.places(), round.rounding().mode());
+        yield fit(rounded, round.type(), false);
+      }
       case Expr.During _ ->
           throw new IllegalArgumentException("only written rules are interpreted");
       case Expr.Not not -> !holds(not.operand());
@@ -59,6 +64,7 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
     Expr right = binary.right();
     return switch (binary.operator()) {
       case MULTIPLY -> fit(number(left).multiply(number(right)), binary.type(), binary.saturates());
+      case DIVIDE -> throw new IllegalArgumentException("a division is not rounded");
       case ADD -> fit(number(left).add(number(right)), binary.type(), binary.saturates());
       case SUBTRACT -> fit(number(left).subtract(number(right)), binary.type(), binary.saturates());
       case EQUAL -> equal(left, right);
@@ -69,6 +75,33 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
       case GREATER_OR_EQUAL -> compare(left, right) >= 0;
       case AND -> holds(left) && holds(right);
       case OR -> holds(left) || holds(right);
+    };
+  }
+
+  private record Ratio(BigDecimal over, BigDecimal under) {}
+
+  /** The exact value of what a function rounds. */
+  private Ratio ratio(Expr expr) {
+    if (expr instanceof Expr.Negate negate) {
+      Ratio operand = ratio(negate.operand());
+      return new Ratio(operand.over.negate(), operand.under);
+    }
+    if (!(expr instanceof Expr.Binary binary)) {
+      return new Ratio(number(expr), BigDecimal.ONE);
+    }
+    Ratio a = ratio(binary.left());
+    Ratio b = ratio(binary.right());
+    BigDecimal common = a.under.multiply(b.under);
+    BigDecimal left = a.over.multiply(b.under);
+    BigDecimal right = b.over.multiply(a.under);
+    if (binary.operator() == Expr.Operator.DIVIDE && right.signum() == 0) {
+      throw new ArithmeticException("division by zero");
+    }
+    return switch (binary.operator()) {
+      case ADD -> new Ratio(left.add(right), common);
+      case SUBTRACT -> new Ratio(left.subtract(right), common);
+      case MULTIPLY -> new Ratio(a.over.multiply(b.over), common);
+      default -> new Ratio(left, right);
     };
   }
 

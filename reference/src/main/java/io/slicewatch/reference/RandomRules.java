@@ -27,6 +27,7 @@ public final class RandomRules {
   private final long tickMs;
   private final List<String> keys;
   private final Map<String, Map<String, FieldType>> events = new LinkedHashMap<>();
+  private boolean rounds;
 
   /**
    * Picks the event types that all rules from this generator share.
@@ -45,6 +46,12 @@ public final class RandomRules {
       names.forEach(name -> fields.put(name, VALUES.getOrDefault(name, FieldType.KEY)));
       events.put("e" + events.size(), fields);
     }
+  }
+
+  /** Has the rules divide and round too. Without this, a seed gives the rules that it always has. */
+  public RandomRules withRounding() {
+    rounds = true;
+    return this;
   }
 
   /** Returns a file with the event declarations and this many rules, named r0, r1 and so on. */
@@ -161,7 +168,7 @@ public final class RandomRules {
       for (int i = random.nextInt(-1, 3); i > 0; i--) {
         FieldType type = random.nextBoolean() ? FieldType.INT : pick(List.of(FieldType.values()));
         variables.put("v" + i, type);
-        String initial = new RandomExpressions(random, Map.of(), false).literal(type);
+        String initial = new RandomExpressions(random, Map.of(), false, false).literal(type);
         text.append("  var v%d: %s = %s\n".formatted(i, spell(type), initial));
       }
       for (int state = 0; state < stateCount; state++) {
@@ -186,7 +193,7 @@ public final class RandomRules {
       names.keySet().retainAll(fieldsOf(named.getLast()).keySet());
       names.putAll(variables);
       boolean reads = named.stream().anyMatch(readers::contains);
-      RandomExpressions expressions = new RandomExpressions(random, names, arithmetic && !reads);
+      RandomExpressions expressions = new RandomExpressions(random, names, arithmetic && !reads, rounds);
       String guard = random.nextInt(3) == 0 ? " if " + expressions.of(FieldType.BOOL, 1) : "";
       if (tellsTime && !reads && random.nextInt(4) == 0) {
         guard = " if time - t <= " + duration();
@@ -201,7 +208,7 @@ public final class RandomRules {
       boolean computed = tellsTime && random.nextBoolean();
       String head = "    " + (computed ? computedDeadline(state) : "after " + duration());
       int leastTarget = computed ? state + 1 : 0;
-      RandomExpressions expressions = new RandomExpressions(random, variables, arithmetic);
+      RandomExpressions expressions = new RandomExpressions(random, variables, arithmetic, rounds);
       StringBuilder lines = new StringBuilder();
       while (!variables.isEmpty() && random.nextInt(3) == 0) {
         lines.append(head).append(" if ").append(expressions.of(FieldType.BOOL, 1));

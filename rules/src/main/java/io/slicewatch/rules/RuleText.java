@@ -1,5 +1,6 @@
 package io.slicewatch.rules;
 
+import io.slicewatch.wire.FieldType;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
@@ -153,6 +154,10 @@ public final class RuleText {
       case Expr.FieldRef field -> field.name();
       case Expr.VariableRef variable -> variable.name();
       case Expr.Time _ -> "time";
+      case Expr.Round round -> {
+        String places = round.type() == FieldType.INT ? "" : ", " + round.places();
+        yield round.rounding().word() + "(" + expr(round.operand()) + places + ")";
+      }
       case Expr.During during -> expr(during.part(), outer);
       case Expr.Negate negate -> "-" + expr(negate.operand(), NEGATE_PRECEDENCE);
       case Expr.Not not ->
@@ -189,7 +194,7 @@ public final class RuleText {
       case OR -> 1;
       case AND -> 2;
       case ADD, SUBTRACT -> 5;
-      case MULTIPLY -> 6;
+      case MULTIPLY, DIVIDE -> 6;
       default -> COMPARISON_PRECEDENCE;
     };
   }

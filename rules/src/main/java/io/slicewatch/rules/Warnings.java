@@ -1,5 +1,6 @@
 package io.slicewatch.rules;
 
+import java.util.Arrays;
 import io.slicewatch.rules.ast.Place;
 import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.rules.ast.Rule;
@@ -32,8 +33,50 @@ public final class Warnings {
   public static List<String> of(Rule rule) {
     Warnings warnings = new Warnings(rule);
     warnings.checkStates();
+    warnings.checkParentTimers();
     warnings.checkRoutes();
     return warnings.found;
+  }
+
+  /** Those of a rule's warnings that say it may accuse a trace that its author takes as correct. */
+  public static List<String> ofFalseAlerts(Rule rule) {
+    Warnings warnings = new Warnings(rule);
+    warnings.checkParentTimers();
+    return warnings.found;
+  }
+
+  /** An event with more keys than an instance steps a copy of it, and leaves its timer running. */
+  private void checkParentTimers() {
+    int[] levels = rule.levels();
+    for (int level : Arrays.copyOf(levels, levels.length - 1)) {
+      BitSet reached = Reach.from(rule, 0, line -> rule.canTake(level, line));
+      reached.stream().filter(this::timesOutToFailure).forEach(state -> checkTimer(state, level));
+    }
+  }
+
+  private boolean timesOutToFailure(int state) {
+    BitSet byTimers = Reach.from(rule, state, line -> line.triggers().isEmpty());
+    return any(byTimers, line -> line.triggers().isEmpty() && line.failure() != null);
+  }
+
+  private void checkTimer(int index, int level) {
+    State state = rule.states().get(index);
+    boolean readsVariables = state.after().size() > 1;
+    String parent = String.join(", ", rule.parameters(level));
+    state.on().stream()
+        .filter(line ->
+            line.target() != Transition.STAY || (readsVariables && !line.assignments().isEmpty()))
+        .filter(line -> line.failure() == null)
+        .flatMap(line -> line.triggers().stream())
+        .filter(trigger -> (rule.mask(trigger) & ~level) != 0)
+        .findFirst()
+        .ifPresent(trigger ->
+            warn(
+                state,
+                ("has a timer that '%1$s' cannot stop for the instance of {%2$s}: the event has more"
+                        + " keys, so it steps only a copy, and the timer still fails. Check this"
+                        + " deadline in a rule of its own, 'per %2$s'")
+                    .formatted(RuleText.trigger(trigger), parent)));
   }
 
   private void checkStates() {

@@ -37,6 +37,8 @@ class LanguageTest {
         "every",
         "else",
         "within",
+        "round",
+        "distinct",
         "key",
         "text",
         "int",
@@ -222,16 +224,36 @@ class LanguageTest {
           k { state s { on a or b on a fail "x" } }                        | never taken
           k { state s { on a -> t } state t { after 1s fail "x" -> t } }   | 't' never ends
           k { state s { on a -> t } state t { after 1s fail "x" -> u } state u { after 1d -> done } } | 'u' cannot fail
+          k, j { expect b followed by e within 1s }                        | 'e' cannot stop for the instance of {k}
+          k, j { state s { on b -> t } state t { on e -> done after 1s -> u } state u { after 1s fail "x" -> done } } | 't' has a timer that 'e' cannot stop
           k, j { state s { on e -> t } state t { on a on b on d after 1s fail "x" -> done } }         | 'd' goes to every shard
           """)
   void warnsOfLikelyMistakes(String body, String warning) {
     assertThat(Warnings.of(rule(body))).singleElement().asString().contains(warning);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          state s { on a if n / 2 > 1 }              | must say how it is rounded
+          state s { on a if round(n / 2, 7) > 1 }    | from 0 to 6 places
+          state s { on a if round(k) > 1 }           | what is rounded must be
+          state s { on a if flor(n / 2) > 1 }        | floor
+          expect a at most 101 distinct k            | at most 100 distinct values
+          expect a at most 2 distinct n              | has no key or text field 'n'
+          """)
+  void roundingAndCountingSayWhatTheyNeed(String body, String error) {
+    assertThatThrownBy(() -> rule("k { " + body + " }")).hasMessageContaining(error);
+  }
+
   @Test
   void aRuleThatCleansUpAfterItselfHasNoWarning() {
     assertThat(Warnings.of(rule("k { expect a only after b within 1d }"))).isEmpty();
     assertThat(Warnings.of(rule("k { expect a followed by b within 1d }"))).isEmpty();
+    assertThat(Warnings.of(rule("k, j { expect e followed by b within 1d }"))).isEmpty();
   }
 
   @Test

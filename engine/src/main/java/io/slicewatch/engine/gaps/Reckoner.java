@@ -1,5 +1,8 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.List;
+import java.util.OptionalLong;
+import io.slicewatch.rules.program.Fraction;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.rules.ast.Expr;
@@ -53,6 +56,7 @@ final class Reckoner {
       case Expr.FieldRef field -> facts.fields.getOrDefault(field.name(), Value.any(field.type()));
       case Expr.VariableRef variable -> facts.variables[variable.index()];
       case Expr.Time _ -> timeNs;
+      case Expr.Round round -> rounded(round, facts);
       case Expr.During during -> shown(during, facts);
       case Expr.Negate negate when negate.saturates() ->
           saturating(Operator.SUBTRACT, new Expr.IntLiteral(0), negate.operand(), facts);
@@ -108,7 +112,7 @@ final class Reckoner {
       case GREATER -> less(right, left, facts);
       case LESS_OR_EQUAL -> less(right, left, facts).negated();
       case GREATER_OR_EQUAL -> less(left, right, facts).negated();
-      case ADD, SUBTRACT, MULTIPLY -> throw new IllegalArgumentException("not a condition");
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE -> throw new IllegalArgumentException("not a condition");
     };
   }
 
@@ -205,6 +209,27 @@ final class Reckoner {
     fields.keySet().retainAll(right.fields.keySet());
     fields.replaceAll((name, value) -> value.join(right.fields.getOrDefault(name, value)));
     return new Facts(World.join(left.variables, right.variables), fields);
+  }
+
+  /** Exact if its inputs are. Otherwise nothing is known of the result. */
+  private @Nullable Value rounded(Expr.Round round, Facts facts) {
+    List<Expr> inputs = Fraction.inputs(round);
+    long[] numbers = new long[inputs.size()];
+    boolean isExact = true;
+    for (int i = 0; i < numbers.length; i++) {
+      Value input = value(inputs.get(i), facts);
+      if (input == null) {
+        return null;
+      }
+      numbers[i] = input.low();
+      isExact &= input.isExact();
+    }
+    OptionalLong result = isExact ? Fraction.round(round, numbers) : OptionalLong.empty();
+    mayOverflow |= result.isEmpty();
+    if (!isExact) {
+      return Value.any(round.type());
+    }
+    return result.isPresent() ? Value.of(result.getAsLong()) : null;
   }
 
   /** The text that a part of an edited message adds. */

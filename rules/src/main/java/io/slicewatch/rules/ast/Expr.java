@@ -1,5 +1,7 @@
 package io.slicewatch.rules.ast;
 
+import java.util.Locale;
+import java.math.RoundingMode;
 import io.slicewatch.wire.FieldType;
 import java.util.function.Consumer;
 
@@ -21,6 +23,7 @@ public sealed interface Expr {
     switch (this) {
       case Negate negate -> negate.operand().forEach(visitor);
       case Not not -> not.operand().forEach(visitor);
+      case Round round -> round.operand().forEach(visitor);
       case During during -> during.part().forEach(visitor);
       case Binary binary -> {
         binary.left().forEach(visitor);
@@ -33,7 +36,7 @@ public sealed interface Expr {
   /** Whether an expression has an arithmetic operator, without which it cannot overflow. */
   static boolean hasArithmetic(Expr expr) {
     return switch (expr) {
-      case Negate _ -> true;
+      case Negate _, Round _ -> true;
       case Not not -> hasArithmetic(not.operand());
       case Binary binary ->
           binary.operator().isArithmetic()
@@ -118,6 +121,37 @@ public sealed interface Expr {
   }
 
   /**
+   * A rounding function. The arithmetic in its operand is on exact fractions of any size, and may
+   * divide. It overflows if it divides by zero, or if the rounded result does not fit.
+   *
+   * @param places from 0 to 6, and 0 for an int
+   */
+  record Round(Rounding rounding, Expr operand, int places, FieldType type) implements Expr {}
+
+  /** The rounding functions. */
+  enum Rounding {
+    ROUND(RoundingMode.HALF_UP),
+    ROUND_EVEN(RoundingMode.HALF_EVEN),
+    FLOOR(RoundingMode.FLOOR),
+    CEIL(RoundingMode.CEILING);
+
+    private final RoundingMode mode;
+
+    Rounding(RoundingMode mode) {
+      this.mode = mode;
+    }
+
+    public RoundingMode mode() {
+      return mode;
+    }
+
+    /** The function's name in a rule. */
+    public String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
    * A part of a message that was edited while its rule ran. It is shown in steps from {@code
    * fromNs} and before {@code untilNs}, and is empty in others. No rule file has one.
    */
@@ -135,6 +169,8 @@ public sealed interface Expr {
   /** The binary operators. */
   enum Operator {
     MULTIPLY("*"),
+    /** Only inside a {@link Round}. */
+    DIVIDE("/"),
     ADD("+"),
     SUBTRACT("-"),
     EQUAL("=="),
@@ -157,9 +193,9 @@ public sealed interface Expr {
       return symbol;
     }
 
-    /** Whether this is one of the three operators that can overflow. */
+    /** Whether this is an operator that gives a number. */
     public boolean isArithmetic() {
-      return this == MULTIPLY || this == ADD || this == SUBTRACT;
+      return this == MULTIPLY || this == DIVIDE || this == ADD || this == SUBTRACT;
     }
   }
 }

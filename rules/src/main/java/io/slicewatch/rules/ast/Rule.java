@@ -55,6 +55,12 @@ public record Rule(
     return mask;
   }
 
+  /** Whether an instance with the parameters in a mask can itself take a line. */
+  public boolean canTake(int level, Transition line) {
+    return line.triggers().isEmpty()
+        || line.triggers().stream().anyMatch(trigger -> (mask(trigger) & ~level) == 0);
+  }
+
   /** The names of the parameters in a mask. */
   public List<String> parameters(int mask) {
     return parameters.stream()

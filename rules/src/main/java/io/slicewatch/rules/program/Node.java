@@ -1,5 +1,7 @@
 package io.slicewatch.rules.program;
 
+import java.util.List;
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -31,8 +33,12 @@ final class Node {
     COMPARE_MIXED,
     COMPARE_TEXT,
     ARITHMETIC,
-    SATURATING
+    SATURATING,
+    ROUND
   }
+
+  /** A rounding function, and its {@linkplain Fraction#inputs inputs}. */
+  private record Rounded(Expr.Round round, List<Node> inputs) {}
 
   private static final byte[] NO_TEXT = {};
   private static final int LESS = 1;
@@ -50,6 +56,7 @@ final class Node {
   private Operator operator = Operator.ADD;
   private @Nullable Node left;
   private @Nullable Node right;
+  private @Nullable Rounded rounded;
 
   private Node(Op op, FieldType type, long operand) {
     this.op = op;
@@ -95,6 +102,12 @@ final class Node {
             ? saturating(binary.operator(), left, right)
             : binary(binary.operator(), left, right, type);
       }
+      case Expr.Round round -> {
+        Node node = new Node(Op.ROUND, type, 0);
+        node.rounded =
+            new Rounded(round, Fraction.inputs(round).stream().map(input -> compile(input, event)).toList());
+        yield node;
+      }
       case Expr.During during -> compile(during.part(), event);
     };
   }
@@ -134,6 +147,7 @@ final class Node {
           case AND -> new Node(Op.AND, type, 0);
           case OR -> new Node(Op.OR, type, 0);
           case ADD, SUBTRACT, MULTIPLY -> new Node(Op.ARITHMETIC, type, 0);
+          case DIVIDE -> throw new IllegalArgumentException("a division is not rounded");
           case EQUAL -> new Node(compare, type, EQUAL);
           case NOT_EQUAL -> new Node(compare, type, LESS | GREATER);
           case LESS -> new Node(compare, type, LESS);
@@ -177,6 +191,14 @@ final class Node {
   private long operateRarely(Frame frame) {
     if (op == Op.TIME) {
       return frame.timeNs();
+    } else if (rounded != null) {
+      long[] inputs = new long[rounded.inputs.size()];
+      for (int i = 0; i < inputs.length; i++) {
+        inputs[i] = rounded.inputs.get(i).number(frame);
+      }
+      OptionalLong result = Fraction.round(rounded.round, inputs);
+      frame.overflowed |= result.isEmpty();
+      return result.orElse(0);
     }
     Node first = requireNonNull(left);
     if (op == Op.NOT) {

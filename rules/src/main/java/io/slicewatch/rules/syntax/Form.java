@@ -45,6 +45,9 @@ record Form(Token origin, Sentence sentence, @Nullable List<Term> message) {
   /** {@code A at most (once | N times) [in any T]}. */
   record AtMost(Events counted, long limit, long windowNs) implements Sentence {}
 
+  /** {@code A at most N distinct F [in any T]}. */
+  record Distinct(Events counted, int limit, Token field, long windowNs) implements Sentence {}
+
   /** {@code A every T [from B] [until C]}. Without a B, {@code from} is A. */
   record Every(Events beat, long periodNs, Events from, Events until) implements Sentence {}
 }

@@ -51,6 +51,7 @@ final class FormMachine {
       case Form.OnlyAfter sentence -> onlyAfter(sentence);
       case Form.NoneAfter sentence -> noneAfter(sentence);
       case Form.Every sentence -> every(sentence);
+      case Form.Distinct sentence -> distinct(sentence);
       case Form.AtMost sentence -> atMost(sentence);
     }
   }
@@ -186,7 +187,7 @@ final class FormMachine {
     String message =
         counted.names()
             + (limit == 1 ? " more than once" : " more than " + limit + " times")
-            + (windowNs == 0 ? "" : " in " + RuleText.duration(windowNs));
+            + inWindow(windowNs);
     if (limit == 1) {
       on(counted, null, "seen");
       state("seen");
@@ -218,19 +219,69 @@ final class FormMachine {
 
   /** Keeps the times of the last {@code limit} events, newest first. */
   private void window(Events counted, int limit, long windowNs, String message) {
-    Term now = new Syntax.Now(form.origin());
     List<Assign> shift = new ArrayList<>();
-    Term older = now;
+    Term older = new Syntax.Now(form.origin());
     for (int i = 1; i <= limit; i++) {
       Token slot = variable("_time" + i, Long.MIN_VALUE);
       shift.add(new Assign(slot, older));
       older = new Syntax.Name(slot);
     }
-    Term windowStart = binary(Operator.SUBTRACT, now, number(windowNs, true));
     on(counted, null, shift.subList(0, 1), null, "counting");
     state("counting");
-    on(counted, binary(Operator.GREATER_OR_EQUAL, older, windowStart), shift, message, "counting");
+    on(counted, isInWindow(older, windowNs), shift, message, "counting");
     on(counted, null, shift, null, "counting");
+  }
+
+  /**
+   * Keeps the last {@code limit} distinct values, newest first, with the time at which each was last
+   * seen, and that time for one value more. An event fails if, apart from its own value, {@code
+   * limit} others are in the window.
+   */
+  private void distinct(Form.Distinct sentence) {
+    Events counted = sentence.counted();
+    long windowNs = sentence.windowNs();
+    int limit = sentence.limit();
+    Term field = new Syntax.Name(sentence.field());
+    List<Term> values = new ArrayList<>(List.of(field));
+    List<Term> times = new ArrayList<>(List.of(new Syntax.Now(form.origin())));
+    List<Assign> shift = new ArrayList<>();
+    for (int i = 1; i <= limit + 1; i++) {
+      Token time = variable("_time" + i, Long.MIN_VALUE);
+      shift.add(new Assign(time, times.getLast()));
+      times.add(new Syntax.Name(time));
+      if (i <= limit) {
+        Token value = variable("_value" + i, FieldType.TEXT, new Expr.TextLiteral(""));
+        shift.add(new Assign(value, values.getLast()));
+        values.add(new Syntax.Name(value));
+      }
+    }
+    String message =
+        "%s with more than %d distinct %s%s"
+            .formatted(counted.names(), limit, sentence.field().text(), inWindow(windowNs));
+    on(counted, null, shift.subList(0, 2), null, "counting");
+    state("counting");
+    Term isOver = isInWindow(times.get(limit + 1), windowNs);
+    for (int i = 1; i <= limit; i++) {
+      Term repeats = binary(Operator.EQUAL, field, values.get(i));
+      on(counted, and(isOver, repeats), shift.subList(0, 2 * i), message, "counting");
+      on(counted, repeats, shift.subList(0, 2 * i), null, "counting");
+    }
+    on(counted, isInWindow(times.get(limit), windowNs), shift, message, "counting");
+    on(counted, null, shift, null, "counting");
+    timeOut(windowNs, null);
+  }
+
+  /** Whether a time that starts as the least int has been set, and is in the window if any. */
+  private Term isInWindow(Term time, long windowNs) {
+    if (windowNs == 0) {
+      return binary(Operator.GREATER, time, number(Long.MIN_VALUE, false));
+    }
+    Term start = binary(Operator.SUBTRACT, new Syntax.Now(form.origin()), number(windowNs, true));
+    return binary(Operator.GREATER_OR_EQUAL, time, start);
+  }
+
+  private static String inWindow(long windowNs) {
+    return windowNs == 0 ? "" : " in " + RuleText.duration(windowNs);
   }
 
   /** The events that play both of two parts. The outline knows of none. */
@@ -348,8 +399,12 @@ final class FormMachine {
   }
 
   private Token variable(String name, long initial) {
-    Syntax.Typed variable = new Syntax.Typed(name(name), FieldType.INT);
-    machine.variables().add(new Syntax.VarDecl(variable, number(initial, false)));
+    return variable(name, FieldType.INT, new Expr.IntLiteral(initial));
+  }
+
+  private Token variable(String name, FieldType type, Expr.Literal initial) {
+    Syntax.Typed variable = new Syntax.Typed(name(name), type);
+    machine.variables().add(new Syntax.VarDecl(variable, new Syntax.Constant(form.origin(), initial)));
     return variable.name();
   }
 

@@ -13,7 +13,11 @@ final class FormParser {
   private static final Set<String> VERBS = Set.of("followed", "only", "at", "every");
   private static final String FORMS =
       "the forms are 'A followed by B within T', 'never both A and B', 'B only after A',"
-          + " 'no B after A until C', 'A at most N times in any T' and 'A every T'";
+          + " 'no B after A until C', 'A at most N times in any T',"
+          + " 'A at most N distinct FIELD in any T' and 'A every T'";
+
+  /** Each value takes two variables, and the machine grows with the square of their number. */
+  private static final int MAX_DISTINCT = 100;
 
   private final Tokens tokens;
   private final TermParser terms;
@@ -85,13 +89,20 @@ final class FormParser {
   private Sentence atMost(Events counted) {
     words("most");
     Token number = tokens.peek();
-    long limit = tokens.accept("once") ? 1 : times();
-    if (!tokens.accept("in")) {
-      return new Form.AtMost(counted, limit, 0);
+    if (tokens.accept("once")) {
+      return new Form.AtMost(counted, 1, window());
     }
-    words("any");
-    long windowNs = terms.timerDurationNs();
-    if (limit > Rule.MAX_VARIABLES) {
+    long limit = count();
+    if (tokens.accept("distinct")) {
+      if (limit > MAX_DISTINCT) {
+        throw tokens.abandon(
+            number, "at most " + MAX_DISTINCT + " distinct values can be counted", "lower the limit");
+      }
+      return new Form.Distinct(counted, (int) limit, tokens.name("a field"), window());
+    }
+    words("times");
+    long windowNs = window();
+    if (windowNs != 0 && limit > Rule.MAX_VARIABLES) {
       throw tokens.abandon(
           number,
           "a sliding window remembers at most " + Rule.MAX_VARIABLES + " events",
@@ -100,13 +111,21 @@ final class FormParser {
     return new Form.AtMost(counted, limit, windowNs);
   }
 
-  private long times() {
+  /** The duration after an optional {@code in any}, or 0. */
+  private long window() {
+    if (!tokens.accept("in")) {
+      return 0;
+    }
+    words("any");
+    return terms.timerDurationNs();
+  }
+
+  private long count() {
     String fix = "write 'at most once', or a whole number above 0 as in 'at most 5 times'";
     Token number = tokens.expect(Kind.NUMBER, "a count", fix);
     if (!number.text().matches("0*[1-9][0-9]{0,17}")) {
       throw tokens.abandon(number, number.describe() + " is not a count", fix);
     }
-    words("times");
     return Long.parseLong(number.text());
   }
 

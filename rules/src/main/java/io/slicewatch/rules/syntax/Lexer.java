@@ -19,7 +19,7 @@ final class Lexer {
           "done", "not", "and", "true", "false");
 
   private static final String[] SIGNS = {
-    "->", "==", "!=", "<=", ">=", "{", "}", "(", ")", ",", ":", "=", "<", ">", "+", "-", "*"
+    "->", "==", "!=", "<=", ">=", "{", "}", "(", ")", ",", ":", "=", "<", ">", "+", "-", "*", "/"
   };
   private static final char BYTE_ORDER_MARK = 0xFEFF;
   private static final String ESCAPES = "\"\\/bfnrt";
@@ -196,7 +196,7 @@ final class Lexer {
 
   private void sign() {
     int start = offset;
-    if (!text.startsWith("=>", start)) {
+    if (!text.startsWith("=>", start) && !text.startsWith("//", start)) {
       for (String sign : SIGNS) {
         if (text.startsWith(sign, start)) {
           offset += sign.length();
@@ -228,12 +228,12 @@ final class Lexer {
     offset += Character.charCount(point);
     boolean visible = point > ' ' && point < 0x7F;
     String shown = visible ? "'" + (char) point + "'" : String.format("character U+%04X", point);
-    boolean divides = point == '/' || point == '%';
+    boolean divides = point == '%';
     Token token = token(Kind.SIGN, "*", start);
     errors.add(
         token,
         "unexpected " + shown,
-        divides ? "there is no division: multiply the other side instead" : "remove it");
+        divides ? "there is no remainder: write a - floor(a / b) * b" : "remove it");
     if (divides) {
       tokens.add(token);
     }

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import io.slicewatch.wire.FieldType;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -134,6 +135,11 @@ public final class RuleCompiler {
     refuseIf(parameters > Rule.MAX_PARAMETERS, name, "a rule", Rule.MAX_PARAMETERS + " parameters");
     refuseIf(states > Rule.MAX_STATES, name, "a rule", Rule.MAX_STATES + " states");
     refuseIf(variables > Rule.MAX_VARIABLES, name, "a rule", Rule.MAX_VARIABLES + " variables");
+    if (declared.form() != null
+        && declared.form().sentence() instanceof Form.Distinct distinct
+        && !countsText(distinct)) {
+      return;
+    }
     RuleChecker checker = new RuleChecker(declared, events, brokenEvents, errors);
     Rule rule = checker.check();
     if (rule != null && declared.form() != null) {
@@ -146,6 +152,23 @@ public final class RuleCompiler {
       countCells(rule);
       refuseIf(tableCells > MAX_TABLE_CELLS, name, "a rule set", MAX_TABLE_CELLS + " table cells");
     }
+  }
+
+  /** Without this, the error would be about a variable that the user never wrote. */
+  private boolean countsText(Form.Distinct distinct) {
+    Token name = distinct.field();
+    for (Syntax.EventRef ref : distinct.counted().refs()) {
+      EventSchema event = events.get(ref.name().text());
+      int field = event == null ? -1 : event.indexOf(name.text());
+      if (event != null && (field < 0 || !TermChecker.takes(FieldType.TEXT, event.types()[field]))) {
+        errors.add(
+            name,
+            "event '%s' has no key or text field %s".formatted(event.name(), name.describe()),
+            "declare it as a key, which also takes whole numbers");
+        return false;
+      }
+    }
+    return true;
   }
 
   private void countCells(Rule rule) {

@@ -105,7 +105,7 @@ final class SlicingChecker {
   }
 
   private void checkEventsAtNoLevel(int level, int[] levels) {
-    BitSet reached = Reach.from(rule, 0, line -> canTake(level, line));
+    BitSet reached = Reach.from(rule, 0, line -> rule.canTake(level, line));
     for (int state = reached.nextSetBit(0); state >= 0; state = reached.nextSetBit(state + 1)) {
       for (LineDecl line : declared.machine().states().get(state).on()) {
         for (EventRef event : line.events()) {
@@ -127,11 +127,6 @@ final class SlicingChecker {
         }
       }
     }
-  }
-
-  private boolean canTake(int level, Transition line) {
-    return line.triggers().isEmpty()
-        || line.triggers().stream().anyMatch(trigger -> (rule.mask(trigger) & ~level) == 0);
   }
 
   private void checkSince(int state) {

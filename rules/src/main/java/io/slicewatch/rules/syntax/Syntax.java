@@ -85,6 +85,9 @@ final class Syntax {
   /** The time of the step, even in a rule that has something else called {@code time}. */
   record Now(Token token) implements Term {}
 
+  /** A rounding function. It gives an int if it has no places. */
+  record Round(Token token, Expr.Rounding rounding, Term operand, @Nullable Integer places) implements Term {}
+
   record Unary(Token token, Term operand) implements Term {}
 
   record Binary(Token token, Expr.Operator operator, Term left, Term right) implements Term {}

@@ -23,6 +23,9 @@ final class TermChecker {
   private final boolean namesAreMissing;
   private final Errors errors;
 
+  /** How many rounding functions are around the term that is being checked. */
+  private int roundings;
+
   /**
    * Makes the checker for one line.
    *
@@ -64,6 +67,7 @@ final class TermChecker {
       case Syntax.Constant constant -> constant.value();
       case Syntax.Now _ -> new Expr.Time();
       case Syntax.Name name -> resolve(name);
+      case Syntax.Round round -> round(round);
       case Syntax.Unary unary -> unary(unary);
       case Syntax.Binary binary -> binary(binary);
     };
@@ -126,6 +130,19 @@ final class TermChecker {
     return "'" + event.name() + "' does not have it";
   }
 
+  private @Nullable Expr round(Syntax.Round term) {
+    roundings++;
+    Expr operand = check(term.operand(), FieldType.DECIMAL, "what is rounded", "round a number");
+    roundings--;
+    Integer places = term.places();
+    if (operand == null) {
+      return null;
+    }
+    return places == null
+        ? new Expr.Round(term.rounding(), operand, 0, FieldType.INT)
+        : new Expr.Round(term.rounding(), operand, places, FieldType.DECIMAL);
+  }
+
   private @Nullable Expr unary(Syntax.Unary term) {
     if (term.token().is("not")) {
       Expr operand = check(term.operand(), FieldType.BOOL, "what 'not' takes", "compare it");
@@ -145,6 +162,12 @@ final class TermChecker {
       return null;
     }
     Operator operator = term.operator();
+    if (operator == Operator.DIVIDE && roundings == 0) {
+      return error(
+          term,
+          "'/' must say how it is rounded",
+          "put the division in round, round_even, floor or ceil, as in round(a / b, 2)");
+    }
     FieldType a = left.type();
     FieldType b = right.type();
     boolean numbers = isNumber(a) && isNumber(b);
@@ -154,7 +177,7 @@ final class TermChecker {
               a == FieldType.BOOL && b == FieldType.BOOL ? null : "make each side a comparison";
           case EQUAL, NOT_EQUAL ->
               numbers || takes(a, b) ? null : "compare like with like; a key is text, as in \"42\"";
-          case ADD, SUBTRACT, MULTIPLY -> numbers ? null : "only int and decimal have arithmetic";
+          case ADD, SUBTRACT, MULTIPLY, DIVIDE -> numbers ? null : "only int and decimal have arithmetic";
           default -> numbers ? null : "keys, text and bools compare with == and != only";
         };
     if (fix != null) {

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import java.util.Arrays;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
@@ -36,7 +37,7 @@ public final class TermParser {
               Operator.GREATER,
               Operator.GREATER_OR_EQUAL),
           List.of(Operator.ADD, Operator.SUBTRACT),
-          List.of(Operator.MULTIPLY));
+          List.of(Operator.MULTIPLY, Operator.DIVIDE));
 
   private static final int COMPARISON_LEVEL = 2;
 
@@ -119,9 +120,31 @@ public final class TermParser {
       return inner;
     }
     if (tokens.peek().kind() == Kind.NAME) {
-      return new Syntax.Name(tokens.take());
+      return tokens.peek(1).is("(") ? rounding() : new Syntax.Name(tokens.take());
     }
     return literal("a value", "write a field, a variable, a number, a string, true or false");
+  }
+
+  private Term rounding() {
+    List<String> words = Arrays.stream(Expr.Rounding.values()).map(Expr.Rounding::word).toList();
+    int index = words.indexOf(tokens.peek().text());
+    if (index < 0) {
+      throw tokens.expected("a function", words, "the functions are " + String.join(", ", words));
+    }
+    Token name = operator();
+    tokens.take();
+    Term operand = nested(0);
+    Integer places = null;
+    String fix = "write %1$s(x) for an int, or %1$s(x, 2) for 2 places".formatted(name.text());
+    if (tokens.accept(",")) {
+      Token number = tokens.expect(Kind.NUMBER, "a number of places", fix);
+      if (!number.text().matches("[0-6]")) {
+        throw tokens.abandon(number, "a decimal has from 0 to 6 places", fix);
+      }
+      places = Integer.valueOf(number.text());
+    }
+    tokens.expect(")", fix);
+    return new Syntax.Round(name, Expr.Rounding.values()[index], operand, places);
   }
 
   /** A literal on its own, as a test gives a field. */
@@ -168,7 +191,7 @@ public final class TermParser {
     Kind kind = tokens.peek().kind();
     Token after = tokens.peek(1);
     return (kind == Kind.DURATION || kind == Kind.NUMBER)
-        && !(after.is("*") || after.is("+") || after.is("-"));
+        && !(after.is("*") || after.is("/") || after.is("+") || after.is("-"));
   }
 
   /** A timer's duration, which is in whole milliseconds or larger units. */

@@ -1,0 +1,110 @@
+package io.slicewatch.rules.program;
+
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Values;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.PrimitiveIterator;
+import java.util.stream.LongStream;
+
+/**
+ * The exact arithmetic inside a rounding function. Unlike the rest of a step it allocates, which
+ * only rules that round pay for.
+ */
+public final class Fraction {
+  private static final Fraction UNDEFINED = new Fraction(BigDecimal.ZERO, BigDecimal.ZERO);
+
+  private final BigDecimal numerator;
+
+  /** Zero once something has been divided by zero. */
+  private final BigDecimal denominator;
+
+  private Fraction(BigDecimal numerator, BigDecimal denominator) {
+    this.numerator = numerator;
+    this.denominator = denominator;
+  }
+
+  /** The values that a rounding function's arithmetic starts from, left to right. */
+  public static List<Expr> inputs(Expr.Round round) {
+    List<Expr> inputs = new ArrayList<>();
+    addInputs(round.operand(), inputs);
+    return inputs;
+  }
+
+  private static void addInputs(Expr expr, List<Expr> inputs) {
+    switch (expr) {
+      case Expr.Negate negate -> addInputs(negate.operand(), inputs);
+      case Expr.Binary binary -> {
+        addInputs(binary.left(), inputs);
+        addInputs(binary.right(), inputs);
+      }
+      default -> inputs.add(expr);
+    }
+  }
+
+  /**
+   * Returns an int, or a decimal in millionths, or nothing on an overflow.
+   *
+   * @param inputs the values of {@link #inputs}, in the same units
+   */
+  public static OptionalLong round(Expr.Round round, long[] inputs) {
+    Fraction exact = of(round.operand(), LongStream.of(inputs).iterator());
+    if (exact.denominator.signum() == 0) {
+      return OptionalLong.empty();
+    }
+    BigInteger units =
+        exact
+            .numerator
+            .divide(exact.denominator, round.places(), round.rounding().mode())
+            .setScale(scaleOf(round))
+            .unscaledValue();
+    boolean fits =
+        units.bitLength() < Long.SIZE
+            && (round.type() == FieldType.INT || Values.isDecimal(units.longValue()));
+    return fits ? OptionalLong.of(units.longValue()) : OptionalLong.empty();
+  }
+
+  private static Fraction of(Expr expr, PrimitiveIterator.OfLong inputs) {
+    return switch (expr) {
+      case Expr.Negate negate -> of(negate.operand(), inputs).negate();
+      case Expr.Binary binary -> {
+        Fraction left = of(binary.left(), inputs);
+        Fraction right = of(binary.right(), inputs);
+        yield switch (binary.operator()) {
+          case ADD -> left.plus(right);
+          case SUBTRACT -> left.plus(right.negate());
+          case MULTIPLY -> left.times(right);
+          case DIVIDE -> left.times(right.inverse());
+          default -> throw new IllegalArgumentException(binary.operator() + " gives no number");
+        };
+      }
+      default -> new Fraction(BigDecimal.valueOf(inputs.nextLong(), scaleOf(expr)), BigDecimal.ONE);
+    };
+  }
+
+  private static int scaleOf(Expr expr) {
+    return expr.type() == FieldType.DECIMAL ? Values.DECIMAL_PLACES : 0;
+  }
+
+  private Fraction negate() {
+    return new Fraction(numerator.negate(), denominator);
+  }
+
+  private Fraction inverse() {
+    return denominator.signum() == 0 ? UNDEFINED : new Fraction(denominator, numerator);
+  }
+
+  private Fraction plus(Fraction other) {
+    return new Fraction(
+        numerator.multiply(other.denominator).add(other.numerator.multiply(denominator)),
+        denominator.multiply(other.denominator));
+  }
+
+  private Fraction times(Fraction other) {
+    return new Fraction(numerator.multiply(other.numerator), denominator.multiply(other.denominator));
+  }
+}
