@@ -1,9 +1,9 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.rules.Warnings;
 import io.slicewatch.rules.RuleException;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.Warnings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -312,7 +312,8 @@ class FormsMatchTheirSentencesTest {
 
   private void check(String sentence, List<Long> failures) {
     StringBuilder rules = new StringBuilder("rule r per k { expect " + sentence + " }");
-    TYPES.forEach(type -> rules.append(" event ").append(type).append("(k: key, n: int, word: text)"));
+    TYPES.forEach(
+        type -> rules.append(" event ").append(type).append("(k: key, n: int, word: text)"));
     List<Verdict> verdicts = run(rules.toString());
     assertThat(verdicts).allMatch(Verdict::isViolation);
     assertThat(verdicts.stream().map(verdict -> verdict.timeNs() / SECOND).toList())
@@ -323,7 +324,8 @@ class FormsMatchTheirSentencesTest {
   private List<Verdict> run(String rules) {
     List<TraceEvent> events = new ArrayList<>();
     for (Event event : trace) {
-      Map<String, Object> fields = Map.of("k", "k", "child", "" + event.child, "n", event.n, "word", event.word());
+      Map<String, Object> fields =
+          Map.of("k", "k", "child", "" + event.child, "n", event.n, "word", event.word());
       events.add(TraceEvent.of(event.type, "app", event.time * SECOND, fields));
     }
     return Fleet.plain(Program.of(RuleSet.compile(rules)))

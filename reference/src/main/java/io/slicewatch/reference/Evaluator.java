@@ -32,7 +32,8 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
           fit(number(negate.operand()).negate(), negate.type(), negate.saturates());
       case Expr.Round round -> {
         Ratio exact = ratio(round.operand());
-        BigDecimal rounded = exact.over.divide(exact.under, round.places(), round.rounding().mode());
+        BigDecimal rounded =
+            exact.over.divide(exact.under, round.places(), round.rounding().mode());
         yield fit(rounded, round.type(), false);
       }
       case Expr.During _ ->

@@ -6,7 +6,8 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** Writes random, well-typed expressions over the names that one line may read. */
-record RandomExpressions(RandomGenerator random, Map<String, FieldType> names, boolean arithmetic, boolean rounds) {
+record RandomExpressions(
+    RandomGenerator random, Map<String, FieldType> names, boolean arithmetic, boolean rounds) {
   /** Returns an expression that a variable of this type can be given. */
   String of(FieldType type, int depth) {
     return switch (type) {
@@ -32,8 +33,12 @@ record RandomExpressions(RandomGenerator random, Map<String, FieldType> names, b
       return leaf(type);
     }
     if (rounds && random.nextBoolean()) {
-      String quotient = binary(anyNumber(depth - 1), pick("/", "/", "*"), pick(anyNumber(0), "3", "0.7"));
-      String exact = random.nextBoolean() ? quotient : binary(anyNumber(0), pick("+", "-", "/"), "-" + quotient);
+      String quotient =
+          binary(anyNumber(depth - 1), pick("/", "/", "*"), pick(anyNumber(0), "3", "0.7"));
+      String exact =
+          random.nextBoolean()
+              ? quotient
+              : binary(anyNumber(0), pick("+", "-", "/"), "-" + quotient);
       String places = type == FieldType.INT ? "" : ", " + random.nextInt(7);
       return pick("round", "round_even", "floor", "ceil") + "(" + exact + places + ")";
     }

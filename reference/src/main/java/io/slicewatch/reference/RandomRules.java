@@ -48,7 +48,9 @@ public final class RandomRules {
     }
   }
 
-  /** Has the rules divide and round too. Without this, a seed gives the rules that it always has. */
+  /**
+   * Has the rules divide and round too. Without this, a seed gives the rules that it always has.
+   */
   public RandomRules withRounding() {
     rounds = true;
     return this;
@@ -193,7 +195,8 @@ public final class RandomRules {
       names.keySet().retainAll(fieldsOf(named.getLast()).keySet());
       names.putAll(variables);
       boolean reads = named.stream().anyMatch(readers::contains);
-      RandomExpressions expressions = new RandomExpressions(random, names, arithmetic && !reads, rounds);
+      RandomExpressions expressions =
+          new RandomExpressions(random, names, arithmetic && !reads, rounds);
       String guard = random.nextInt(3) == 0 ? " if " + expressions.of(FieldType.BOOL, 1) : "";
       if (tellsTime && !reads && random.nextInt(4) == 0) {
         guard = " if time - t <= " + duration();

@@ -1,6 +1,5 @@
 package io.slicewatch.rules;
 
-import io.slicewatch.wire.FieldType;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
@@ -9,6 +8,7 @@ import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Variable;
+import io.slicewatch.wire.FieldType;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.StringJoiner;

@@ -1,6 +1,5 @@
 package io.slicewatch.rules;
 
-import java.util.Arrays;
 import io.slicewatch.rules.ast.Place;
 import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.rules.ast.Rule;
@@ -9,6 +8,7 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.program.Layout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;

@@ -1,17 +1,17 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.List;
-import java.util.OptionalLong;
-import io.slicewatch.rules.program.Fraction;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.program.Arithmetic;
+import io.slicewatch.rules.program.Fraction;
 import io.slicewatch.wire.FieldType;
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,11 +15,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random rules that divide, beside one that counts distinct values, with any cuts and gaps. */
 class RoundingAndCountingTest {
-  private static final String COUNTING =
-      """
-      event paid(a: key, other: key)
-      rule cards per a { expect paid at most %d distinct other in any %dms }
-      """;
+  private static String counting(int limit, long windowMs) {
+    return """
+    event paid(a: key, other: key)
+    rule cards per a { expect paid at most %d distinct other in any %dms }
+    """
+        .formatted(limit, windowMs);
+  }
 
   static IntStream seeds() {
     return RandomCase.seeds(100);
@@ -33,8 +35,7 @@ class RoundingAndCountingTest {
             seed,
             120,
             made ->
-                made.writer.withRounding().file(3)
-                    + COUNTING.formatted(1 + seed % 2, made.tickNs / 50_000));
+                made.writer.withRounding().file(3) + counting(1 + seed % 2, made.tickNs / 50_000));
     RandomGaps gaps = new RandomGaps(given);
     gaps.add(seed % 3 == 0 ? RandomGaps.Fate.KNOWN_DROPS : RandomGaps.Fate.RETIRED);
     List<Finding> truth = Interpreter.check(given.rules, given.trace, given.endNs);
@@ -43,12 +44,15 @@ class RoundingAndCountingTest {
         Fleet.restless(given.program, given.random).run(Input.accepted(given.trace), given.endNs);
     List<Verdict> gapped = Fleet.plain(given.program).run(gaps.inputs(), given.endNs);
 
-    assertThat(whole.stream().map(Fleet::finding).sorted().toList()).as(given.text).isEqualTo(truth);
+    assertThat(whole.stream().map(Fleet::finding).sorted().toList())
+        .as(given.text)
+        .isEqualTo(truth);
     List<String> overflowing =
         truth.stream().filter(found -> !found.isViolation()).map(Finding::rule).toList();
     assertThat(gapped)
         .as(given.text)
-        .filteredOn(verdict -> verdict.isViolation() && !overflowing.contains(verdict.rule().name()))
+        .filteredOn(
+            verdict -> verdict.isViolation() && !overflowing.contains(verdict.rule().name()))
         .allMatch(verdict ->
             truth.stream()
                 .anyMatch(found ->

@@ -1,8 +1,8 @@
 package io.slicewatch.rules.ast;
 
-import java.util.Locale;
-import java.math.RoundingMode;
 import io.slicewatch.wire.FieldType;
+import java.math.RoundingMode;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /**

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The scratch space in which one step runs: the event or timer, the instance's variables, and the
- * outcome. An engine keeps one and reuses it. Nothing is allocated, but for a message with values, or to round.
+ * outcome. An engine keeps one and reuses it. Nothing is allocated, but for a message with values,
+ * or to round.
  *
  * <pre>
  * frame.event(type, bytes, offset, timeNs);       // or frame.timer(deadlineNs)

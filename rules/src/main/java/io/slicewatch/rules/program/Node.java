@@ -1,7 +1,5 @@
 package io.slicewatch.rules.program;
 
-import java.util.List;
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,8 @@ import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +105,9 @@ final class Node {
       case Expr.Round round -> {
         Node node = new Node(Op.ROUND, type, 0);
         node.rounded =
-            new Rounded(round, Fraction.inputs(round).stream().map(input -> compile(input, event)).toList());
+            new Rounded(
+                round,
+                Fraction.inputs(round).stream().map(input -> compile(input, event)).toList());
         yield node;
       }
       case Expr.During during -> compile(during.part(), event);

@@ -233,9 +233,9 @@ final class FormMachine {
   }
 
   /**
-   * Keeps the last {@code limit} distinct values, newest first, with the time at which each was last
-   * seen, and that time for one value more. An event fails if, apart from its own value, {@code
-   * limit} others are in the window.
+   * Keeps the last {@code limit} distinct values, newest first, with the time at which each was
+   * last seen, and that time for one value more. An event fails if, apart from its own value,
+   * {@code limit} others are in the window.
    */
   private void distinct(Form.Distinct sentence) {
     Events counted = sentence.counted();
@@ -404,7 +404,9 @@ final class FormMachine {
 
   private Token variable(String name, FieldType type, Expr.Literal initial) {
     Syntax.Typed variable = new Syntax.Typed(name(name), type);
-    machine.variables().add(new Syntax.VarDecl(variable, new Syntax.Constant(form.origin(), initial)));
+    machine
+        .variables()
+        .add(new Syntax.VarDecl(variable, new Syntax.Constant(form.origin(), initial)));
     return variable.name();
   }
 

@@ -96,7 +96,9 @@ final class FormParser {
     if (tokens.accept("distinct")) {
       if (limit > MAX_DISTINCT) {
         throw tokens.abandon(
-            number, "at most " + MAX_DISTINCT + " distinct values can be counted", "lower the limit");
+            number,
+            "at most " + MAX_DISTINCT + " distinct values can be counted",
+            "lower the limit");
       }
       return new Form.Distinct(counted, (int) limit, tokens.name("a field"), window());
     }

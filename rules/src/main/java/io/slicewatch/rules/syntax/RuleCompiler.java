@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.wire.FieldType;
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.RuleSet;
@@ -10,6 +9,7 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.syntax.Syntax.EventDecl;
 import io.slicewatch.rules.syntax.Syntax.RuleDecl;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -160,7 +160,8 @@ public final class RuleCompiler {
     for (Syntax.EventRef ref : distinct.counted().refs()) {
       EventSchema event = events.get(ref.name().text());
       int field = event == null ? -1 : event.indexOf(name.text());
-      if (event != null && (field < 0 || !TermChecker.takes(FieldType.TEXT, event.types()[field]))) {
+      if (event != null
+          && (field < 0 || !TermChecker.takes(FieldType.TEXT, event.types()[field]))) {
         errors.add(
             name,
             "event '%s' has no key or text field %s".formatted(event.name(), name.describe()),

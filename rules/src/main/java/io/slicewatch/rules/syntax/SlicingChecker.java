@@ -2,7 +2,6 @@ package io.slicewatch.rules.syntax;
 
 import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
 import io.slicewatch.rules.syntax.Syntax.LineDecl;

@@ -86,7 +86,8 @@ final class Syntax {
   record Now(Token token) implements Term {}
 
   /** A rounding function. It gives an int if it has no places. */
-  record Round(Token token, Expr.Rounding rounding, Term operand, @Nullable Integer places) implements Term {}
+  record Round(Token token, Expr.Rounding rounding, Term operand, @Nullable Integer places)
+      implements Term {}
 
   record Unary(Token token, Term operand) implements Term {}
 

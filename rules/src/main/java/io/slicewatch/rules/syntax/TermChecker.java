@@ -177,7 +177,8 @@ final class TermChecker {
               a == FieldType.BOOL && b == FieldType.BOOL ? null : "make each side a comparison";
           case EQUAL, NOT_EQUAL ->
               numbers || takes(a, b) ? null : "compare like with like; a key is text, as in \"42\"";
-          case ADD, SUBTRACT, MULTIPLY, DIVIDE -> numbers ? null : "only int and decimal have arithmetic";
+          case ADD, SUBTRACT, MULTIPLY, DIVIDE ->
+              numbers ? null : "only int and decimal have arithmetic";
           default -> numbers ? null : "keys, text and bools compare with == and != only";
         };
     if (fix != null) {

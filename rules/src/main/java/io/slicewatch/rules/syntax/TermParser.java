@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import java.util.Arrays;
 import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
@@ -11,6 +10,7 @@ import io.slicewatch.wire.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
