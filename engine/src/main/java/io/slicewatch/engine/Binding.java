@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** Keys for some of a rule's parameters, as an immutable value for use off the per-event path. */
 public final class Binding implements Comparable<Binding> {
@@ -109,6 +110,20 @@ public final class Binding implements Comparable<Binding> {
       offset += length;
     }
     return new Binding(mask & otherMask, kept.toArray());
+  }
+
+  /** Returns the binding with the keys of both, or null if they differ in a parameter. */
+  public @Nullable Binding union(Binding other) {
+    if (!project(other.mask).equals(other.project(mask))) {
+      return null;
+    }
+    ByteWriter both = new ByteWriter(keys.length + other.keys.length);
+    for (int rest = mask | other.mask; rest != 0; rest &= rest - 1) {
+      int parameter = Integer.lowestOneBit(rest);
+      byte[] key = ((mask & parameter) != 0 ? this : other).project(parameter).keys;
+      both.writeRaw(key, 0, key.length);
+    }
+    return new Binding(mask | other.mask, both.toArray());
   }
 
   /** Tells whether this binds everything that the other does, to the same keys. */

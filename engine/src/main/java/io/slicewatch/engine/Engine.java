@@ -1,6 +1,7 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
@@ -70,6 +71,12 @@ public interface Engine extends Instances, AutoCloseable {
 
   /** Returns the engine's reasoning about gaps. */
   GapHooks gaps();
+
+  /**
+   * Returns the engine's reasoning about races. Events whose times have an error must be shown to
+   * it before they are applied, as an inbox does.
+   */
+  Races races();
 
   /**
    * Moves to the program for a longer history, or for the same one with its last time fixed.

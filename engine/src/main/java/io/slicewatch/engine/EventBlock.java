@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.wire.Tags;
 import java.util.Arrays;
 
 /**
@@ -37,6 +38,9 @@ public final class EventBlock {
   private final byte[] flags;
   private final int[] traceOffsets;
   private final long[] originalTimesNs;
+  private final int[] earlyNs;
+  private final int[] lateNs;
+  private final long[] tagsNs;
   private int size;
 
   /** A few hundred events for each rule are enough for the engine to run at full speed. */
@@ -50,6 +54,9 @@ public final class EventBlock {
     flags = new byte[capacity];
     traceOffsets = new int[capacity];
     originalTimesNs = new long[capacity];
+    earlyNs = new int[capacity];
+    lateNs = new int[capacity];
+    tagsNs = new long[capacity];
   }
 
   /**
@@ -72,7 +79,18 @@ public final class EventBlock {
     sequences[event] = sequence;
     flags[event] = 0;
     traceOffsets[event] = NO_TRACE;
+    setTiming(event, 0, 0, Tags.NONE);
     return event;
+  }
+
+  /**
+   * Says that an event truly happened at most {@code early} ns before its time and {@code late} ns
+   * after, and what its causal tag was. Without this call its time is exact.
+   */
+  public void setTiming(int event, int early, int late, long tagNs) {
+    earlyNs[event] = early;
+    lateNs[event] = late;
+    tagsNs[event] = tagNs;
   }
 
   public void markLost(int event) {
@@ -104,6 +122,7 @@ public final class EventBlock {
       rest.flags[copy] = flags[event];
       rest.traceOffsets[copy] = traceOffsets[event];
       rest.originalTimesNs[copy] = originalTimesNs[event];
+      rest.setTiming(copy, earlyNs[event], lateNs[event], tagsNs[event]);
     }
     return rest;
   }
@@ -149,6 +168,28 @@ public final class EventBlock {
   /** Returns the effective time, which for a late event is before {@link #timeNs}. */
   public long originalTimeNs(int event) {
     return (flags[event] & LATE) != 0 ? originalTimesNs[event] : timesNs[event];
+  }
+
+  /** Returns the earliest time at which an event can truly have happened. */
+  public long earliestNs(int event) {
+    return timesNs[event] - earlyNs[event];
+  }
+
+  /** Returns the latest time at which an event can truly have happened. */
+  public long latestNs(int event) {
+    return timesNs[event] + lateNs[event];
+  }
+
+  /** Returns the {@link ErrorGrade} of an event's time. */
+  public int errorGrade(int event) {
+    return ErrorGrade.of(Math.max(earlyNs[event], lateNs[event]));
+  }
+
+  /**
+   * Returns an event's causal tag, or {@link Tags#NONE} if it has none that could settle a race.
+   */
+  public long tagNs(int event) {
+    return tagsNs[event];
   }
 
   public int source(int event) {

@@ -15,4 +15,7 @@ public final class Glimpse {
 
   public int state;
   public long deadlineNs;
+
+  /** How far the time at which the state was entered, and so the deadline, may be off. */
+  public int errorNs;
 }

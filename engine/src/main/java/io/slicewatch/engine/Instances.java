@@ -31,4 +31,7 @@ public interface Instances {
    */
   void forEachDue(
       int rule, long afterNs, long untilNs, IntPredicate states, Consumer<Instance> visitor);
+
+  /** Shows the instances with deadlines in (afterNs, untilNs], at a few nanoseconds each. */
+  void scanDue(int rule, long afterNs, long untilNs, Consumer<DueInstance> visitor);
 }

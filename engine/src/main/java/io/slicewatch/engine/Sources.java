@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * snapshot into an engine with a new one.
  */
 public final class Sources {
-  /** A row has 28 bits for a source, and keeps one value for timers. */
-  public static final int MAX_SOURCES = (1 << 28) - 1;
+  /** A row has 24 bits for a source, and keeps one value for timers. */
+  public static final int MAX_SOURCES = (1 << 24) - 1;
 
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Entry[].class);
   private static final Hasher64 HASHER = Hashing.komihash5_0();

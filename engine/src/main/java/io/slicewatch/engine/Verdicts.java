@@ -47,7 +47,7 @@ public final class Verdicts {
    */
   public static Verdict suspect(Verdict violation, String reason, List<Verdict.Gap> gaps) {
     return new Verdict(
-        derivedId(violation.id(), SUSPECT_OF),
+        suspectId(violation.id()),
         Verdict.Kind.INCONCLUSIVE,
         violation.rule(),
         violation.binding(),
@@ -60,6 +60,11 @@ public final class Verdicts {
         true,
         null,
         0);
+  }
+
+  /** Returns the ID of a violation's suspect. */
+  public static VerdictId suspectId(VerdictId violation) {
+    return derivedId(violation, SUSPECT_OF);
   }
 
   /**

@@ -18,6 +18,7 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.EventCursor;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -99,6 +100,7 @@ final class EntryRouter implements LaneRecords {
     Declarations declarations = declarations(source);
     cursor.reset(declarations.layouts, bytes, offset, length);
     for (long sequence = firstSequence; cursor.next(); sequence++) {
+      router.setTiming(cursor.earlyNs(), cursor.lateNs(), cursor.tagNs());
       route(
           declarations.plans[cursor.schemaIndex()],
           cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,
@@ -116,6 +118,7 @@ final class EntryRouter implements LaneRecords {
 
   @Override
   public void refused(LaneSource source, RefusedEvent event) {
+    router.setTiming(0, 0, Tags.NONE);
     route(
         declarations(source).plans[event.schemaIndex()],
         EventBlock.LATE,

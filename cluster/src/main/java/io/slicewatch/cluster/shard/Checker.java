@@ -5,6 +5,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.TraceSink;
@@ -103,7 +104,12 @@ final class Checker {
       boolean few = parts.rows() < FEW_ROWS;
       stormTurns.start();
       for (Engine engine : parts.engines()) {
-        intake.inbox().advance(new Watched(engine), rule -> stopNs(engine, rule, frontiers, few));
+        intake
+            .inbox()
+            .advance(
+                new Watched(engine),
+                rule -> stopNs(engine, rule, frontiers, few),
+                frontiers::ofRule);
       }
       merging = parts.merge();
       scouts = !full && scouting.turn(parts, intake.inbox(), frontiers);
@@ -116,7 +122,7 @@ final class Checker {
     turnedAtEnd = intake.isAtEnd();
     for (int rule = 0; rule < beforeNs.length; rule++) {
       long cutNs = Math.max(0, parts.cutNs(rule));
-      lagNs = Math.max(lagNs, frontiers.ofRule(rule) - cutNs);
+      lagNs = Math.max(lagNs, awaitsRacers(rule, frontiers) ? 0 : frontiers.ofRule(rule) - cutNs);
       if (merging || cutNs < limitNs(rule, frontiers)) {
         progressNs = Math.min(progressNs, cutNs - Math.max(0, beforeNs[rule]));
         // A rule that did not move waits for the disk, whose reply brings another turn.
@@ -141,9 +147,16 @@ final class Checker {
 
   /** How far a rule may go for now. */
   private long limitNs(int rule, Frontiers frontiers) {
-    return scouting.defers(rule) || stormTurns.holds(rule)
+    return scouting.defers(rule) || stormTurns.holds(rule) || awaitsRacers(rule, frontiers)
         ? parts.cutNs(rule)
         : Math.min(frontiers.ofRule(rule), parts.limitNs(rule));
+  }
+
+  /** Whether a rule stays just short of its frontier, for events that could race with its next. */
+  private boolean awaitsRacers(int rule, Frontiers frontiers) {
+    return parts.isWhole()
+        && !stormTurns.holds(rule)
+        && parts.whole().races().awaits(rule, frontiers.ofRule(rule));
   }
 
   private long leastCutNs() {
@@ -181,6 +194,11 @@ final class Checker {
     @Override
     public long cutNs(int rule) {
       return engine.cutNs(rule);
+    }
+
+    @Override
+    public Lookahead lookahead() {
+      return engine.races();
     }
 
     @Override

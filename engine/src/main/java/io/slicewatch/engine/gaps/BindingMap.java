@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  * A map from bindings to bytes, off the heap. It can also find the bindings that an event matches,
  * and the one that is due first.
  */
-final class BindingMap {
+public final class BindingMap {
   private static final int LEAST_CAPACITY = 16;
   private static final int LEAST_SPARE_BYTES = 4096;
 
   /** Sees one entry. */
-  interface Visitor {
+  public interface Visitor {
     void visit(Binding binding, byte[] value, long dueNs);
   }
 
@@ -40,7 +40,7 @@ final class BindingMap {
   private @Nullable Slots slots;
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
-  BindingMap(Room room, Program program, int[] partMasks) {
+  public BindingMap(Room room, Program program, int[] partMasks) {
     this(room, program, partMasks, (value, _) -> Hashing.komihash5_0().hashBytesToInt(value));
   }
 
@@ -53,7 +53,7 @@ final class BindingMap {
     this.countByPartMask = new int[partMasks.length];
   }
 
-  int size() {
+  public int size() {
     return slots == null ? 0 : slots.size();
   }
 
@@ -68,7 +68,7 @@ final class BindingMap {
   }
 
   /** Returns false only if neither a binding with this hash nor any partial binding is here. */
-  boolean mayConcern(int mask, int keysHash) {
+  public boolean mayConcern(int mask, int keysHash) {
     return slots != null && (partCount() > 0 || slots.mayHave(hash(mask, keysHash)));
   }
 
@@ -80,16 +80,16 @@ final class BindingMap {
     return parts;
   }
 
-  boolean has(Binding binding) {
+  public boolean has(Binding binding) {
     return slots != null && find(slots, binding) != Slots.NONE;
   }
 
-  byte @Nullable [] get(Binding binding) {
+  public byte @Nullable [] get(Binding binding) {
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     return slots == null || slot == Slots.NONE ? null : slots.value(slot);
   }
 
-  void put(Binding binding, byte[] value, long dueNs) {
+  public void put(Binding binding, byte[] value, long dueNs) {
     int print = fingerprint.of(value, dueNs) * hash(binding);
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots == null || slot == Slots.NONE) {
@@ -109,7 +109,7 @@ final class BindingMap {
         .add(binding, hashes, value, dueNs, print);
   }
 
-  void remove(Binding binding) {
+  public void remove(Binding binding) {
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots != null && slot != Slots.NONE) {
       slots.remove(slot);
@@ -121,13 +121,13 @@ final class BindingMap {
   }
 
   /** Frees the memory if nothing is left. Doing so at once would churn it with every entry. */
-  void trim() {
+  public void trim() {
     if (size() == 0) {
       clear();
     }
   }
 
-  void clear() {
+  public void clear() {
     if (slots != null) {
       slots.free();
       slots = null;
@@ -150,7 +150,7 @@ final class BindingMap {
   }
 
   /** Returns the bindings that contain an event's binding, each after those inside it. */
-  List<Binding> containing(Binding event) {
+  public List<Binding> containing(Binding event) {
     List<Binding> found = extending(event, Integer.MAX_VALUE);
     if (has(event)) {
       found.add(event);
@@ -168,7 +168,7 @@ final class BindingMap {
   }
 
   /** Visits every entry, in no fixed order. The visitor must not change the map. */
-  void forEach(Visitor visitor) {
+  public void forEach(Visitor visitor) {
     for (int place = 0; slots != null && place < slots.size(); place++) {
       int slot = slots.at(place);
       visitor.visit(slots.binding(slot), slots.value(slot), slots.dueNs(slot));
@@ -179,7 +179,7 @@ final class BindingMap {
    * Returns the binding that is due first, if that is by this time. Among equals, it has none of
    * the others inside it. It stays due until it is put back or removed.
    */
-  @Nullable Binding firstDueBy(long timeNs) {
+  public @Nullable Binding firstDueBy(long timeNs) {
     long dueNs = firstDueNs();
     return slots == null || dueNs > timeNs || dueNs == Long.MAX_VALUE
         ? null
@@ -188,6 +188,22 @@ final class BindingMap {
 
   long firstDueNs() {
     return slots == null || slots.size() == 0 ? Long.MAX_VALUE : slots.dueNs(slots.at(0));
+  }
+
+  /** Returns the bindings that are due by a time, and leaves them in the map. */
+  public List<Binding> allDueBy(long timeNs) {
+    List<Binding> due = new ArrayList<>(0);
+    addDue(0, Math.min(timeNs, Long.MAX_VALUE - 1), due);
+    return due;
+  }
+
+  /** Walks the slots' binary heap from one place down. */
+  private void addDue(int place, long timeNs, List<Binding> due) {
+    if (slots != null && place < slots.size() && slots.dueNs(slots.at(place)) <= timeNs) {
+      due.add(slots.binding(slots.at(place)));
+      addDue(2 * place + 1, timeNs, due);
+      addDue(2 * place + 2, timeNs, due);
+    }
   }
 
   private List<Binding> extending(Binding event, int limit) {

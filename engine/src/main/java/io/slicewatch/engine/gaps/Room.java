@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Hands out and counts the memory of one engine's doubt. It has no limit of its own, since a
  * verdict must not depend on one: the count goes into the budget that rows share.
  */
-final class Room {
+public final class Room {
   /** Closing an arena briefly stops every thread, so small areas are left to the collector. */
   private static final long MAX_COLLECTED_BYTES = 1 << 18;
 
@@ -23,7 +23,7 @@ final class Room {
 
   private long usedBytes;
 
-  long usedBytes() {
+  public long usedBytes() {
     return usedBytes;
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.engine.Times;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,6 +28,8 @@ final class Backlog {
     final long minNs;
     final long maxNs;
     final int events;
+    final int mostEarlyNs;
+    final int mostLateNs;
     private final long handle;
     private final int length;
     private final int checksum;
@@ -37,6 +41,8 @@ final class Backlog {
       this.minNs = batch.minNs;
       this.maxNs = batch.maxNs;
       this.events = batch.count;
+      this.mostEarlyNs = batch.mostEarlyNs;
+      this.mostLateNs = batch.mostLateNs;
       this.handle = handle;
       this.length = batch.bytes.length;
       this.checksum = checksum(batch.bytes);
@@ -92,6 +98,18 @@ final class Backlog {
     return pages;
   }
 
+  /** See {@link HeldEvents#bounds}. */
+  Bounds bounds(long afterNs, long untilNs) {
+    Bounds bounds = Bounds.NONE;
+    long widestNs = Protocol.MAX_ERROR_NS;
+    for (Page page : pages(Times.plus(afterNs, -widestNs), Times.plus(untilNs, widestNs))) {
+      if (page.maxNs + page.mostLateNs > afterNs && page.minNs - page.mostEarlyNs <= untilNs) {
+        bounds = bounds.union(new Bounds(page.mostEarlyNs, page.mostLateNs));
+      }
+    }
+    return bounds;
+  }
+
   /** Starts to load the pages of a stretch, and tells whether all of them are in memory. */
   boolean load(long afterNs, long untilNs) {
     boolean ready = true;
@@ -127,9 +145,8 @@ final class Backlog {
     }
   }
 
-  /** Hands over the loaded pages of a stretch, and lets go of those that end in it. */
-  void take(long afterNs, long untilNs, Consumer<Batch> taker) {
-    forLoaded(afterNs, untilNs, taker);
+  /** Lets go of the loaded pages that end in a stretch. */
+  void unload(long afterNs, long untilNs) {
     for (Page page : pages(afterNs, untilNs)) {
       if (page.maxNs <= untilNs) {
         page.loaded = null;

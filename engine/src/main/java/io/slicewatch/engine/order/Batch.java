@@ -16,27 +16,36 @@ import org.jspecify.annotations.Nullable;
  * batch adds the checksum.
  *
  * <pre>
- * header    version (1), and as varints the number of events and the sizes of notices and names
- * columns   times, types, flags, sources, sequence numbers, and the rows' lengths
- * rows      [original time (8)], [trace ID (16)], fields
+ * header    version (1), and as varints the number of events, the sizes of notices and names, and
+ *           the widest early and late bounds
+ * columns   times, types, flags, sources, sequence numbers, the rows' lengths, and
+ *           {@link PackedBounds}, early and late
+ * rows      [early and late bound (4 each)], [tag (8)], [original time (8)], [trace ID (16)], fields
  * notices   each a varint length and an encoded {@link GapNotice}
  * names     see {@link SourceNames}
  * padding   8 bytes
  * </pre>
  */
 final class Batch {
-  static final byte VERSION = 3;
+  static final byte VERSION = 4;
 
   /** A flag beside {@link EventBlock#LOST} and {@link EventBlock#LATE}. */
   static final int TRACED = 4;
 
-  static final int COLUMNS = 6;
+  /** The flag of an event whose bounds do not fit the columns. */
+  static final int ODD_BOUNDS = 8;
+
+  static final int TAGGED = 16;
+
+  static final int COLUMNS = 8;
   private static final int LINE_BYTES = 64;
 
   final byte[] bytes;
   final int count;
   final long minNs;
   final long maxNs;
+  final int mostEarlyNs;
+  final int mostLateNs;
   private final int noticeBytes;
   private final int nameBytes;
   private final Column timesNs;
@@ -45,6 +54,8 @@ final class Batch {
   private final Column sources;
   private final Column sequences;
   private final Column lengths;
+  private final Column early;
+  private final Column late;
   private final int rowsAt;
   private final @Nullable SourceRefs refs;
 
@@ -65,13 +76,17 @@ final class Batch {
     this.count = header.readCount();
     this.noticeBytes = header.readCount();
     this.nameBytes = header.readCount();
+    this.mostEarlyNs = header.readCount();
+    this.mostLateNs = header.readCount();
     this.timesNs = new Column(bytes, header.position());
     this.types = new Column(bytes, timesNs.end(count));
     this.flags = new Column(bytes, types.end(count));
     this.sources = new Column(bytes, flags.end(count));
     this.sequences = new Column(bytes, sources.end(count));
     this.lengths = new Column(bytes, sequences.end(count));
-    this.rowsAt = lengths.end(count);
+    this.early = new Column(bytes, lengths.end(count));
+    this.late = new Column(bytes, early.end(count));
+    this.rowsAt = late.end(count);
     this.lastEndAt = rowsAt;
     this.minNs = count == 0 ? Long.MAX_VALUE : timesNs.get(0);
     this.maxNs = count == 0 ? Long.MIN_VALUE : timesNs.get(count - 1);
@@ -106,6 +121,8 @@ final class Batch {
     sources.read(from, events, into.sources, at);
     sequences.read(from, events, into.sequences, at);
     lengths.read(from, events, into.rows, at);
+    early.read(from, events, into.early, at);
+    late.read(from, events, into.late, at);
     if (refs != null) {
       refs.translate(into.sources, at, at + events);
     }

@@ -2,17 +2,21 @@ package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.wire.Tags;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
 /** Holds each event once, and then builds a {@link Batch} from any selection of them. */
 final class BatchWriter {
-  private static final int TYPICAL_COLUMN_BYTES = 10;
+  private static final int TYPICAL_COLUMN_BYTES = 11;
 
-  /** An event's type, flags and source, its sequence number, and its row's start and length. */
-  private static final int WORDS = 3;
+  /**
+   * An event's type, flags and source, its sequence number, its row's start and length, and its
+   * early and late bounds.
+   */
+  private static final int WORDS = 4;
 
-  private static final int FLAG_BITS = 3;
+  private static final int FLAG_BITS = 5;
 
   private final ByteWriter rows = new ByteWriter(4096);
   private final ByteWriter header = new ByteWriter(16);
@@ -25,6 +29,25 @@ final class BatchWriter {
 
   private long[] timesNs = new long[64];
   private int count;
+  private long bounds;
+  private boolean areBoundsOdd;
+  private long tagNs;
+  private int mostEarlyNs;
+  private int mostLateNs;
+
+  /** See {@link Router#setTiming}. */
+  void setTiming(int earlyNs, int lateNs, long tagNs) {
+    long given = (long) earlyNs << 32 | lateNs;
+    if (given != bounds) {
+      bounds = given;
+      areBoundsOdd = !isPackable(earlyNs) || !isPackable(lateNs);
+    }
+    this.tagNs = tagNs;
+  }
+
+  private static boolean isPackable(int boundNs) {
+    return PackedBounds.unpack(PackedBounds.pack(boundNs)) == boundNs;
+  }
 
   /** Adds an event. The parameters are those of {@link Router#route}. */
   void add(
@@ -40,6 +63,14 @@ final class BatchWriter {
       int traceOffset) {
     int start = rows.size();
     int kind = type << FLAG_BITS | flags;
+    if (areBoundsOdd) {
+      rows.writeLong(bounds);
+      kind |= Batch.ODD_BOUNDS;
+    }
+    if (tagNs != Tags.NONE) {
+      rows.writeLong(tagNs);
+      kind |= Batch.TAGGED;
+    }
     if ((flags & EventBlock.LATE) != 0) {
       rows.writeLong(originalNs);
     }
@@ -54,6 +85,7 @@ final class BatchWriter {
   /** Adds an event of another batch, under this process's number for its source. */
   void copy(Unpacked from, int event) {
     int start = rows.size();
+    setTiming(from.earlyNs(event), from.lateNs(event), Tags.NONE);
     rows.writeRaw(from.bytes(event), from.rowStart(event), (int) from.rows[event]);
     int kind = (int) (from.types[event] << FLAG_BITS | from.flags[event]);
     endRow(start, from.timesNs[event], kind, (int) from.sources[event], from.sequences[event]);
@@ -69,6 +101,7 @@ final class BatchWriter {
     events[at] = (long) kind << 32 | source;
     events[at + 1] = sequence;
     events[at + 2] = (long) start << 32 | (rows.size() - start);
+    events[at + 3] = bounds;
   }
 
   int count() {
@@ -94,6 +127,8 @@ final class BatchWriter {
     header.writeVarint(selected);
     header.writeVarint(notices.size());
     header.writeVarint(names.size());
+    header.writeVarint(mostEarlyNs);
+    header.writeVarint(mostLateNs);
     int rowsAt = header.size();
     for (Column.Writer column : columns) {
       rowsAt += column.measure();
@@ -122,6 +157,10 @@ final class BatchWriter {
     long[] sources = columns[3].start(selected);
     long[] sequences = columns[4].start(selected);
     long[] lengths = columns[5].start(selected);
+    long[] early = columns[6].start(selected);
+    long[] late = columns[7].start(selected);
+    mostEarlyNs = 0;
+    mostLateNs = 0;
     int rowBytes = 0;
     for (int i = 0; i < selected; i++) {
       int event = sorted.index(i);
@@ -133,6 +172,12 @@ final class BatchWriter {
       sequences[i] = events[at + 1];
       lengths[i] = (int) events[at + 2];
       rowBytes += (int) events[at + 2];
+      int earlyNs = (int) (events[at + 3] >>> 32);
+      int lateNs = (int) events[at + 3];
+      early[i] = PackedBounds.pack(earlyNs);
+      late[i] = PackedBounds.pack(lateNs);
+      mostEarlyNs = Math.max(mostEarlyNs, earlyNs);
+      mostLateNs = Math.max(mostLateNs, lateNs);
     }
     return rowBytes;
   }

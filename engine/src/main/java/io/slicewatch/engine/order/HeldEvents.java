@@ -3,6 +3,7 @@ package io.slicewatch.engine.order;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,13 +107,32 @@ final class HeldEvents {
     return backlog == null || backlog.isEmpty() || backlog.load(afterNs, untilNs);
   }
 
-  /** Fills a window with a stretch that is in memory. See {@link Window#pick}. */
-  void pick(Window window, long afterNs, long untilNs) {
+  /** Returns the widest bounds among the events that may have happened in a stretch. */
+  Bounds bounds(long afterNs, long untilNs) {
+    int earlyNs = 0;
+    int lateNs = 0;
     for (Batch batch : batches) {
-      window.pick(batch, afterNs, untilNs);
+      if (batch.maxNs + batch.mostLateNs > afterNs && batch.minNs - batch.mostEarlyNs <= untilNs) {
+        earlyNs = Math.max(earlyNs, batch.mostEarlyNs);
+        lateNs = Math.max(lateNs, batch.mostLateNs);
+      }
     }
+    Bounds bounds = new Bounds(earlyNs, lateNs);
+    return backlog == null ? bounds : bounds.union(backlog.bounds(afterNs, untilNs));
+  }
+
+  /** Visits the batches in memory, and those on disk of a stretch that has been loaded. */
+  void forEach(long afterNs, long untilNs, Consumer<Batch> visitor) {
+    batches.forEach(visitor);
     if (backlog != null && !backlog.isEmpty()) {
-      backlog.take(afterNs, untilNs, page -> window.pick(page, afterNs, untilNs));
+      backlog.forLoaded(afterNs, untilNs, visitor);
+    }
+  }
+
+  /** Lets go of what was loaded from disk and ends in a stretch. */
+  void unload(long afterNs, long untilNs) {
+    if (backlog != null && !backlog.isEmpty()) {
+      backlog.unload(afterNs, untilNs);
     }
   }
 

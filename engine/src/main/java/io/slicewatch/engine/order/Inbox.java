@@ -1,7 +1,9 @@
 package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -63,10 +65,18 @@ public final class Inbox {
     void take(GapNotice notice);
   }
 
-  /** Rules with the same cut and frontier. */
-  private record Cohort(long cutNs, long frontierNs) {
+  /** A lookahead sees at least this far past a window, and further if that gets it nowhere. */
+  private static final long LEAST_AHEAD_NS = 1_000_000;
+
+  private static final int AHEAD_GROWTH = 8;
+
+  /** Rules with the same cut, stop and frontier. */
+  private record Cohort(long cutNs, long stopNs, long frontierNs) {
     static final Comparator<Cohort> LEADERS_FIRST =
-        Comparator.comparingLong(Cohort::cutNs).thenComparingLong(Cohort::frontierNs).reversed();
+        Comparator.comparingLong(Cohort::cutNs)
+            .thenComparingLong(Cohort::stopNs)
+            .thenComparingLong(Cohort::frontierNs)
+            .reversed();
   }
 
   /** The batch at an offset has something at this time, and no earlier batch has anything later. */
@@ -82,6 +92,7 @@ public final class Inbox {
   private final List<GapNotice> notices = new ArrayList<>();
   private Consumer<GapNotice> arrivals = _ -> {};
   private EventBlock block = new EventBlock(LEAST_BLOCK_EVENTS);
+  private EventBlock around = new EventBlock(0);
   private Window window;
   private int windowEvents = MOST_WINDOW_EVENTS;
   private Program program;
@@ -170,44 +181,121 @@ public final class Inbox {
     window.clear();
   }
 
+  /** Does the same with no stop before the frontiers. */
+  public boolean advance(TraceSink sink, IntToLongFunction frontierNs) {
+    return advance(sink, frontierNs, frontierNs);
+  }
+
   /**
-   * Applies one window of events to each cohort that is short of its frontier.
+   * Applies one window of events to each cohort that is short of its stop. Where times have errors,
+   * a rule stays short of its frontier by as much as input that is yet to come could race with.
    *
-   * @param frontierNs for each rule, a time up to which all its input has been added
+   * @param stopNs for each rule, how far to go
+   * @param frontierNs for each rule, a time by which no input that has yet to be added happened
    * @return whether another call would get further. It is false while a read from the {@link Spill}
    *     is all that is missing
    */
-  public boolean advance(TraceSink sink, IntToLongFunction frontierNs) {
+  public boolean advance(TraceSink sink, IntToLongFunction stopNs, IntToLongFunction frontierNs) {
     boolean more = false;
-    for (Map.Entry<Cohort, BitSet> entry : cohorts(sink, frontierNs).entrySet()) {
-      long cutNs = entry.getKey().cutNs;
-      long limitNs = entry.getKey().frontierNs;
-      long loadedNs = held.windowEndNs(cutNs, limitNs, windowEvents);
-      if (!held.load(cutNs, loadedNs)) {
-        continue;
-      }
-      long untilNs = held.narrowed(cutNs, loadedNs, windowEvents);
-      if (untilNs < limitNs) {
-        more = true;
-        held.load(untilNs, held.windowEndNs(untilNs, limitNs, windowEvents));
-      }
-      apply(sink, entry.getValue(), cutNs, untilNs);
+    for (Map.Entry<Cohort, BitSet> entry : cohorts(sink, stopNs, frontierNs).entrySet()) {
+      more |= advance(sink, entry.getKey(), entry.getValue());
     }
     return more;
   }
 
-  private Map<Cohort, BitSet> cohorts(TraceSink sink, IntToLongFunction frontierNs) {
+  private boolean advance(TraceSink sink, Cohort cohort, BitSet rules) {
+    long cutNs = cohort.cutNs;
+    long loadedNs = held.windowEndNs(cutNs, cohort.stopNs, windowEvents);
+    if (!held.load(cutNs, loadedNs)) {
+      return false;
+    }
+    long untilNs = held.narrowed(cutNs, loadedNs, windowEvents);
+    if (untilNs < cohort.stopNs) {
+      held.load(untilNs, held.windowEndNs(untilNs, cohort.stopNs, windowEvents));
+    }
+    Lookahead lookahead = sink.lookahead();
+    if (lookahead != null
+        && !(lookahead.isIdle() && held.bounds(cutNs, untilNs).equals(Bounds.NONE))) {
+      return advanceWithRaces(sink, lookahead, cohort, rules, untilNs);
+    }
+    held.forEach(cutNs, untilNs, batch -> window.pick(batch, cutNs, untilNs));
+    sortWindow(rules, cutNs);
+    apply(sink, rules, cutNs, untilNs);
+    held.unload(cutNs, untilNs);
+    return untilNs < cohort.stopNs;
+  }
+
+  /** Shows a stretch and its surroundings to the lookahead, and applies as much as that allows. */
+  private boolean advanceWithRaces(
+      TraceSink sink, Lookahead lookahead, Cohort cohort, BitSet rules, long stopNs) {
+    long cutNs = cohort.cutNs;
+    long aheadNs = Math.max(LEAST_AHEAD_NS, held.bounds(stopNs, stopNs).spanNs());
+    for (; ; aheadNs *= AHEAD_GROWTH) {
+      long horizonNs = Math.min(cohort.frontierNs, Times.plus(stopNs, aheadNs));
+      if (!pickAround(rules, cutNs, horizonNs)) {
+        return false;
+      }
+      if (around.capacity() < window.size()) {
+        around = new EventBlock(window.size() * 3 / 2);
+      }
+      window.fill(around, 0, window.size());
+      long untilNs = lookahead.prepare(around, rules, cutNs, stopNs, horizonNs);
+      if (untilNs > cutNs) {
+        apply(sink, rules, cutNs, untilNs);
+      }
+      lookahead.applied();
+      around.clear();
+      window.clear();
+      boolean awaitsInput = untilNs < stopNs && horizonNs == cohort.frontierNs;
+      if (awaitsInput) {
+        lookahead.await(rules, horizonNs);
+      }
+      if (awaitsInput || untilNs > cutNs) {
+        held.unload(Long.MIN_VALUE, lookBackNs(untilNs));
+        return !awaitsInput && untilNs < cohort.stopNs;
+      }
+    }
+  }
+
+  /** Sorts what {@link Lookahead#prepare} must see, unless some of it is still on disk. */
+  private boolean pickAround(BitSet rules, long cutNs, long horizonNs) {
+    long afterNs = lookBackNs(cutNs);
+    long untilNs = Times.plus(horizonNs, held.bounds(horizonNs, horizonNs).earlyNs());
+    if (!held.load(afterNs, untilNs)) {
+      return false;
+    }
+    held.forEach(
+        afterNs,
+        untilNs,
+        batch -> window.pick(batch, afterNs, Times.plus(horizonNs, batch.mostEarlyNs)));
+    sortWindow(rules, afterNs);
+    return true;
+  }
+
+  /** Events up to the time that this returns race with none that is after a cut. */
+  private long lookBackNs(long cutNs) {
+    long earliestNs = Times.plus(cutNs, -held.bounds(cutNs, cutNs).earlyNs());
+    return Times.plus(earliestNs, -held.bounds(earliestNs, cutNs).lateNs());
+  }
+
+  private Map<Cohort, BitSet> cohorts(
+      TraceSink sink, IntToLongFunction stopNs, IntToLongFunction frontierNs) {
     Map<Cohort, BitSet> cohorts = new TreeMap<>(Cohort.LEADERS_FIRST);
+    Lookahead lookahead = sink.lookahead();
     Cohort last = null;
     BitSet members = new BitSet();
     for (int rule = 0; rule < program.rules().size(); rule++) {
       long cutNs = sink.cutNs(rule);
-      long limitNs = frontierNs.applyAsLong(rule);
-      if (limitNs <= cutNs) {
+      long limitNs = stopNs.applyAsLong(rule);
+      long knownNs = frontierNs.applyAsLong(rule);
+      if (limitNs <= cutNs || (lookahead != null && lookahead.awaits(rule, knownNs))) {
         continue;
       }
-      if (last == null || last.cutNs != cutNs || last.frontierNs != limitNs) {
-        last = new Cohort(cutNs, limitNs);
+      if (last == null
+          || last.cutNs != cutNs
+          || last.stopNs != limitNs
+          || last.frontierNs != knownNs) {
+        last = new Cohort(cutNs, limitNs, knownNs);
         members = cohorts.computeIfAbsent(last, _ -> new BitSet());
       }
       members.set(rule);
@@ -215,18 +303,21 @@ public final class Inbox {
     return cohorts;
   }
 
-  private void apply(TraceSink sink, BitSet rules, long cutNs, long untilNs) {
-    long[] afterNsByType =
+  /** Sorts the picked events, less those that none of some rules uses. */
+  private void sortWindow(BitSet rules, long afterNs) {
+    window.sort(
         rules.cardinality() == program.rules().size()
             ? null
-            : afterNsByType(rule -> rules.get(rule) ? cutNs : Long.MAX_VALUE);
-    held.pick(window, cutNs, untilNs);
-    window.sort(afterNsByType);
+            : afterNsByType(rule -> rules.get(rule) ? afterNs : Long.MAX_VALUE));
+  }
+
+  /** Applies a stretch of the sorted window. */
+  private void apply(TraceSink sink, BitSet rules, long cutNs, long untilNs) {
     if (!noticesSorted) {
       notices.sort(GapNotice.ORDER);
       noticesSorted = true;
     }
-    int rank = 0;
+    int rank = window.firstAfter(cutNs, 0);
     for (GapNotice notice : notices) {
       if (notice.atNs() > cutNs && notice.atNs() <= untilNs) {
         rank = applyEvents(sink, rules, rank, notice.atNs() - (notice.precedesEvents() ? 1 : 0));
@@ -278,17 +369,24 @@ public final class Inbox {
       leastNs = Math.min(leastNs, ruleNs);
       leadNs = Math.max(leadNs, ruleNs);
     }
-    release(leastNs);
+    release(lookBackNs(leastNs));
     windowEvents =
         Math.clamp(maxBytes / WINDOW_BYTES_PER_EVENT, LEAST_WINDOW_EVENTS, MOST_WINDOW_EVENTS);
     if (window.events.capacity() > Math.max(KEPT_WINDOW_EVENTS, 2 * held.events())) {
       window = new Window(sources);
       block = new EventBlock(LEAST_BLOCK_EVENTS);
+      around = new EventBlock(0);
     }
     if (held.memoryBytes() > maxBytes) {
       // A window of its own, since this one may grow far larger than any that is applied.
-      held.fit(maxBytes, leadNs, () -> afterNsByType(cutNs), new Window(sources));
+      held.fit(maxBytes, leadNs, () -> neededAfterNs(cutNs), new Window(sources));
     }
+  }
+
+  /** For each event type, the time after which some rule has yet to see or look back at events. */
+  private long[] neededAfterNs(IntToLongFunction cutNs) {
+    Map<Long, Long> byCut = new HashMap<>();
+    return afterNsByType(rule -> byCut.computeIfAbsent(cutNs.applyAsLong(rule), this::lookBackNs));
   }
 
   private void release(long untilNs) {
@@ -299,6 +397,11 @@ public final class Inbox {
         input.marks.removeFirst();
       }
     }
+  }
+
+  /** How long before its time any event that is held may have happened, of those around a time. */
+  public int mostEarlyNs(long timeNs) {
+    return held.bounds(timeNs, timeNs).earlyNs();
   }
 
   /** Forgets all input, and frees what was spilled. */

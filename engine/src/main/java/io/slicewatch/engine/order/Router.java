@@ -9,6 +9,7 @@ import io.slicewatch.engine.order.Destinations.Destination;
 import io.slicewatch.engine.order.Destinations.Lead;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -56,6 +57,21 @@ public final class Router {
     this.selections = new Selection[ranges.size()];
     Arrays.setAll(selections, range -> new Selection());
     this.destinationsByType = new Destinations[program.types().size()];
+  }
+
+  /**
+   * Says how sure the times of the events that are routed next are. At first they are exact.
+   *
+   * @param earlyNs how long before its time an event may truly have happened
+   * @param lateNs how long after. A bound over {@link Protocol#MAX_ERROR_NS} is cut to that, since
+   *     the lane has made a gap of it
+   * @param tagNs their causal tag, or {@code Tags.NONE}
+   */
+  public void setTiming(long earlyNs, long lateNs, long tagNs) {
+    writer.setTiming(
+        (int) Math.min(earlyNs, Protocol.MAX_ERROR_NS),
+        (int) Math.min(lateNs, Protocol.MAX_ERROR_NS),
+        tagNs);
   }
 
   /**

@@ -2,8 +2,10 @@ package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the trace in order, with a separate cut for each rule. Sets of rules hold indexes in the
@@ -16,6 +18,11 @@ public interface TraceSink {
       @Override
       public long cutNs(int rule) {
         return engine.cutNs(rule);
+      }
+
+      @Override
+      public Lookahead lookahead() {
+        return engine.races();
       }
 
       @Override
@@ -37,6 +44,11 @@ public interface TraceSink {
 
   /** The time up to which the rule has seen everything, that instant included. */
   long cutNs(int rule);
+
+  /** What must see each stretch before the sink does, or null if races do not matter to it. */
+  default @Nullable Lookahead lookahead() {
+    return null;
+  }
 
   /** Applies events that are later than the rules' cut. */
   void apply(EventBlock block, BitSet rules);

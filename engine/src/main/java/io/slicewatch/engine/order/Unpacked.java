@@ -2,6 +2,7 @@ package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.wire.Tags;
 import java.util.Arrays;
 
 /**
@@ -17,6 +18,11 @@ final class Unpacked {
   long[] flags = new long[64];
   long[] sources = new long[64];
   long[] sequences = new long[64];
+
+  /** As {@link PackedBounds}. */
+  long[] early = new long[64];
+
+  long[] late = new long[64];
 
   /** Where a row starts in its batch, above its length. */
   long[] rows = new long[64];
@@ -50,6 +56,8 @@ final class Unpacked {
     sources = Arrays.copyOf(sources, capacity);
     sequences = Arrays.copyOf(sequences, capacity);
     rows = Arrays.copyOf(rows, capacity);
+    early = Arrays.copyOf(early, capacity);
+    late = Arrays.copyOf(late, capacity);
     batchByEvent = Arrays.copyOf(batchByEvent, capacity);
   }
 
@@ -80,10 +88,27 @@ final class Unpacked {
     return (int) (rows[event] >>> 32);
   }
 
+  int earlyNs(int event) {
+    return (flags[event] & Batch.ODD_BOUNDS) == 0
+        ? PackedBounds.unpack((int) early[event])
+        : (int) (longAt(event, rowStart(event)) >>> 32);
+  }
+
+  int lateNs(int event) {
+    return (flags[event] & Batch.ODD_BOUNDS) == 0
+        ? PackedBounds.unpack((int) late[event])
+        : (int) longAt(event, rowStart(event));
+  }
+
+  private long longAt(int event, int offset) {
+    return new ByteReader(bytes(event), offset, Long.BYTES).readLong();
+  }
+
   /** Appends a view of one event to a block. */
   void addTo(EventBlock block, int event) {
     int flagged = (int) flags[event];
-    int at = rowStart(event);
+    int tagAt = rowStart(event) + ((flagged & Batch.ODD_BOUNDS) != 0 ? Long.BYTES : 0);
+    int at = tagAt + ((flagged & Batch.TAGGED) != 0 ? Long.BYTES : 0);
     int traceAt = at + ((flagged & EventBlock.LATE) != 0 ? Long.BYTES : 0);
     int fieldsAt = traceAt + ((flagged & Batch.TRACED) != 0 ? EventBlock.TRACE_ID_BYTES : 0);
     int added =
@@ -94,6 +119,8 @@ final class Unpacked {
             sequences[event],
             bytes(event),
             fieldsAt);
+    long tagNs = (flagged & Batch.TAGGED) != 0 ? longAt(event, tagAt) : Tags.NONE;
+    block.setTiming(added, earlyNs(event), lateNs(event), tagNs);
     if (flagged == 0) {
       return;
     }
@@ -101,7 +128,7 @@ final class Unpacked {
       block.markLost(added);
     }
     if ((flagged & EventBlock.LATE) != 0) {
-      block.markLate(added, new ByteReader(bytes(event), at, Long.BYTES).readLong());
+      block.markLate(added, longAt(event, at));
     }
     if ((flagged & Batch.TRACED) != 0) {
       block.setTraceOffset(added, traceAt);

@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
  * <pre>
  * chunk  = version, kind, its number in the snapshot, body, CRC32C of all that in 8 bytes
  * HEAD   = seed, range, each rule's cut
- * GAPS   = a piece of what the gap hooks saved
+ * GAPS   = a piece of: the length of what the gap hooks saved, that, and what races saved
  * ROWS   = { rule's index, rule's key, level, { a row as in RowCodec, its keys }, 0 }
  * END    = how many rows there were
  * </pre>
@@ -21,7 +21,10 @@ final class Chunks {
   static final int END = 2;
   static final int GAPS = 3;
 
-  private static final int VERSION = 3;
+  static final int VERSION = 4;
+
+  /** The version whose rows have no error grades, and whose doubts are those of gaps alone. */
+  static final int WITHOUT_RACES = 3;
 
   private Chunks() {}
 
@@ -46,7 +49,7 @@ final class Chunks {
     }
     ByteReader in = new ByteReader(chunk, 0, length);
     int version = in.readByte();
-    if (version != VERSION) {
+    if (version != VERSION && version != WITHOUT_RACES) {
       throw new IllegalArgumentException("a snapshot has the unknown format " + version);
     }
     return in;
@@ -56,5 +59,9 @@ final class Chunks {
     CRC32C crc = new CRC32C();
     crc.update(bytes, 0, length);
     return crc.getValue();
+  }
+
+  static int version(byte[] chunk) {
+    return chunk[0];
   }
 }

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import java.util.Arrays;
@@ -47,7 +48,8 @@ final class DecodedEvents {
     int flags = block.flags(event);
     int start = byteCount;
     into[record + PLACE] = (long) event << Integer.SIZE | start;
-    into[record + ORIGIN] = (long) flags << Integer.SIZE | block.source(event);
+    into[record + ORIGIN] =
+        (long) flags << Integer.SIZE | Cause.origin(block.source(event), block.errorGrade(event));
     into[record] = block.timeNs(event);
     append(
         from, offset, plan.type.decode(from, offset, flags != 0, program, into, record + FIELDS));
@@ -97,6 +99,11 @@ final class DecodedEvents {
   }
 
   int source(int record) {
+    return origin(record) & Sources.MAX_SOURCES;
+  }
+
+  /** See {@link Cause#origin}. */
+  int origin(int record) {
     return (int) cells[record + ORIGIN];
   }
 

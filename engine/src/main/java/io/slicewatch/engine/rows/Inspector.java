@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Instance;
@@ -57,6 +58,7 @@ final class Inspector {
           table.layout.readVariables(store.address(ref), into.frame);
           into.state = glimpsedRow.overflowed ? Glimpse.FROZEN : glimpsedRow.state;
           into.deadlineNs = glimpsedRow.deadlineNs;
+          into.errorNs = ErrorGrade.errorNs(Cause.grade(glimpsedRow.enteredCause));
         }
       }
     }

@@ -97,7 +97,7 @@ final class PlainSteps {
     layout.noteSize(size);
     int ref = place(table, size, state, deadlineNs, interest);
     long address = store.address(ref);
-    long cause = Cause.of(events.source(record), plan.trigger, 0);
+    long cause = Cause.of(events.origin(record), plan.trigger, 0);
     RowLayout.writeOpened(address, timeNs, Cause.in(cause, state));
     if (line.target() == Line.STAY) {
       RowLayout.writeEntered(address, state, Row.NO_TIME, 0);
@@ -156,7 +156,7 @@ final class PlainSteps {
     }
     store.beforeChange(RowStore.pageOf(ref));
     long factor = Row.digestFactor(state, deadlineNs);
-    long cause = Cause.of(events.source(record), plan.trigger, state);
+    long cause = Cause.of(events.origin(record), plan.trigger, state);
     if (target == Line.STAY) {
       layout.writeChanged(address, timeNs, cause);
       table.digest +=

@@ -61,10 +61,12 @@ final class Row {
     changedCause = 0;
   }
 
-  /** Takes an arrow. */
+  /** Takes an arrow. A timer's time is as far off as that of the step that started it. */
   void enter(int target, long newDeadlineNs, long timeNs, long cause) {
     enteredNs = timeNs;
-    enteredCause = Cause.in(cause, state);
+    boolean byTimer = Cause.source(cause) == Cause.TIMER;
+    enteredCause =
+        Cause.in(byTimer ? Cause.graded(cause, Cause.grade(enteredCause)) : cause, state);
     changedNs = NO_TIME;
     changedCause = 0;
     state = target;

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
@@ -15,8 +16,8 @@ import java.util.Arrays;
  *
  * <pre>
  * row    = state and flags (never 0), each step that the flags name, [deadline], variables
- * step   = time less that of the step before; then source, trigger and state in one number, the
- *          last two in as few bits as the rule needs
+ * step   = time less that of the step before; then source, trigger, state and error grade in
+ *          one number, with as few bits for the trigger and the state as the rule needs
  * source = 0 for a timer; or its number in this snapshot, in which case the first step to have it
  *          is followed by its name and incarnation
  * </pre>
@@ -39,8 +40,11 @@ final class RowCodec {
   private long previousNs;
   private int stateBits;
   private int triggerBits;
+  private final int gradeBits;
 
-  RowCodec(Sources sources) {
+  /** Makes a codec for snapshots of one version of {@link Chunks}. */
+  RowCodec(Sources sources, int version) {
+    this.gradeBits = version == Chunks.WITHOUT_RACES ? 0 : ErrorGrade.BITS;
     this.sources = sources;
   }
 
@@ -132,8 +136,8 @@ final class RowCodec {
       number = ++sourceCount;
       map(source, sourceCount);
     }
-    out.writeVarint(
-        (number << triggerBits | Cause.trigger(cause)) << stateBits | Cause.state(cause));
+    long step = (number << triggerBits | Cause.trigger(cause)) << stateBits | Cause.state(cause);
+    out.writeVarint(step << gradeBits | Cause.grade(cause));
     if (isNew) {
       out.writeBytes(sources.nameUtf8(source));
       out.writeLong(sources.incarnation(source));
@@ -141,14 +145,16 @@ final class RowCodec {
   }
 
   private long readCause(ByteReader in) {
-    long packed = in.readVarint();
+    long graded = in.readVarint();
+    long packed = graded >>> gradeBits;
     int number = (int) (packed >>> (triggerBits + stateBits));
     if (number > sourceCount) {
       int length = in.readCount();
       map(++sourceCount, sources.intern(in.array(), in.skip(length), length, in.readLong()));
     }
     return Cause.of(
-        number == 0 ? Cause.TIMER : mapped[number],
+        Cause.origin(
+            number == 0 ? Cause.TIMER : mapped[number], (int) graded & ((1 << gradeBits) - 1)),
         (int) (packed >>> stateBits) & ((1 << triggerBits) - 1),
         (int) packed & ((1 << stateBits) - 1));
   }

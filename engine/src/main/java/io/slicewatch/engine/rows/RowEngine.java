@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
@@ -18,6 +19,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.races.Races;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Timer;
 import java.lang.ref.Reference;
@@ -48,6 +50,8 @@ public final class RowEngine implements Engine {
   private final Interruptions interruptions = new Interruptions();
   private final List<RuleRun> started = new ArrayList<>();
   private final Inspector inspector;
+  private final DueScan dueScan = new DueScan(store);
+  private final Races races;
   private final Watchers watchers;
   private final Timers timers;
   private final EventLoop loop;
@@ -64,10 +68,11 @@ public final class RowEngine implements Engine {
     this.sources = sources;
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
-    this.watchers = new Watchers(new Doubts(this, range, sink));
-    store.doubtBytes = watchers.hooks::bytes;
+    this.races = new Races(this, sink);
+    this.watchers = new Watchers(new Doubts(this, range, races));
+    store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes();
     Stepper stepper =
-        new Stepper(store, new Reporter(this, inspector, watchers, sink), spiller, interruptions);
+        new Stepper(store, new Reporter(this, inspector, watchers, races), spiller, interruptions);
     this.timers = new Timers(store, stepper, spiller, interruptions);
     this.loop = new EventLoop(this, store, watchers, stepper, timers, interruptions);
     setProgram(program);
@@ -285,6 +290,24 @@ public final class RowEngine implements Engine {
     return new SnapshotReader(this, spiller);
   }
 
+  /** Returns what a snapshot must carry of the reasoning about gaps and races. */
+  byte[] saveDoubts(PositionRange part) {
+    ByteWriter out = new ByteWriter(256);
+    out.writeBytes(watchers.hooks.snapshot(part));
+    races.write(out, part);
+    return out.toArray();
+  }
+
+  void restoreDoubts(byte[] saved, int version) {
+    if (version == Chunks.WITHOUT_RACES) {
+      watchers.hooks.restore(saved);
+      return;
+    }
+    ByteReader in = new ByteReader(saved, 0, saved.length);
+    watchers.hooks.restore(in.readBytes());
+    races.read(in);
+  }
+
   void restored() {
     watchers.reset(runs.length);
   }
@@ -372,6 +395,20 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public void scanDue(int rule, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
+    requireOpen();
+    RuleRun run = runs[rule];
+    if (run != null) {
+      dueScan.scan(run, afterNs, untilNs, visitor);
+    }
+  }
+
+  @Override
+  public Races races() {
+    return races;
+  }
+
+  @Override
   public GapHooks gaps() {
     return watchers.hooks;
   }
@@ -398,6 +435,7 @@ public final class RowEngine implements Engine {
       spiller.leave();
       store.close();
       watchers.hooks.close();
+      races.close();
     }
   }
 

@@ -56,7 +56,7 @@ final class SnapshotReader implements Restore {
           "chunk %d of a snapshot came in place of chunk %d".formatted(number, chunks - 1));
     }
     if (codec == null) {
-      readHead(in);
+      readHead(in, Chunks.version(chunk));
     } else if (kind == Chunks.GAPS) {
       int length = in.readCount();
       gaps.writeRaw(in.array(), in.skip(length), length);
@@ -65,7 +65,7 @@ final class SnapshotReader implements Restore {
         readRun(in, codec);
       }
     } else if (in.readVarint() == rows) {
-      engine.gaps().restore(gaps.toArray());
+      engine.restoreDoubts(gaps.toArray(), Chunks.version(chunk));
       gaps = new ByteWriter(0);
       codec = null;
       chunks = 0;
@@ -92,7 +92,7 @@ final class SnapshotReader implements Restore {
     throw new IllegalArgumentException("snapshots of " + ranges + " do not cover " + wanted);
   }
 
-  private void readHead(ByteReader in) {
+  private void readHead(ByteReader in, int version) {
     if (in.readLong() != engine.program().seed()) {
       throw new IllegalArgumentException("a snapshot is from another cluster");
     }
@@ -100,7 +100,7 @@ final class SnapshotReader implements Restore {
     overlapping = ranges.stream().anyMatch(range::overlaps);
     ranges.add(range);
     engine.readHead(in, ranges.size() == 1);
-    codec = new RowCodec(engine.sources());
+    codec = new RowCodec(engine.sources(), version);
     rows = 0;
   }
 

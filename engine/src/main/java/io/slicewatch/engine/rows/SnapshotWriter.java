@@ -69,8 +69,8 @@ final class SnapshotWriter implements Snapshot {
     this.engine = engine;
     this.store = store;
     this.filter = range.equals(engine.range()) ? null : range;
-    this.gaps = engine.gaps().snapshot(range);
-    this.codec = new RowCodec(engine.sources());
+    this.gaps = engine.saveDoubts(range);
+    this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
     for (RuleRun run : runs) {
       for (Table table : run.tables) {
         list(table);

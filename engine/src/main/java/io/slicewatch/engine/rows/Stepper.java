@@ -70,7 +70,7 @@ final class Stepper {
     }
     int record = Matches.record(match);
     timeNs = events.timeNs(record);
-    cause = Cause.of(events.source(record), plan.trigger, 0);
+    cause = Cause.of(events.origin(record), plan.trigger, 0);
     event = events.event(record);
     eventKeys.view(events, match, plan.mask);
     if (standIn == null) {

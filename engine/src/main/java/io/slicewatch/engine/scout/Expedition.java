@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads ahead for the rules that stalled together, which share one trail of events. */
@@ -34,6 +35,7 @@ final class Expedition implements TraceSink, AutoCloseable {
   private final List<Tap> looking = new ArrayList<>();
   private int[] lengthByEvent = {};
   private long[] hashByField = {};
+  private LongToIntFunction mostEarlyNs = _ -> 0;
   private long cutNs;
 
   Expedition(Engine engine, BitSet rules, VerdictSink sink) {
@@ -57,10 +59,12 @@ final class Expedition implements TraceSink, AutoCloseable {
     long engineNs = engineCutNs();
     cutNs = Math.max(cutNs, engineNs);
     threads.trail.release(engineNs);
+    int earlyNs = inbox.mostEarlyNs(cutNs);
     for (Lookout lookout : lookouts) {
       lookout.setOverdue(overdue);
-      lookout.reach(cutNs);
+      lookout.reach(cutNs, earlyNs);
     }
+    mostEarlyNs = inbox::mostEarlyNs;
     return inbox.advance(this, _ -> commonNs);
   }
 
@@ -169,7 +173,8 @@ final class Expedition implements TraceSink, AutoCloseable {
   @Override
   public void advance(BitSet ofWindow, long timeNs) {
     cutNs = timeNs;
-    lookouts.forEach(lookout -> lookout.reach(timeNs));
+    int earlyNs = mostEarlyNs.applyAsInt(timeNs);
+    lookouts.forEach(lookout -> lookout.reach(timeNs, earlyNs));
   }
 
   /** Lets go of some rules, and tells whether that was all of them. */

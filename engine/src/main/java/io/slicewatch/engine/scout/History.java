@@ -1,9 +1,11 @@
 package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.scout.Threads.Lists;
+import io.slicewatch.wire.Tags;
 import java.util.Arrays;
 
 /** Gathers events from lists, and shows them in the trace's order, as a block. */
@@ -18,6 +20,7 @@ final class History {
   private int count;
   private EventBlock block = new EventBlock(16);
   private byte[] fields = new byte[256];
+  private int fieldBytes;
 
   History(Threads threads, Sources sources) {
     this.threads = threads;
@@ -100,12 +103,33 @@ final class History {
     return block;
   }
 
+  /** Shows all the gathered events, and another in its place if it is not among them. */
+  EventBlock including(EventBlock other, int event) {
+    int earlier = endingWith(other, event).size() - 1;
+    int next = count - 1 - earlier;
+    boolean isGathered =
+        next >= 0
+            && compare(
+                    bodies[next], other.timeNs(event), other.source(event), other.sequence(event))
+                == 0;
+    append(isGathered ? next - 1 : next, 0);
+    return block;
+  }
+
   private EventBlock showAllBut(int latest) {
     block.clear();
     if (block.capacity() <= count) {
       block = new EventBlock(2 * count);
     }
-    for (int i = count - 1, at = 0; i >= latest; i--) {
+    fieldBytes = 0;
+    append(count - 1, latest);
+    return block;
+  }
+
+  /** Adds the gathered events from one index down to another. */
+  private void append(int first, int last) {
+    int at = fieldBytes;
+    for (int i = first; i >= last; i--) {
       long body = bodies[i];
       int length = Trail.length(body);
       if (at + length > fields.length) {
@@ -113,16 +137,18 @@ final class History {
         at = 0;
       }
       Trail.readFields(body, fields, at);
-      block.add(
-          Trail.type(body),
-          Trail.timeNs(body),
-          Trail.source(body),
-          Trail.sequence(body),
-          fields,
-          at);
+      int added =
+          block.add(
+              Trail.type(body),
+              Trail.timeNs(body),
+              Trail.source(body),
+              Trail.sequence(body),
+              fields,
+              at);
+      block.setTiming(added, Trail.errorNs(body), Trail.errorNs(body), Tags.NONE);
       at += length;
     }
-    return block;
+    fieldBytes = at;
   }
 
   /** Adds an event to a block, with its bytes in an array that lacks the first {@code cut}. */
@@ -135,6 +161,8 @@ final class History {
             from.sequence(event),
             bytes,
             from.offset(event) - cut);
+    int errorNs = ErrorGrade.errorNs(from.errorGrade(event));
+    to.setTiming(added, errorNs, errorNs, Tags.NONE);
     if (from.traceOffset(event) >= 0) {
       to.setTraceOffset(added, from.traceOffset(event) - cut);
     }

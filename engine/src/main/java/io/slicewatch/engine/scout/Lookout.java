@@ -3,9 +3,11 @@ package io.slicewatch.engine.scout;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Rehearsal;
+import io.slicewatch.engine.races.EarlyJudge;
 import io.slicewatch.engine.scout.Suspects.Suspect;
 import io.slicewatch.engine.scout.Threads.Lists;
 import io.slicewatch.engine.scout.Threads.Strand;
@@ -37,6 +39,7 @@ final class Lookout {
   final Prospects prospects;
   private final Camp camp;
   private final Rehearsal rehearsal;
+  private final EarlyJudge races;
   private final RoutesByType routes;
   private final Replay replay;
   private final List<String> types;
@@ -57,6 +60,9 @@ final class Lookout {
   private Map<String, Long> overdue = Map.of();
   private long blockedUntilNs;
 
+  /** Every event that is neither overdue nor threaded truly happened after this. */
+  private long knownNs = Long.MIN_VALUE;
+
   /** Deadlines up to here have been looked at. */
   private long horizonNs;
 
@@ -64,6 +70,7 @@ final class Lookout {
     this.rule = rule;
     this.camp = camp;
     this.rehearsal = camp.engine.gaps().rehearse(rule.index());
+    this.races = camp.engine.races().earlyJudge(rule.index());
     this.prospects = new Prospects(rule);
     this.routes = new RoutesByType(rule);
     this.replay = new Replay(camp.engine, rule, routes);
@@ -122,7 +129,8 @@ final class Lookout {
     waiting.takeUntil(
         Long.MAX_VALUE,
         suspect -> {
-          if (overdueAt(overdue, suspect.timeNs()) < overdueAt(before, suspect.timeNs())) {
+          long latestNs = suspect.timeNs() + marginNs(suspect);
+          if (overdueAt(overdue, latestNs) < overdueAt(before, latestNs)) {
             rehearse(suspect);
           } else if (isAhead(suspect.timeNs())) {
             uncertain.add(suspect);
@@ -163,13 +171,19 @@ final class Lookout {
     }
   }
 
-  /** Rehearses the suspects up to a time, up to which the known events have been looked at. */
-  void reach(long timeNs) {
+  /**
+   * Rehearses the suspects up to a time, up to which the known events have been looked at, but for
+   * those that a later event could race with.
+   *
+   * @param earlyNs how long before its time any such event may have happened
+   */
+  void reach(long timeNs, int earlyNs) {
+    knownNs = Times.plus(timeNs, -earlyNs);
     allowance.reach(timeNs);
     if (horizonNs < timeNs) {
       lookAtTimers(timeNs + prospects.foresightNs());
     }
-    upcoming.takeUntil(timeNs, this::rehearse);
+    upcoming.takeUntil(Times.plus(knownNs, -races.reachNs()), this::rehearse);
   }
 
   /** Finding what is due reads many rows that are not, so it is done seldom and a little early. */
@@ -291,14 +305,25 @@ final class Lookout {
     EventBlock event = suspect.event();
     EventBlock history =
         event == null ? camp.history.until(timeNs) : camp.history.endingWith(event, 0);
+    // An overdue event may truly have come before a step that is a little earlier in the trace.
+    long marginNs = marginNs(suspect);
+    Map<String, Long> earlier = new HashMap<>(overdue);
+    earlier.replaceAll((_, frontierNs) -> Times.plus(frontierNs, -marginNs));
     Verdict violation =
         rehearsal.certainViolation(
-            new Rehearsal.Question(binding, history, route, timeNs), overdue);
-    if (violation != null) {
+            new Rehearsal.Question(binding, history, route, timeNs), earlier);
+    EventBlock known =
+        event == null ? camp.history.until(Long.MAX_VALUE) : camp.history.including(event, 0);
+    if (violation != null && races.isClear(binding, known, timeNs, knownNs)) {
       camp.sink.accept(violation);
-    } else if (overdueAt(overdue, timeNs) > 0) {
+    } else if (overdueAt(earlier, timeNs) > 0) {
       uncertain.add(suspect);
     }
+  }
+
+  private long marginNs(Suspect suspect) {
+    EventBlock event = suspect.event();
+    return Math.max(races.reachNs(), event == null ? 0 : event.latestNs(0) - event.timeNs(0));
   }
 
   /** The engine that holds a binding's first position reports it, but for a reader's step. */

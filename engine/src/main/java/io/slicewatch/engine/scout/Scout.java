@@ -100,7 +100,7 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
           int rule = route.rule().index();
           if (frontierNs >= gaveUpNs
               && frontierNs < route.untilNs()
-              && engine.cutNs(rule) == frontierNs
+              && (engine.cutNs(rule) == frontierNs || engine.races().awaits(rule, frontierNs))
               && !engine.isInterrupted(rule)) {
             rules.set(rule);
           }

@@ -1,6 +1,8 @@
 package io.slicewatch.engine.scout;
 
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.memory.Slabs;
 import java.util.Arrays;
@@ -11,7 +13,7 @@ import java.util.Arrays;
  *
  * <pre>
  * cell   the list's cell before (4), and how many more cells the record has (1)
- * body   time (8), sequence number (8), source (4), type and length (4), fields
+ * body   time (8), sequence number (8), error grade and source (4), type and length (4), fields
  * </pre>
  *
  * A cell is named by its place in all that was ever added. Blocks are freed oldest first.
@@ -26,6 +28,7 @@ final class Trail implements AutoCloseable {
   private static final int SOURCE = 16;
   private static final int TYPE_AND_LENGTH = 20;
   private static final int FIELDS = 24;
+  private static final int GRADE_SHIFT = Integer.SIZE - ErrorGrade.BITS;
   private static final int BLOCK_BITS = Integer.numberOfTrailingZeros(Slabs.BLOCK_BYTES);
   private static final int IN_BLOCK = Slabs.BLOCK_BYTES - 1;
 
@@ -73,7 +76,7 @@ final class Trail implements AutoCloseable {
     }
     Memory.putLong(body, from.timeNs(event));
     Memory.putLong(body + SEQUENCE, from.sequence(event));
-    Memory.putInt(body + SOURCE, from.source(event));
+    Memory.putInt(body + SOURCE, from.errorGrade(event) << GRADE_SHIFT | from.source(event));
     Memory.putInt(body + TYPE_AND_LENGTH, from.type(event) << BLOCK_BITS | length);
     Memory.write(body + FIELDS, from.bytes(event), from.offset(event), length);
     return first;
@@ -168,7 +171,12 @@ final class Trail implements AutoCloseable {
   }
 
   static int source(long body) {
-    return Memory.getInt(body + SOURCE);
+    return Memory.getInt(body + SOURCE) & Sources.MAX_SOURCES;
+  }
+
+  /** How far the event's time may be off, either way. */
+  static int errorNs(long body) {
+    return ErrorGrade.errorNs(Memory.getInt(body + SOURCE) >>> GRADE_SHIFT);
   }
 
   static int type(long body) {

@@ -197,6 +197,14 @@ public final class Route {
     return linesByState[state];
   }
 
+  /** Compiles other lines for this route's events, as if a state had them. */
+  public Line[] compile(int state, List<Transition> written) {
+    Line[] lines = new Line[written.size()];
+    Arrays.setAll(lines, i -> new Line(written.get(i), state, i, type.schema(), rule.timers()));
+    Line.chain(lines);
+    return lines;
+  }
+
   /** The first of each state's {@link #lines}, or null. The caller must not change the array. */
   public @Nullable Line[] firstLines() {
     return firstLines;

@@ -1,0 +1,102 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.races.KeyChains.KeySet;
+import io.slicewatch.engine.races.KeyChains.Use;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/**
+ * Remembers, for each mix of event types that chains have had, in which rules their order can
+ * matter. For the mixes of a busy key that is usually none, and the chain needs no closer look.
+ */
+final class ChainKinds {
+  private static final int MOST_KINDS = 1 << 14;
+
+  /**
+   * Triggers of one rule that may not commute, and whose shared parameters are a chain's keys.
+   *
+   * @param safeStates those from which they do commute
+   */
+  record Contest(int rule, int mask, List<int[]> pairs, BitSet safeStates) {}
+
+  /** What may race in a chain, and the shortest timer of any rule that uses it. */
+  record Kind(List<Contest> contests, long shortestTimerNs) {}
+
+  private record Scope(RuleVersion rule, int mask) {}
+
+  private final IntFunction<RuleRaces> ofRule;
+  private final Map<List<Long>, Kind> kinds = new HashMap<>();
+  private final List<KeySet> present = new ArrayList<>();
+
+  ChainKinds(IntFunction<RuleRaces> ofRule) {
+    this.ofRule = ofRule;
+  }
+
+  /** Returns the kind of the chain that ends with a link. */
+  Kind of(KeyChains chains, int last) {
+    present.clear();
+    for (int link = last; link != KeyChains.NONE; link = chains.previous(link)) {
+      KeySet keySet = chains.keySet(link);
+      if (!present.contains(keySet)) {
+        present.add(keySet);
+      }
+    }
+    List<Long> ids = new ArrayList<>(present.size());
+    present.forEach(keySet -> ids.add(keySet.id));
+    Collections.sort(ids);
+    if (kinds.size() == MOST_KINDS) {
+      kinds.clear();
+    }
+    return kinds.computeIfAbsent(ids, _ -> kindOfPresent());
+  }
+
+  private Kind kindOfPresent() {
+    Map<Scope, BitSet> triggersByScope = new LinkedHashMap<>();
+    for (KeySet keySet : present) {
+      for (Use use : keySet.uses) {
+        triggersByScope
+            .computeIfAbsent(new Scope(use.route().rule(), use.mask()), _ -> new BitSet())
+            .set(use.route().trigger());
+      }
+    }
+    List<Contest> contests = new ArrayList<>();
+    long shortestTimerNs = Long.MAX_VALUE;
+    for (Map.Entry<Scope, BitSet> entry : triggersByScope.entrySet()) {
+      RuleRaces races = ofRule.apply(entry.getKey().rule.index());
+      Contest contest = contest(races, entry.getKey().mask, entry.getValue().stream().toArray());
+      if (!contest.pairs.isEmpty()
+          && contest.safeStates.cardinality() < races.rule().stateCount()) {
+        contests.add(contest);
+      }
+      shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
+    }
+    return new Kind(contests, shortestTimerNs);
+  }
+
+  private static Contest contest(RuleRaces races, int mask, int[] triggers) {
+    RuleVersion rule = races.rule();
+    List<int[]> pairs = new ArrayList<>();
+    for (int one : triggers) {
+      for (int other : triggers) {
+        if (one <= other
+            && (rule.route(one).mask() & rule.route(other).mask()) == mask
+            && !races.commutation().alwaysCommute(one, other)) {
+          pairs.add(new int[] {one, other});
+        }
+      }
+    }
+    // With a parent, an event of the stretch could change the state that a child starts in.
+    BitSet safeStates = new BitSet();
+    for (int state = 0; races.masks().length == 1 && state < rule.stateCount(); state++) {
+      safeStates.set(state, races.commutation().keepCommuting(triggers, state));
+    }
+    return new Contest(rule.index(), mask, pairs, safeStates);
+  }
+}

@@ -1,0 +1,88 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.races.SliceReplay.Stretch;
+import io.slicewatch.rules.program.Route;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells a reader that is ahead of the rows whether a failure has nothing to do with any race. */
+public final class EarlyJudge {
+  private final Engine engine;
+  private final Races races;
+  private final int rule;
+
+  EarlyJudge(Engine engine, Races races, int rule) {
+    this.engine = engine;
+    this.races = races;
+    this.rule = rule;
+  }
+
+  /** Two steps of the rule that are further apart than this have not lately been able to race. */
+  public long reachNs() {
+    return 2L * races.recentErrorNs(rule);
+  }
+
+  /**
+   * Returns true only if the engine will find no race in a binding's slice up to a failure.
+   *
+   * @param known in the trace's order, the failing event if there is one, and all events after the
+   *     rule's cut that can change the binding and may have happened by {@code horizonNs}
+   */
+  public boolean isClear(Binding binding, EventBlock known, long timeNs, long horizonNs) {
+    RuleRaces kept = races.ofRule(rule);
+    if (kept.concerns(binding) || kept.crossings.has(binding)) {
+      return false;
+    }
+    long cutNs = engine.cutNs(rule);
+    List<SliceEvent> events = slice(binding, known);
+    RacedBinding start = kept.start(engine, binding);
+    SliceReplay replay =
+        new SliceReplay(kept.steps(), start, events, new Stretch(cutNs, timeNs, horizonNs));
+    return !replay.hasRaced()
+        && replay.undecidedNs() == Long.MAX_VALUE
+        && hasMargins(kept.steps(), start.trace(), events, timeNs);
+  }
+
+  private List<SliceEvent> slice(Binding binding, EventBlock known) {
+    List<SliceEvent> events = new ArrayList<>();
+    for (int event = 0; event < known.size(); event++) {
+      for (Route route : engine.program().type(known.type(event)).routes()) {
+        if (route.rule().index() == rule
+            && route.appliesAt(known.timeNs(event))
+            && binding.contains(Binding.of(route, known, event))) {
+          events.add(SliceEvent.of(route, engine.sources(), known, event));
+        }
+      }
+    }
+    return events;
+  }
+
+  private boolean hasMargins(
+      ScenarioSteps steps, Scenario start, List<SliceEvent> events, long timeNs) {
+    Margins margins = new Margins(steps, events);
+    Scenario trace = start;
+    Margins.Crossing crossing = null;
+    for (int i = 0; i < events.size() && events.get(i).timeNs() <= timeNs; i++) {
+      SliceEvent event = events.get(i);
+      trace = steps.reachAsRows(trace, event.timeNs());
+      Scenario after = steps.asRows(trace, event);
+      if (!after.failures().isEmpty()) {
+        // Sums from before the cut may race with this one, and are not shown.
+        boolean isNearCut =
+            event.errorNs() > 0
+                && steps.commutation.testsVariables(event.trigger())
+                && event.span().firstNs() - reachNs() <= engine.cutNs(rule);
+        Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing);
+        crossing = ruling.crossing() != null ? ruling.crossing() : crossing;
+        if (isNearCut || ruling.race() != null) {
+          return false;
+        }
+      }
+      trace = after.withFailures(List.of());
+    }
+    return true;
+  }
+}

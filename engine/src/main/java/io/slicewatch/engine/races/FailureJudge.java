@@ -1,0 +1,125 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.races.Margins.Crossing;
+import io.slicewatch.engine.races.Slices.Match;
+import io.slicewatch.wire.Protocol;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a stretch's failures to {@link Margins} as the rows raise them, which is while each row is
+ * still as its event met it.
+ */
+final class FailureJudge {
+  /** Two events further apart than this cannot race. */
+  private static final long RACE_NS = 2 * Protocol.MAX_ERROR_NS;
+
+  private static final long RECHECK_NS = 60_000_000_000L;
+
+  /** A slice with this many events is read once for all its failures. */
+  private static final int LONG_SLICE = 16;
+
+  private record Key(int rule, Binding binding) {}
+
+  private record Slice(List<Match> matches, Margins margins) {}
+
+  private final Engine engine;
+  private final Slices slices;
+  private final Map<Key, Slice> longSlices = new HashMap<>();
+
+  FailureJudge(Engine engine, Slices slices) {
+    this.engine = engine;
+    this.slices = slices;
+  }
+
+  boolean reads(@Nullable KeyChains chains) {
+    return slices.chains.equals(chains);
+  }
+
+  /** Names the race that makes a violation, or a gap's suspect, unsure. Null if there is none. */
+  @Nullable String raceOf(RuleRaces races, Verdict verdict) {
+    if (!races.commutation().hasGuardsOnTimeOrVariables()
+        || verdict.evidence().isEmpty()
+        || !(verdict.evidence().getLast() instanceof Evidence.Event)) {
+      return null;
+    }
+    Binding binding = Binding.of(races.rule(), verdict.binding());
+    Slice slice = slice(races, binding);
+    List<SliceEvent> events = slice.margins.slice();
+    int index = slice.margins.firstFrom(verdict.timeNs());
+    for (; index < events.size() && events.get(index).timeNs() == verdict.timeNs(); index++) {
+      if (isOf(verdict, binding, slice.matches.get(index))) {
+        InstanceState met = races.steps().met(races.steps().read(engine, binding));
+        Margins.Ruling ruling = slice.margins.judge(index, met, crossing(engine, races, binding));
+        Crossing crossing = ruling.crossing();
+        if (crossing != null) {
+          races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
+        }
+        return ruling.race();
+      }
+    }
+    return null;
+  }
+
+  private Slice slice(RuleRaces races, Binding binding) {
+    Key key = new Key(races.rule().index(), binding);
+    Slice slice = longSlices.get(key);
+    if (slice == null) {
+      List<Match> matches = slices.after(races.rule(), binding, Long.MIN_VALUE);
+      slice = new Slice(matches, new Margins(races.steps(), slices.events(matches)));
+      if (matches.size() >= LONG_SLICE) {
+        longSlices.put(key, slice);
+      }
+    }
+    return slice;
+  }
+
+  private boolean isOf(Verdict verdict, Binding binding, Match match) {
+    VerdictId id =
+        Verdicts.id(
+            Verdict.Kind.VIOLATION,
+            binding,
+            match.route(),
+            engine.sources(),
+            slices.chains.block(),
+            match.event());
+    return verdict.id().equals(verdict.isViolation() ? id : Verdicts.suspectId(id));
+  }
+
+  /**
+   * What a binding's earlier failures left, with no slack if its instance is newer than they are.
+   */
+  private static @Nullable Crossing crossing(Engine engine, RuleRaces races, Binding binding) {
+    byte[] bytes = races.crossings.get(binding);
+    Crossing crossing = bytes == null ? null : Crossing.fromBytes(bytes);
+    if (crossing == null || !crossing.hasSlack()) {
+      return crossing;
+    }
+    Instance row = engine.find(races.rule().index(), binding);
+    return row != null && row.story().openedNs() <= crossing.latestNs() + RACE_NS
+        ? crossing
+        : new Crossing(crossing.latestNs(), new long[crossing.slack().length], "");
+  }
+
+  /** Forgets the failures that no longer bear on any other. */
+  static void forgetCrossings(Engine engine, RuleRaces races, long cutNs) {
+    for (Binding binding : races.crossings.allDueBy(cutNs)) {
+      Crossing crossing = crossing(engine, races, binding);
+      if (crossing != null && crossing.hasSlack()) {
+        races.crossings.put(binding, crossing.toBytes(), cutNs + RECHECK_NS);
+      } else {
+        races.crossings.remove(binding);
+      }
+    }
+    races.crossings.trim();
+  }
+}

@@ -1,0 +1,172 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.races.SliceReplay.Stretch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the events of a {@link SliceReplay} that change nothing. One that fails in the trace's
+ * order must fail in every scenario that it could have met, whichever writers it came between.
+ */
+final class Observers {
+  /** An observer, and how many writers are before it in the trace. */
+  private record Placed(SliceEvent event, int writersBefore) {}
+
+  /**
+   * A group of writers that has been played.
+   *
+   * @param first the index of its first writer
+   * @param latestNs it and all earlier groups had happened by then
+   */
+  private record Group(
+      List<SliceEvent> writers,
+      int first,
+      long latestNs,
+      List<Scenario> during,
+      List<Scenario> after) {}
+
+  private final ScenarioSteps steps;
+  private final Orders orders;
+  private final Stretch stretch;
+  private final List<Placed> inStretch = new ArrayList<>();
+  private final List<Placed> failing = new ArrayList<>();
+  private final List<Group> groups = new ArrayList<>();
+  private Scenario trace;
+  private int stepped;
+  private long neededNs = Long.MIN_VALUE;
+  private long floorNs = Long.MAX_VALUE;
+
+  Observers(ScenarioSteps steps, Orders orders, Stretch stretch, Scenario trace) {
+    this.steps = steps;
+    this.orders = orders;
+    this.stretch = stretch;
+    this.trace = trace;
+  }
+
+  void add(SliceEvent event, int writersBefore) {
+    if (event.timeNs() <= stretch.untilNs()) {
+      inStretch.add(new Placed(event, writersBefore));
+      neededNs = Math.max(neededNs, event.span().lastNs());
+    } else {
+      floorNs = Math.min(floorNs, event.span().firstNs());
+    }
+  }
+
+  /** The writers that may have happened by this time must be played before {@link #judge}. */
+  long neededNs() {
+    return neededNs;
+  }
+
+  /** No known observer after the stretch happened before this. */
+  long floorNs() {
+    return floorNs;
+  }
+
+  /** Finds which of the observers before a writer fail in the trace's order. */
+  void reach(int writer) {
+    for (;
+        stepped < inStretch.size() && inStretch.get(stepped).writersBefore <= writer;
+        stepped++) {
+      SliceEvent event = inStretch.get(stepped).event;
+      trace = steps.reachAsRows(trace, event.timeNs());
+      if (!steps.asRows(trace, event).failures().isEmpty()) {
+        failing.add(inStretch.get(stepped));
+      }
+    }
+  }
+
+  /** Takes what the trace's order has made of the binding, after a writer. */
+  void reached(Scenario after) {
+    trace = after;
+  }
+
+  /**
+   * Notes the scenarios in and after a group. The first call has no writers, and gives the start.
+   */
+  void passed(List<SliceEvent> writers, List<Scenario> during, List<Scenario> after) {
+    if (inStretch.isEmpty()) {
+      return;
+    }
+    int first = groups.isEmpty() ? 0 : groups.getLast().first + groups.getLast().writers.size();
+    long latestNs = groups.isEmpty() ? Long.MIN_VALUE : groups.getLast().latestNs;
+    for (SliceEvent writer : writers) {
+      latestNs = Math.max(latestNs, writer.span().lastNs());
+    }
+    groups.add(new Group(writers, first, latestNs, during, after));
+  }
+
+  /**
+   * Reports the times of the failures that are suspects, and of those that cannot be judged yet.
+   *
+   * @param playedNs every writer that may have happened before this has been played
+   */
+  void judge(long playedNs, BiConsumer<Long, String> suspects, LongConsumer undecided) {
+    int own = 0;
+    for (Placed observer : failing) {
+      SliceEvent event = observer.event;
+      while (own + 1 < groups.size() && groups.get(own + 1).first < observer.writersBefore) {
+        own++;
+      }
+      if (event.span().lastNs() >= playedNs) {
+        undecided.accept(event.timeNs());
+        continue;
+      }
+      String race = raceThatSpares(observer, own);
+      if (race != null) {
+        suspects.accept(event.timeNs(), race);
+      }
+    }
+  }
+
+  /** Names a race by which an observer could pass, given the last group that starts before it. */
+  private @Nullable String raceThatSpares(Placed observer, int own) {
+    SliceEvent event = observer.event;
+    int from = own;
+    int to = own;
+    SliceEvent racer = null;
+    for (int i = own; i > 0 && groups.get(i).latestNs > event.span().firstNs(); i--) {
+      SliceEvent found = racer(observer, i);
+      from = found == null ? from : i - 1;
+      racer = racer == null ? found : racer;
+    }
+    for (int i = own + 1; i < groups.size(); i++) {
+      SliceEvent found = racer(observer, i);
+      to = found == null ? to : i;
+      racer = racer == null ? found : racer;
+    }
+    Group last = groups.get(own);
+    from =
+        last.first + last.writers.size() > observer.writersBefore ? Math.min(from, own - 1) : from;
+    ScenarioSet met = new ScenarioSet();
+    groups.get(from).after.forEach(met::add);
+    for (Group group : groups.subList(from + 1, to + 1)) {
+      group.during.forEach(met::add);
+      group.after.forEach(met::add);
+    }
+    if (!groups.get(to).after.isEmpty() && orders.alwaysFails(met.list(), event)) {
+      return null;
+    }
+    return racer == null ? Reasons.SOME_RACE : Reasons.race(event, racer.describe());
+  }
+
+  /** A writer of a group that could be on either side of an observer, and is not a racing sum. */
+  private @Nullable SliceEvent racer(Placed observer, int index) {
+    Group group = groups.get(index);
+    if (group.writers.size() == 1
+        && steps.commutes(
+            group.writers.getFirst(), observer.event.trigger(), groups.get(index - 1).after)) {
+      return null;
+    }
+    for (int i = 0; i < group.writers.size(); i++) {
+      SliceEvent writer = group.writers.get(i);
+      boolean isEarlier = group.first + i < observer.writersBefore;
+      if (!(isEarlier ? writer.precedes(observer.event) : observer.event.precedes(writer))) {
+        return writer;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,334 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.DueInstance;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.races.ChainKinds.Contest;
+import io.slicewatch.engine.races.KeyChains.Use;
+import io.slicewatch.engine.races.Slices.Match;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/**
+ * Picks the bindings of one stretch that need a {@link SliceReplay}: those in which two events that
+ * do not commute may race, or an event and a deadline, and those that an earlier race has left in
+ * doubt. It may pick too many, which changes no verdict.
+ */
+final class RaceSearch {
+  private record Searched(int rule, Binding parent, boolean inRows) {}
+
+  /** By rule, the bindings to replay. Each is at a level, and in the engine's range. */
+  final Map<RuleRaces, Set<Binding>> picked = new LinkedHashMap<>();
+
+  private final Engine engine;
+  private final Sources sources;
+  private final Slices slices;
+  private final KeyChains chains;
+  private final EventBlock block;
+  private final BitSet rules;
+  private final IntFunction<RuleRaces> ofRule;
+  private final long cutNs;
+  private final long horizonNs;
+  private final Set<Searched> searched = new HashSet<>();
+  private long untilNs;
+  private long mostEarlyNs;
+  private long mostLateNs;
+  private int mostErrorNs;
+
+  RaceSearch(
+      Engine engine,
+      Slices slices,
+      BitSet rules,
+      IntFunction<RuleRaces> ofRule,
+      SliceReplay.Stretch wanted) {
+    this.engine = engine;
+    this.sources = engine.sources();
+    this.slices = slices;
+    this.chains = slices.chains;
+    this.block = chains.block();
+    this.rules = rules;
+    this.ofRule = ofRule;
+    this.cutNs = wanted.cutNs();
+    this.untilNs = wanted.untilNs();
+    this.horizonNs = wanted.horizonNs();
+    for (int event = 0; event < block.size(); event++) {
+      long timeNs = block.timeNs(event);
+      mostEarlyNs = Math.max(mostEarlyNs, timeNs - block.earliestNs(event));
+      mostLateNs = Math.max(mostLateNs, block.latestNs(event) - timeNs);
+      if (block.latestNs(event) > horizonNs && timeNs > cutNs) {
+        untilNs = Math.min(untilNs, timeNs - 1);
+      }
+    }
+    this.mostErrorNs = ErrorGrade.errorNs(grade());
+  }
+
+  /** How far the rules can go before an event that is not shown could race with a step. */
+  long untilNs() {
+    return untilNs;
+  }
+
+  /** The worst {@link ErrorGrade} of the block's events. */
+  int grade() {
+    return ErrorGrade.of((int) Math.max(mostEarlyNs, mostLateNs));
+  }
+
+  /** Looks for events that race with each other, or with a timer that another of them starts. */
+  void searchEvents(ChainKinds kinds, long shortestTimerNs) {
+    boolean hasShortTimers = spans(cutNs, horizonNs, shortestTimerNs);
+    for (int i = 0; i < chains.repeatedCount(); i++) {
+      int last = chains.repeated(i);
+      if (!chains.isCrowded(last) && !hasShortTimers) {
+        continue;
+      }
+      ChainKinds.Kind kind = kinds.of(chains, last);
+      for (Contest contest : chains.isCrowded(last) ? kind.contests() : List.<Contest>of()) {
+        if (rules.get(contest.rule())) {
+          search(contest, last);
+        }
+      }
+      if (hasShortTimers) {
+        searchTimers(last, kind.shortestTimerNs());
+      }
+    }
+  }
+
+  /** Whether a timer that starts at one time may fire around another. */
+  private boolean spans(long fromNs, long toNs, long timerNs) {
+    return timerNs != Long.MAX_VALUE
+        && Times.plus(fromNs, timerNs) <= Times.plus(toNs, 2L * mostErrorNs);
+  }
+
+  private void searchTimers(int last, long shortestTimerNs) {
+    int first = last;
+    while (chains.previous(first) != KeyChains.NONE) {
+      first = chains.previous(first);
+    }
+    long fromNs = block.timeNs(chains.event(first));
+    long toNs = block.timeNs(chains.event(last));
+    for (int link = last; spans(fromNs, toNs, shortestTimerNs) && link != KeyChains.NONE; ) {
+      for (Use use : chains.keySet(link).uses) {
+        int rule = use.route().rule().index();
+        if (rules.get(rule) && spans(fromNs, toNs, ofRule.apply(rule).shortestTimerNs())) {
+          pick(ofRule.apply(rule), Binding.of(use.route(), block, chains.event(link)), true);
+        }
+      }
+      link = chains.previous(link);
+    }
+  }
+
+  private void search(Contest contest, int last) {
+    RuleRaces races = ofRule.apply(contest.rule());
+    Map<Integer, List<Match>> byTrigger = new TreeMap<>();
+    for (int link = last; link != KeyChains.NONE; link = chains.previous(link)) {
+      for (Use use : chains.keySet(link).uses) {
+        if (use.route().rule().index() == contest.rule() && use.mask() == contest.mask()) {
+          byTrigger
+              .computeIfAbsent(use.route().trigger(), _ -> new ArrayList<>())
+              .add(new Match(chains.event(link), use.route()));
+        }
+      }
+    }
+    for (int[] pair : contest.pairs()) {
+      List<Match> some = byTrigger.getOrDefault(pair[0], List.of());
+      List<Match> others = byTrigger.getOrDefault(pair[1], List.of());
+      boolean fewer = some.size() <= others.size();
+      search(races, contest, fewer ? some : others, fewer ? others : some);
+    }
+  }
+
+  /** Compares two lists of events, which are latest first. */
+  private void search(RuleRaces races, Contest contest, List<Match> few, List<Match> many) {
+    Set<Binding> done = new HashSet<>();
+    int from = 0;
+    for (Match one : few) {
+      long timeNs = block.timeNs(one.event());
+      long reachNs = mostEarlyNs + mostLateNs;
+      while (from < many.size() && block.timeNs(many.get(from).event()) > timeNs + reachNs) {
+        from++;
+      }
+      for (int i = from; i < many.size(); i++) {
+        Match other = many.get(i);
+        if (block.timeNs(other.event()) < timeNs - reachNs) {
+          break;
+        } else if (race(
+            Math.min(one.event(), other.event()), Math.max(one.event(), other.event()))) {
+          Binding binding = slices.bindingOf(one);
+          Binding another = slices.bindingOf(other);
+          if (!binding.equals(another)) {
+            pickCommon(races, binding, another);
+            continue;
+          } else if (done.add(binding) && !isSafe(races, contest, binding)) {
+            pick(races, binding, true);
+          }
+          break;
+        }
+      }
+    }
+  }
+
+  private boolean race(int earlier, int later) {
+    return block.timeNs(later) > cutNs
+        && block.latestNs(earlier) > block.earliestNs(later)
+        && !SliceEvent.isProved(
+            block.timeNs(earlier),
+            sources.incarnation(block.source(earlier)),
+            block.tagNs(later),
+            sources.incarnation(block.source(later)));
+  }
+
+  private boolean isSafe(RuleRaces races, Contest contest, Binding binding) {
+    if (contest.safeStates().isEmpty()) {
+      return false;
+    }
+    int state = races.steps().read(engine, binding).stateMet();
+    return state >= 0 && contest.safeStates().get(state);
+  }
+
+  /** Picks the bindings whose slices have two events with different keys. */
+  private void pickCommon(RuleRaces races, Binding one, Binding other) {
+    Binding both = one.union(other);
+    if (both == null) {
+      return;
+    } else if (both.equals(one) || both.equals(other)) {
+      pick(races, both, true);
+      return;
+    }
+    if (both.mask() != races.rule().fullMask()) {
+      for (Binding child : children(races, one, true)) {
+        if (child.contains(other)) {
+          add(races, child);
+        }
+      }
+    } else if (chains.last(both.hash(engine.program())) != KeyChains.NONE
+        || races.steps().read(engine, both).own().isLive()
+        || races.raced.has(both)) {
+      add(races, both);
+    }
+  }
+
+  /**
+   * Looks for events that race with the deadlines of a rule's instances.
+   *
+   * @param errorNs how far any of those deadlines may be off
+   */
+  void searchDeadlines(RuleRaces races, int errorNs) {
+    if (races.shortestTimerNs() == Long.MAX_VALUE) {
+      return;
+    }
+    if (block.size() > 0 && spans(block.timeNs(0), horizonNs, races.shortestTimerNs())) {
+      untilNs = Math.min(untilNs, Times.plus(horizonNs, -mostErrorNs));
+    }
+    long lastNs = Times.plus(untilNs, mostLateNs + errorNs);
+    engine.scanDue(races.rule().index(), cutNs, lastNs, row -> searchDeadline(races, row));
+  }
+
+  private void searchDeadline(RuleRaces races, DueInstance row) {
+    if (row.deadlineNs() > horizonNs - row.errorNs()) {
+      untilNs = Math.min(untilNs, row.deadlineNs() - 1);
+    } else if (races.timersStartTimers()) {
+      untilNs = Math.min(untilNs, Math.max(row.deadlineNs(), horizonNs - row.errorNs()));
+    }
+    for (int mask : races.masks()) {
+      if ((mask & ~row.mask()) == 0 && chains.last(row.hash(mask)) != KeyChains.NONE) {
+        Binding binding = row.binding();
+        Span due = Span.around(row.deadlineNs(), row.errorNs());
+        Binding keys = binding.project(mask);
+        List<Match> matches =
+            mask == row.mask()
+                ? slices.matching(races.rule(), keys, _ -> true)
+                : slices.exactly(races.rule(), keys);
+        if (matches.stream().anyMatch(match -> isNear(races, match.event(), due))) {
+          pick(races, binding, false);
+        }
+      }
+    }
+  }
+
+  private boolean isNear(RuleRaces races, int event, Span due) {
+    return block.latestNs(event) >= due.firstNs()
+        && (races.timersStartTimers() || block.earliestNs(event) <= due.lastNs());
+  }
+
+  /**
+   * Picks the bindings in doubt that are due or that the stretch has events for, and those whose
+   * events are {@linkplain Commutation#isSteeredByTime steered by time}.
+   *
+   * @param doubting the rules that have either
+   */
+  void searchRaced(BitSet doubting) {
+    for (int rule = doubting.nextSetBit(0); rule >= 0; rule = doubting.nextSetBit(rule + 1)) {
+      RuleRaces races = ofRule.apply(rule);
+      for (Binding due : races.raced.allDueBy(untilNs)) {
+        pick(races, due, false);
+      }
+    }
+    for (int link = 0; !doubting.isEmpty() && link < chains.linkCount(); link++) {
+      for (Use use : chains.keySet(link).uses) {
+        Route route = use.route();
+        if (use.mask() == route.mask() && doubting.get(route.rule().index())) {
+          searchRaced(ofRule.apply(route.rule().index()), route, link);
+        }
+      }
+    }
+  }
+
+  private void searchRaced(RuleRaces races, Route route, int link) {
+    boolean isWhole = route.mask() == races.rule().fullMask();
+    if (races.commutation().isSteeredByTime(route.trigger())) {
+      pick(races, Binding.of(route, block, chains.event(link)), true);
+    } else if (!isWhole || races.raced.mayConcern(route.mask(), chains.hash(link))) {
+      Binding binding = Binding.of(route, block, chains.event(link));
+      if (route.isLevel() && races.concerns(binding)) {
+        add(races, binding);
+      }
+      if (!isWhole) {
+        races.raced.containing(binding).forEach(child -> add(races, child));
+      }
+    }
+  }
+
+  /** Picks a binding and those that contain it: the block's, and if so wanted the engine's. */
+  private void pick(RuleRaces races, Binding binding, boolean inRows) {
+    add(races, binding);
+    if (binding.mask() != races.rule().fullMask()
+        && searched.add(new Searched(races.rule().index(), binding, inRows))) {
+      children(races, binding, inRows).forEach(child -> add(races, child));
+    }
+  }
+
+  private List<Binding> children(RuleRaces races, Binding parent, boolean inRows) {
+    RuleVersion rule = races.rule();
+    List<Binding> children = new ArrayList<>();
+    for (Match match : slices.matching(rule, parent, Route::isLevel)) {
+      children.add(slices.bindingOf(match));
+    }
+    if (inRows) {
+      children.addAll(races.raced.containing(parent));
+      engine.forEachContaining(rule.index(), parent, row -> children.add(row.binding()));
+    }
+    return children;
+  }
+
+  private void add(RuleRaces races, Binding binding) {
+    RuleVersion rule = races.rule();
+    if (Arrays.stream(rule.levels()).anyMatch(level -> level == binding.mask())
+        && engine.range().overlaps(binding.range(engine.program(), rule))) {
+      picked.computeIfAbsent(races, _ -> new LinkedHashSet<>()).add(binding);
+    }
+  }
+}

@@ -1,0 +1,334 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.Lookahead;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.races.RuleRaces.Step;
+import io.slicewatch.engine.races.SliceReplay.Stretch;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a failure into a suspect if another order that the clocks allow would have avoided it.
+ *
+ * <p>Rows follow the trace's order and know nothing of races. Before they take a stretch, this
+ * {@linkplain KeyChains links} its events by key, {@linkplain RaceSearch picks} the few bindings in
+ * which order may matter, and {@linkplain SliceReplay replays} those in every order. The failures
+ * that do not stand are noted, and are rewritten on their way from the rows to the sink. A binding
+ * whose orders still differ at the end of the stretch is {@linkplain RacedBinding kept}, off the
+ * heap, until they agree again.
+ *
+ * <p>It looks ahead, and not back from the second event of a race, because by then the rows would
+ * have lost the state from before the first.
+ */
+public final class Races implements Lookahead, VerdictSink {
+  private static final int FORMAT = 1;
+
+  private record Replayed(RuleRaces races, Binding binding, SliceReplay replay) {}
+
+  private final Engine engine;
+  private final VerdictSink sink;
+  private final Room room = new Room();
+  private final Glimpse scratch = new Glimpse();
+
+  /** For each {@link ErrorGrade}, a time after which no event that was applied has had it. */
+  private final long[] gradeUntilNs = new long[1 << ErrorGrade.BITS];
+
+  private @Nullable RuleRaces[] byRule = {};
+  private long[] awaitedNs = {};
+
+  /**
+   * For each rule whose rows have yet to finish a stretch, the judge of that stretch's failures.
+   */
+  private @Nullable FailureJudge[] judges = {};
+
+  private final BitSet judging = new BitSet();
+  private @Nullable Program program;
+  private @Nullable KeyChains chains;
+  private ChainKinds kinds = new ChainKinds(this::ofRule);
+  private boolean hasSeenErrors;
+
+  /** Reasons for an engine, which must send all its verdicts through here. */
+  public Races(Engine engine, VerdictSink sink) {
+    this.engine = engine;
+    this.sink = sink;
+    Arrays.fill(gradeUntilNs, Long.MIN_VALUE);
+  }
+
+  @Override
+  public boolean isIdle() {
+    return !hasSeenErrors;
+  }
+
+  @Override
+  public long prepare(EventBlock around, BitSet rules, long cutNs, long stopNs, long horizonNs) {
+    followProgram();
+    chains = chains != null ? chains : new KeyChains(engine.program(), engine.range());
+    chains.link(around);
+    Slices slices = new Slices(chains, engine.program(), engine.sources());
+    RaceSearch search =
+        new RaceSearch(engine, slices, rules, this::ofRule, new Stretch(cutNs, stopNs, horizonNs));
+    BitSet doubting = new BitSet();
+    long shortestTimerNs = Long.MAX_VALUE;
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      RuleRaces races = ofRule(rule);
+      tidy(races, cutNs);
+      search.searchDeadlines(races, worstErrorNs(races.oldestStartNs(cutNs)));
+      shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
+      doubting.set(rule, races.raced.size() > 0 || races.commutation().isSteeredByTime());
+    }
+    search.searchEvents(kinds, shortestTimerNs);
+    search.searchRaced(doubting);
+    long untilNs = search.untilNs();
+    while (untilNs > cutNs) {
+      List<Replayed> replays =
+          replay(search.picked, slices, new Stretch(cutNs, untilNs, horizonNs));
+      long undecidedNs =
+          replays.stream()
+              .mapToLong(each -> each.replay.undecidedNs())
+              .min()
+              .orElse(Long.MAX_VALUE);
+      if (undecidedNs == Long.MAX_VALUE) {
+        keep(replays, untilNs);
+        startJudging(rules, new FailureJudge(engine, slices));
+        gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
+        hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
+        return untilNs;
+      }
+      untilNs = undecidedNs - 1;
+    }
+    return cutNs;
+  }
+
+  private List<Replayed> replay(
+      Map<RuleRaces, Set<Binding>> picked, Slices slices, Stretch stretch) {
+    List<Replayed> replays = new ArrayList<>();
+    picked.forEach((races, bindings) -> {
+      for (Binding binding : bindings) {
+        List<SliceEvent> events =
+            slices.events(slices.after(races.rule(), binding, stretch.cutNs()));
+        RacedBinding start = races.start(engine, binding);
+        replays.add(
+            new Replayed(races, binding, new SliceReplay(races.steps(), start, events, stretch)));
+      }
+    });
+    return replays;
+  }
+
+  private void keep(List<Replayed> replays, long untilNs) {
+    for (Replayed each : replays) {
+      each.replay.suspects.forEach((timeNs, race) ->
+          each.races.suspects.put(new Step(each.binding.toMap(each.races.rule()), timeNs), race));
+      RacedBinding kept = each.replay.kept();
+      if (kept.isRedundant(untilNs)) {
+        each.races.raced.remove(each.binding);
+      } else {
+        each.races.raced.put(each.binding, kept.toBytes(), kept.dueNs(untilNs));
+      }
+    }
+  }
+
+  private void startJudging(BitSet rules, FailureJudge judge) {
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      judges[rule] = judge;
+    }
+    judging.or(rules);
+  }
+
+  @Override
+  public void applied() {
+    boolean isNeeded = false;
+    for (int rule = judging.nextSetBit(0); rule >= 0; rule = judging.nextSetBit(rule + 1)) {
+      if (engine.isInterrupted(rule)) {
+        isNeeded |= Objects.requireNonNull(judges[rule]).reads(chains);
+      } else {
+        judges[rule] = null;
+        judging.clear(rule);
+      }
+    }
+    if (isNeeded && chains != null) {
+      chains.detach();
+      chains = null;
+    }
+  }
+
+  /** Forgets what the rule's rows have gone past. */
+  private void tidy(RuleRaces races, long cutNs) {
+    if (races.isEmpty()) {
+      return;
+    } else if (cutNs >= races.rule().untilNs()) {
+      races.clear();
+    }
+    races.suspects.clear();
+    if (races.heldBack.size() > 0 && engine.gaps().holdsNothing(races.rule().index())) {
+      races.heldBack.clear();
+    }
+    FailureJudge.forgetCrossings(engine, races, cutNs);
+    races.raced.trim();
+  }
+
+  /** The worst error of any event that was applied from a time on. */
+  private int worstErrorNs(long oldestNs) {
+    int grade = gradeUntilNs.length - 1;
+    while (grade > 0 && (gradeUntilNs[grade] == Long.MIN_VALUE || gradeUntilNs[grade] < oldestNs)) {
+      grade--;
+    }
+    return ErrorGrade.errorNs(grade);
+  }
+
+  @Override
+  public void await(BitSet rules, long frontierNs) {
+    rules.stream().forEach(rule -> awaitedNs[rule] = frontierNs);
+  }
+
+  @Override
+  public boolean awaits(int rule, long frontierNs) {
+    return rule < awaitedNs.length && awaitedNs[rule] == frontierNs && frontierNs != Long.MIN_VALUE;
+  }
+
+  @Override
+  public void accept(Verdict verdict) {
+    if (hasSeenErrors && (verdict.isViolation() || verdict.suspect())) {
+      for (RuleVersion rule : engine.program().rulesNamed(verdict.rule().name())) {
+        RuleRaces races = rule.index() < byRule.length ? byRule[rule.index()] : null;
+        if (races != null && rule.key() == verdict.rule().version() && weaken(races, verdict)) {
+          return;
+        }
+      }
+    }
+    sink.accept(verdict);
+  }
+
+  /** Deals with a failure that depends on a race, and tells whether this is one. */
+  private boolean weaken(RuleRaces races, Verdict verdict) {
+    if (verdict.isViolation() && verdict.decidedNs() > verdict.timeNs()) {
+      // A gap has let it go. If a race bears on it too, its suspect was all that there is to say.
+      return races.isHeldBack(verdict);
+    }
+    FailureJudge judge = judges[races.rule().index()];
+    String byMargins = judge == null ? null : judge.raceOf(races, verdict);
+    String race =
+        races.suspects.isEmpty()
+            ? byMargins
+            : races.suspects.getOrDefault(new Step(verdict.binding(), verdict.timeNs()), byMargins);
+    if (race == null) {
+      return false;
+    } else if (verdict.isViolation()) {
+      sink.accept(Verdicts.suspect(verdict, Reasons.reason(race), List.of()));
+    } else {
+      races.holdBack(verdict);
+      sink.accept(verdict);
+    }
+    return true;
+  }
+
+  /** Returns a judge for a reader ahead of one rule, good until the program changes. */
+  public EarlyJudge earlyJudge(int rule) {
+    followProgram();
+    return new EarlyJudge(engine, this, rule);
+  }
+
+  /** The worst error of an event that was applied lately, or of a deadline that is to come. */
+  int recentErrorNs(int rule) {
+    long cutNs = engine.cutNs(rule);
+    return worstErrorNs(
+        Math.min(ofRule(rule).oldestStartNs(cutNs), Times.plus(cutNs, -2 * Protocol.MAX_ERROR_NS)));
+  }
+
+  private void followProgram() {
+    if (engine.program().equals(program)) {
+      return;
+    }
+    program = engine.program();
+    int known = byRule.length;
+    int rules = program.rules().size();
+    byRule = Arrays.copyOf(byRule, rules);
+    judges = Arrays.copyOf(judges, rules);
+    awaitedNs = Arrays.copyOf(awaitedNs, rules);
+    Arrays.fill(awaitedNs, Math.min(known, rules), rules, Long.MIN_VALUE);
+    for (int rule = 0; rule < rules; rule++) {
+      RuleRaces races = byRule[rule];
+      if (races != null) {
+        races.follow(program.rule(rule));
+      }
+    }
+    chains = null;
+    kinds = new ChainKinds(this::ofRule);
+  }
+
+  RuleRaces ofRule(int rule) {
+    RuleRaces races = byRule[rule];
+    if (races == null) {
+      races = new RuleRaces(engine, engine.program().rule(rule), room, scratch);
+      byRule[rule] = races;
+    }
+    return races;
+  }
+
+  /** Writes what a snapshot of part of the engine's range must carry. */
+  public void write(ByteWriter out, PositionRange part) {
+    out.writeByte(FORMAT);
+    Arrays.stream(gradeUntilNs).forEach(out::writeLong);
+    List<RuleRaces> kept =
+        Arrays.stream(byRule).filter(Objects::nonNull).filter(races -> !races.isEmpty()).toList();
+    out.writeVarint(kept.size());
+    for (RuleRaces races : kept) {
+      out.writeVarint(races.rule().index());
+      races.write(out, binding -> part.overlaps(binding.range(engine.program(), races.rule())));
+    }
+  }
+
+  /** Takes in what {@link #write} wrote, once for each snapshot that is being merged. */
+  public void read(ByteReader in) {
+    int format = in.readByte();
+    if (format != FORMAT) {
+      throw new IllegalArgumentException("races are saved in the unknown format " + format);
+    }
+    followProgram();
+    Arrays.setAll(gradeUntilNs, grade -> Math.max(gradeUntilNs[grade], in.readLong()));
+    hasSeenErrors = worstErrorNs(Long.MIN_VALUE) > 0;
+    for (int left = in.readCount(); left > 0; left--) {
+      int rule = in.readCount();
+      if (rule >= byRule.length) {
+        throw new IllegalArgumentException("a snapshot has races of a rule that the program lacks");
+      }
+      RuleRaces races = ofRule(rule);
+      races.read(in, each -> engine.range().overlaps(each.range(engine.program(), races.rule())));
+    }
+  }
+
+  /** How many bindings are in doubt, or in the middle of a race. */
+  public long bindings() {
+    return Arrays.stream(byRule).filter(Objects::nonNull).mapToLong(r -> r.raced.size()).sum();
+  }
+
+  /** Returns about how much memory is held. */
+  public long bytes() {
+    return room.usedBytes();
+  }
+
+  /** Frees what is held. */
+  public void close() {
+    Arrays.stream(byRule).filter(Objects::nonNull).forEach(RuleRaces::clear);
+  }
+}

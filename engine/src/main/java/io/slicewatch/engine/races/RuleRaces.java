@@ -1,0 +1,195 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.BindingMap;
+import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** All that one engine keeps about one rule's races. */
+final class RuleRaces {
+  /** A failure, known by its binding as a verdict spells it, and its time. */
+  record Step(Map<String, String> binding, long timeNs) {}
+
+  /** Holds a {@link RacedBinding} for each binding that needs one. */
+  final BindingMap raced;
+
+  /** Holds what {@link Margins} remembers of failures. */
+  final BindingMap crossings;
+
+  /** The failures that are only suspects and that may yet be raised, with their races. */
+  final Map<Step, String> suspects = new HashMap<>();
+
+  /** The times of each binding's failures that a gap holds back, and that a race bears on too. */
+  final BindingMap heldBack;
+
+  private final Glimpse scratch;
+  private ScenarioSteps steps;
+  private int[] masks = {};
+  private long shortestTimerNs;
+  private long longestTimerNs;
+  private boolean timersStartTimers;
+
+  RuleRaces(Engine engine, RuleVersion rule, Room room, Glimpse scratch) {
+    this.scratch = scratch;
+    this.steps = new ScenarioSteps(rule, scratch);
+    measure();
+    int[] parts = Arrays.stream(masks).filter(mask -> mask != rule.fullMask()).toArray();
+    this.raced = new BindingMap(room, engine.program(), parts);
+    this.heldBack = new BindingMap(room, engine.program(), new int[0]);
+    this.crossings = new BindingMap(room, engine.program(), new int[0]);
+  }
+
+  /** Moves to the same version in a newer program. */
+  void follow(RuleVersion rule) {
+    if (!rule.equals(steps.rule)) {
+      steps = new ScenarioSteps(rule, scratch);
+      measure();
+    }
+  }
+
+  private void measure() {
+    RuleVersion rule = steps.rule;
+    masks = rule.routes().stream().mapToInt(Route::mask).distinct().toArray();
+    shortestTimerNs = Timer.NEVER;
+    longestTimerNs = 0;
+    timersStartTimers = false;
+    for (int state = 0; state < rule.stateCount(); state++) {
+      Timer timer = rule.timer(state);
+      if (timer.exists()) {
+        shortestTimerNs = Math.min(shortestTimerNs, timer.durationNs());
+        longestTimerNs =
+            Math.max(longestTimerNs, timer.isComputed() ? Timer.NEVER : timer.durationNs());
+        timersStartTimers |=
+            Arrays.stream(timer.lines())
+                .anyMatch(line -> line.target() >= 0 && rule.timer(line.target()).exists());
+      }
+    }
+  }
+
+  ScenarioSteps steps() {
+    return steps;
+  }
+
+  RuleVersion rule() {
+    return steps.rule;
+  }
+
+  Commutation commutation() {
+    return steps.commutation;
+  }
+
+  /** The sets of parameters that the rule's events bind. */
+  int[] masks() {
+    return masks;
+  }
+
+  /** 0 if a deadline is computed, and {@link Timer#NEVER} if there are no timers. */
+  long shortestTimerNs() {
+    return shortestTimerNs;
+  }
+
+  boolean timersStartTimers() {
+    return timersStartTimers;
+  }
+
+  /** No deadline after a time follows from an event before the one that this returns. */
+  long oldestStartNs(long timeNs) {
+    return timersStartTimers || longestTimerNs == Timer.NEVER
+        ? Long.MIN_VALUE
+        : Times.plus(timeNs, -longestTimerNs);
+  }
+
+  /** Whether something is kept about a binding, or about one of its parents. */
+  boolean concerns(Binding binding) {
+    return raced.size() > 0
+        && Arrays.stream(rule().levels())
+            .anyMatch(level -> (level & ~binding.mask()) == 0 && raced.has(binding.project(level)));
+  }
+
+  /** Returns where a replay of a binding starts, when the engine's rows are at the rule's cut. */
+  RacedBinding start(Engine engine, Binding binding) {
+    int top = steps.levelOf(binding.mask());
+    for (int level = top; level >= 0 && raced.size() > 0; level--) {
+      byte[] bytes = raced.get(binding.project(rule().levels()[level]));
+      if (bytes != null) {
+        RacedBinding kept = RacedBinding.fromBytes(bytes, rule());
+        return level == top ? kept : kept.extendedBy(steps.read(engine, binding));
+      }
+    }
+    return new RacedBinding(steps.read(engine, binding), null, List.of());
+  }
+
+  void holdBack(Verdict suspect) {
+    Binding binding = Binding.of(rule(), suspect.binding());
+    byte[] times = Objects.requireNonNullElse(heldBack.get(binding), new byte[0]);
+    ByteBuffer more = ByteBuffer.allocate(times.length + Long.BYTES).put(times);
+    heldBack.put(binding, more.putLong(suspect.timeNs()).array(), Long.MAX_VALUE);
+  }
+
+  /** Whether a violation that a gap has let go of is one that a race bears on. */
+  boolean isHeldBack(Verdict violation) {
+    byte[] times =
+        heldBack.size() == 0 ? null : heldBack.get(Binding.of(rule(), violation.binding()));
+    for (int at = 0; times != null && at < times.length; at += Long.BYTES) {
+      if (ByteBuffer.wrap(times).getLong(at) == violation.timeNs()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<BindingMap> maps() {
+    return List.of(raced, crossings, heldBack);
+  }
+
+  void write(ByteWriter out, Predicate<Binding> isWanted) {
+    for (BindingMap map : maps()) {
+      map.forEach((binding, value, dueNs) -> {
+        if (isWanted.test(binding)) {
+          out.writeVarint(binding.mask());
+          out.writeBytes(binding.keys());
+          out.writeBytes(value);
+          out.writeLong(dueNs);
+        }
+      });
+      out.writeVarint(Binding.EMPTY.mask());
+    }
+  }
+
+  void read(ByteReader in, Predicate<Binding> isWanted) {
+    for (BindingMap map : maps()) {
+      for (int mask; (mask = in.readCount()) != Binding.EMPTY.mask(); ) {
+        Binding binding = new Binding(mask, in.readBytes());
+        byte[] value = in.readBytes();
+        long dueNs = in.readLong();
+        if (isWanted.test(binding)) {
+          map.put(binding, value, dueNs);
+        }
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return raced.size() + crossings.size() + heldBack.size() + suspects.size() == 0;
+  }
+
+  void clear() {
+    maps().forEach(BindingMap::clear);
+    suspects.clear();
+  }
+}

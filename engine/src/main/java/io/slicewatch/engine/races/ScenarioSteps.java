@@ -1,0 +1,281 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.Times;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
+import io.slicewatch.rules.program.Variables;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one rule's steps on {@link Scenario}s, through the same {@link Frame} as rows do. Where
+ * variables or a lost event's fields are not known, a step has every outcome that it could.
+ */
+final class ScenarioSteps {
+  /** The outcome of a step for one instance. The line is null if none was taken. */
+  private record Taken(InstanceState after, @Nullable Line line) {}
+
+  final RuleVersion rule;
+  final Commutation commutation;
+  final Frame frame;
+
+  private final Variables declared;
+  private final Glimpse glimpse;
+  private final InstanceState fresh;
+
+  /** The glimpse is scratch space, which all rules of an engine may share. */
+  ScenarioSteps(RuleVersion rule, Glimpse glimpse) {
+    this.rule = rule;
+    this.commutation = new Commutation(rule);
+    this.declared = rule.variables();
+    this.glimpse = glimpse;
+    this.frame = glimpse.frame;
+    frame.fresh(declared);
+    this.fresh = InstanceState.untimed(0, InstanceState.pack(frame, declared));
+  }
+
+  /** Returns a binding's instances as an engine has them. The binding is at a level. */
+  Scenario read(Engine engine, Binding binding) {
+    int[] levels = rule.levels();
+    InstanceState[] instances = new InstanceState[levelOf(binding.mask()) + 1];
+    for (int level = 0; level < instances.length; level++) {
+      engine.glimpse(rule.index(), binding.project(levels[level]), glimpse);
+      instances[level] = InstanceState.of(glimpse, declared);
+    }
+    return new Scenario(instances, List.of());
+  }
+
+  /** The index of a mask among the rule's levels, or -1. */
+  int levelOf(int mask) {
+    int level = rule.levels().length - 1;
+    while (level >= 0 && rule.levels()[level] != mask) {
+      level--;
+    }
+    return level;
+  }
+
+  /** Whether an event steps the instance at a level. */
+  boolean reaches(SliceEvent event, int level) {
+    return level < event.levels() && (event.route().mask() & ~rule.levels()[level]) == 0;
+  }
+
+  /** The instance that a binding's own event steps, or copies. */
+  InstanceState met(Scenario scenario) {
+    InstanceState original = scenario.original(scenario.top());
+    return original.state() == Glimpse.ABSENT ? fresh : original;
+  }
+
+  /** Whether an event commutes with a trigger's in each of some scenarios, or if none, always. */
+  boolean commutes(SliceEvent event, int trigger, List<Scenario> scenarios) {
+    boolean inEach = !scenarios.isEmpty();
+    for (Scenario scenario : scenarios) {
+      inEach &=
+          scenario.earliestTimerNs() >= event.span().lastNs()
+              && commutation.commute(event.trigger(), trigger, scenario.stateMet());
+    }
+    return inEach || commutation.alwaysCommute(event.trigger(), trigger);
+  }
+
+  /**
+   * How far the time from an earlier step to an event may be off. A variable does not say how exact
+   * the time in it is, so that is taken to be as exact as the event's, or as the state's timer.
+   */
+  static long elapsedErrorNs(InstanceState met, SliceEvent event) {
+    long timerNs = met.hasOpenTimer() ? 0 : met.deadlineNs() - met.due().firstNs();
+    return event.errorNs() + Math.max(event.errorNs(), timerNs);
+  }
+
+  /** Whether the error in its time could make an event take another line. */
+  boolean dependsOnClock(Scenario trace, SliceEvent event) {
+    return commutation.isSteeredByTime(event.trigger())
+        && !event.isLost()
+        && event(trace, event, event.span()).size() > 1;
+  }
+
+  /** Takes an event as the rows do: with one outcome, and with no failure if it was lost. */
+  Scenario asRows(Scenario trace, SliceEvent event) {
+    if (event.isLost() && !commutation.isFieldless(event.trigger())) {
+      return trace;
+    }
+    Scenario after = event(trace, event, event.span()).getFirst();
+    return event.isLost() ? after.withFailures(trace.failures()) : after;
+  }
+
+  /** Returns what an event may make of a scenario. A failure is noted as happening in a span. */
+  List<Scenario> event(Scenario scenario, SliceEvent event, Span span) {
+    List<Scenario> outcomes = List.of(scenario);
+    for (int level = scenario.top(); level >= 0; level--) {
+      InstanceState before = scenario.instances()[level];
+      boolean isCopy = before.state() == Glimpse.ABSENT && event.route().level() == level;
+      if (isCopy) {
+        before = scenario.original(level);
+        boolean isFresh = before.state() == Glimpse.ABSENT && event.timeNs() < rule.drainFromNs();
+        before = isFresh ? fresh : before;
+      }
+      if (!reaches(event, level) || !before.isLive()) {
+        continue;
+      }
+      List<Scenario> stepped = new ArrayList<>(outcomes.size());
+      for (Taken taken : take(before, event)) {
+        Line line = taken.line;
+        boolean isKept = !isCopy || (line == null ? !taken.after.isLive() : line.keepsCopy());
+        for (Scenario outcome : outcomes) {
+          stepped.add(
+              after(outcome, level, isKept ? taken.after : InstanceState.ABSENT, line, span));
+        }
+      }
+      outcomes = stepped;
+    }
+    return outcomes;
+  }
+
+  /** Fires the timer at a level, at some moment of a span. */
+  void timer(Scenario scenario, int level, Span span, Consumer<Scenario> outcomes) {
+    InstanceState before = scenario.instances()[level];
+    frame.timer(before.deadlineNs());
+    Line[] lines = rule.timer(before.state()).lines();
+    for (Taken taken : take(before, lines, true, before.deadlineNs(), span)) {
+      outcomes.accept(after(scenario, level, taken.after, taken.line, span));
+    }
+  }
+
+  /** Fires the first deadline as the rows do. */
+  Scenario timerAsRows(Scenario trace) {
+    List<Scenario> outcomes = new ArrayList<>(1);
+    timer(trace, trace.firstDue(), trace.due(), outcomes::add);
+    return outcomes.getFirst();
+  }
+
+  /** Fires the deadlines before a time as the rows do, and notes none of their failures. */
+  Scenario reachAsRows(Scenario trace, long timeNs) {
+    Scenario reached = trace;
+    while (reached.deadlineNs() < timeNs) {
+      reached = timerAsRows(reached).withFailures(List.of());
+    }
+    return reached;
+  }
+
+  private static Scenario after(
+      Scenario scenario, int level, InstanceState instance, @Nullable Line line, Span span) {
+    Scenario changed = scenario.with(level, instance);
+    return line != null && line.fails() && level == scenario.top()
+        ? changed.failing(span)
+        : changed;
+  }
+
+  private List<Taken> take(InstanceState before, SliceEvent event) {
+    Line[] lines = event.route().lines(before.state());
+    if (lines.length == 0) {
+      return List.of(new Taken(before, null));
+    }
+    boolean knowsFields = !event.isLost() || commutation.isFieldless(event.trigger());
+    Span span = Span.around(event.timeNs(), event.errorNs());
+    load(event, 0);
+    List<Taken> taken = take(before, lines, knowsFields, event.timeNs(), span);
+    if (taken.size() > 1 || !commutation.isSteeredByTime(event.trigger())) {
+      return taken;
+    }
+    List<Taken> all = new ArrayList<>(taken);
+    for (int sign = -1; sign <= 1; sign += 2) {
+      load(event, sign * elapsedErrorNs(before, event));
+      Taken other = take(before, lines, knowsFields, event.timeNs(), span).getFirst();
+      if (all.stream().noneMatch(each -> Objects.equals(each.line, other.line))) {
+        all.add(other);
+      }
+    }
+    return all;
+  }
+
+  private void load(SliceEvent event, long shiftNs) {
+    long timeNs = event.timeNs() + shiftNs;
+    if (event.isLost()) {
+      // Only a message may read a field of this event below, and gets an empty one.
+      frame.event(event.bytes(), 0, new long[event.route().type().usedCells()], 0, timeNs);
+    } else {
+      frame.event(event.route().type(), event.bytes(), event.offset(), timeNs);
+    }
+  }
+
+  /** Steps an instance with the event or timer that the frame has. */
+  private List<Taken> take(
+      InstanceState before, Line[] lines, boolean knowsFields, long timeNs, Span span) {
+    boolean knowsVariables = before.variables() != null;
+    if (!knowsFields || (!knowsVariables && Arrays.stream(lines).anyMatch(this::testsVariables))) {
+      List<Taken> all = new ArrayList<>();
+      for (Line line : lines) {
+        byte[] variables = line.sets() ? null : before.variables();
+        all.add(new Taken(moved(before, line, variables, false, timeNs, span), line));
+        if (line.source().guard() == null) {
+          return all;
+        }
+      }
+      all.add(new Taken(before, null));
+      return all;
+    }
+    before.load(frame, declared);
+    Line line = frame.step(lines);
+    if (line == null) {
+      return List.of(new Taken(frame.overflowed() ? InstanceState.FROZEN : before, null));
+    }
+    boolean isKnown = knowsVariables || overwritesAll(line);
+    byte[] variables =
+        isKnown && line.sets() ? InstanceState.pack(frame, declared) : before.variables();
+    return List.of(new Taken(moved(before, line, variables, isKnown, timeNs, span), line));
+  }
+
+  private boolean testsVariables(Line line) {
+    return Formulas.reads(line.source().guard(), Expr.VariableRef.class);
+  }
+
+  private boolean overwritesAll(Line line) {
+    return line.source().assignments().size() == declared.count()
+        && !Formulas.effectReads(line.source(), Expr.VariableRef.class);
+  }
+
+  /**
+   * An instance after a line. If {@code isInFrame}, the frame has any deadline that it computes.
+   */
+  private InstanceState moved(
+      InstanceState before,
+      Line line,
+      byte @Nullable [] variables,
+      boolean isInFrame,
+      long timeNs,
+      Span span) {
+    int target = line.target();
+    if (target == Line.DONE) {
+      return InstanceState.ABSENT;
+    } else if (target == Line.STAY) {
+      return new InstanceState(before.state(), variables, before.deadlineNs(), before.due());
+    }
+    Timer timer = rule.timer(target);
+    if (!timer.exists()) {
+      return InstanceState.untimed(target, variables);
+    } else if (timer.isComputed() && !isInFrame) {
+      return enteredBy(target, variables, span.lastNs());
+    }
+    long deadlineNs = timer.isComputed() ? frame.deadlineNs() : timer.fixedDeadlineNs(timeNs);
+    Span due = deadlineNs == Timer.NEVER ? Span.NEVER : span.plus(deadlineNs - timeNs);
+    return new InstanceState(target, variables, deadlineNs, due);
+  }
+
+  /** An instance that entered a state at some unknown moment up to a time. */
+  InstanceState enteredBy(int state, byte @Nullable [] variables, long timeNs) {
+    Timer timer = rule.timer(state);
+    if (!timer.exists()) {
+      return InstanceState.untimed(state, variables);
+    }
+    long lastNs = timer.isComputed() ? Timer.NEVER : Times.plus(timeNs, timer.durationNs());
+    return new InstanceState(state, variables, timeNs, new Span(Long.MIN_VALUE, lastNs));
+  }
+}

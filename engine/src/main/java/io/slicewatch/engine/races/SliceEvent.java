@@ -1,0 +1,117 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Tags;
+import java.util.Arrays;
+
+/**
+ * An event as one rule sees it.
+ *
+ * @param span when it truly happened
+ * @param isLost whether it was dropped, so that {@code bytes} has only its keys
+ * @param levels how many of a binding's levels have yet to take it, counted from the first
+ */
+record SliceEvent(
+    Route route,
+    long timeNs,
+    Span span,
+    long tagNs,
+    String source,
+    long incarnation,
+    long sequence,
+    boolean isLost,
+    int levels,
+    byte[] bytes,
+    int offset) {
+
+  static SliceEvent of(Route route, Sources sources, EventBlock block, int event) {
+    return new SliceEvent(
+        route,
+        block.timeNs(event),
+        new Span(block.earliestNs(event), block.latestNs(event)),
+        block.tagNs(event),
+        sources.name(block.source(event)),
+        sources.incarnation(block.source(event)),
+        block.sequence(event),
+        block.flags(event) != 0,
+        route.rule().levels().length,
+        block.bytes(event),
+        block.offset(event));
+  }
+
+  int trigger() {
+    return route.trigger();
+  }
+
+  /** How far a deadline that this event starts may be off, as a row would remember it. */
+  int errorNs() {
+    long widestNs = Math.max(timeNs - span.firstNs(), span.lastNs() - timeNs);
+    return ErrorGrade.errorNs(ErrorGrade.of((int) widestNs));
+  }
+
+  /** Whether this is known to have come before an event that is later in the trace. */
+  boolean precedes(SliceEvent later) {
+    return span.lastNs() <= later.span.firstNs()
+        || isProved(timeNs, incarnation, later.tagNs, later.incarnation);
+  }
+
+  /**
+   * Whether an event came before one that is later in the trace, whatever the clocks say. A tag
+   * that is merely later proves nothing, since it may come from a third source with a fast clock.
+   */
+  static boolean isProved(long timeNs, long incarnation, long laterTagNs, long laterIncarnation) {
+    return incarnation == laterIncarnation
+        || laterTagNs == timeNs
+        || (laterTagNs > timeNs && Tags.isSignedBy(laterTagNs, incarnation));
+  }
+
+  /** This event, for a child that has had it already but whose parents have not. */
+  SliceEvent forLevels(int count) {
+    int fewer = Math.min(levels, count);
+    return new SliceEvent(
+        route, timeNs, span, tagNs, source, incarnation, sequence, isLost, fewer, bytes, offset);
+  }
+
+  String describe() {
+    return source.isEmpty() ? route.type().name() : route.type().name() + " from " + source;
+  }
+
+  void write(ByteWriter out) {
+    int[] offsets = new int[route.type().fieldTypes().length];
+    int end = route.type().locateFields(bytes, offset, isLost, offsets);
+    out.writeVarint(route.rule().routes().indexOf(route));
+    out.writeLong(timeNs);
+    out.writeVarint(timeNs - span.firstNs());
+    out.writeVarint(span.lastNs() - timeNs);
+    out.writeVarint(tagNs);
+    out.writeString(source);
+    out.writeLong(incarnation);
+    out.writeVarint(sequence);
+    out.writeByte(isLost ? 1 : 0);
+    out.writeVarint(levels);
+    out.writeBytes(Arrays.copyOfRange(bytes, offset, end));
+  }
+
+  static SliceEvent read(ByteReader in, RuleVersion rule) {
+    Route route = rule.routes().get(in.readCount());
+    long timeNs = in.readLong();
+    return new SliceEvent(
+        route,
+        timeNs,
+        new Span(timeNs - in.readVarint(), timeNs + in.readVarint()),
+        in.readVarint(),
+        in.readString(),
+        in.readLong(),
+        in.readVarint(),
+        in.readByte() != 0,
+        in.readCount(),
+        in.readBytes(),
+        0);
+  }
+}

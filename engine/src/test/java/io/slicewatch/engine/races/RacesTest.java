@@ -1,0 +1,313 @@
+package io.slicewatch.engine.races;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Tallyfin;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Tags;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Times are in microseconds, and every stamp may be a millisecond off either way. */
+final class RacesTest {
+  private static final int ERROR_NS = 1_000_000;
+  private static final long SECOND = 1_000_000;
+  private static final String SPEND = "event spend(account: key, amount: int)\n";
+  private static final String TOTAL =
+      SPEND
+          + """
+          event refund(account: key, amount: int)
+          rule total per account {
+            var total: int = 0
+            state start { on spend if total + amount > 1000 set total = total + amount fail "over"
+                          on spend set total = total + amount
+                          on refund set total = total - amount }
+          }
+          """;
+
+  private final List<Stamped> events = new ArrayList<>();
+  private List<Verdict> verdicts = List.of();
+  private long keptBindings;
+
+  private Stamped emit(long micros, String source, String type, Map<String, Object> fields) {
+    return emit(micros, source, type, fields, Tags.NONE);
+  }
+
+  private Stamped emit(
+      long micros, String source, String type, Map<String, Object> fields, long tagNs) {
+    long timeNs = RandomCase.START_NS + micros * 1000;
+    events.add(new Stamped(TraceEvent.of(type, source, timeNs, fields), ERROR_NS, ERROR_NS, tagNs));
+    return events.getLast();
+  }
+
+  private Stamped hold(long micros, String source, String hold) {
+    return emit(micros, source, "hold", holdOf(hold));
+  }
+
+  private static Map<String, Object> holdOf(String hold) {
+    return Map.of("account", "a", "hold", hold, "amount", 100L);
+  }
+
+  private void spend(long micros, String source, long amount) {
+    emit(micros, source, "spend", Map.of("account", "a", "amount", amount));
+  }
+
+  /** Returns each verdict as its kind and message, once whole and shaken shards have agreed. */
+  private List<String> check(String rules) {
+    Program program = Program.of(RuleSet.compile(rules));
+    long endNs = RandomCase.START_NS + 8 * 86_400 * Tallyfin.SECOND;
+    RacingShards whole = new RacingShards(program, events, endNs, events.size()).whole();
+    RacingShards shaken =
+        new RacingShards(program, events, endNs, 1 + events.size() / 50)
+            .shaken(new SplittableRandom(1), Long.MAX_VALUE);
+    assertThat(shaken.verdicts).containsExactlyInAnyOrderElementsOf(whole.verdicts);
+    verdicts = whole.verdicts;
+    keptBindings = whole.keptBindings;
+    return verdicts.stream()
+        .map(each -> (each.isViolation() ? "violation: " : "suspect: ") + each.message())
+        .toList();
+  }
+
+  @Test
+  void aCaptureStampedJustBeforeItsHoldMakesTheTimeoutASuspect() {
+    emit(0, "pay", "capture", holdOf("h"));
+    hold(300, "auth", "h");
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("suspect: neither captured nor released");
+    assertThat(verdicts.getFirst().suspect()).isTrue();
+    assertThat(verdicts.getFirst().reason()).contains("capture from pay", "hold from auth");
+    assertThat(keptBindings).isZero();
+  }
+
+  @Test
+  void aCaptureThatIsClearlyBeforeItsHoldDoesNotSettleIt() {
+    emit(0, "pay", "capture", holdOf("h"));
+    hold(2001, "auth", "h");
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("violation: neither captured nor released");
+  }
+
+  @Test
+  void aCaptureAndAReleaseThatRaceStillBreakNeverBoth() {
+    hold(0, "auth", "h");
+    emit(SECOND, "pay", "capture", holdOf("h"));
+    emit(SECOND + 10, "ops", "release", holdOf("h"));
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("violation: released after capture");
+  }
+
+  @Test
+  void aTagOrOneSourceProvesTheOrder() {
+    Stamped close = emit(0, "ops", "close", Map.of("account", "a"));
+    emit(200, "auth", "hold", holdOf("tagged"), close.tag());
+    hold(300, "ops", "same source");
+    hold(400, "web", "untagged");
+    for (String hold : List.of("tagged", "same source", "untagged")) {
+      emit(SECOND, "pay", "release", holdOf(hold));
+    }
+
+    assertThat(check(Tallyfin.TEXT))
+        .containsExactly(
+            "violation: new hold on a closed account",
+            "violation: new hold on a closed account",
+            "suspect: new hold on a closed account");
+  }
+
+  @Test
+  void aLaterTagFromAThirdSourceProvesNothing() {
+    emit(0, "ops", "close", Map.of("account", "a"));
+    long unrelated = Tags.sign(RandomCase.START_NS + 100_000, "gateway".hashCode());
+    emit(300, "auth", "hold", holdOf("h"), unrelated);
+    emit(SECOND, "pay", "release", holdOf("h"));
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("suspect: new hold on a closed account");
+  }
+
+  @Test
+  void aLongTaggedExchangeStaysConclusive() {
+    long tagNs = Tags.NONE;
+    for (int i = 0; i <= 40; i++) {
+      String type = i % 2 == 0 || i == 39 ? "ping" : "pong";
+      tagNs = emit(150L * i, "s" + i % 3, type, Map.of("id", "x"), tagNs).tag();
+    }
+
+    assertThat(
+            check(
+                """
+                event ping(id: key) event pong(id: key)
+                rule turns per id {
+                  state start { on ping -> sent  on pong fail "pong first" }
+                  state sent  { on pong -> done  on ping fail "two pings" }
+                }
+                """))
+        .containsExactly("violation: two pings", "violation: two pings");
+  }
+
+  @Test
+  void anEventThatMissesADeadlineByLessThanTheBoundsIsARace() {
+    hold(0, "auth", "near");
+    hold(0, "auth", "far");
+    emit(30 * SECOND + 1500, "pay", "capture", holdOf("near"));
+    emit(30 * SECOND + 2500, "pay", "capture", holdOf("far"));
+
+    assertThat(check(Tallyfin.TEXT))
+        .containsExactly(
+            "suspect: neither captured nor released", "violation: neither captured nor released");
+  }
+
+  @Test
+  void aTimerThatFailsNothingRacesToo() {
+    emit(0, "web", "login", Map.of("user", "u"));
+    emit(60 * SECOND + 500, "api", "use", Map.of("user", "u"));
+    emit(61 * SECOND, "api", "use", Map.of("user", "u"));
+
+    assertThat(
+            check(
+                """
+                event login(user: key) event use(user: key)
+                rule fresh per user { expect use only after login within 1m else fail "stale" }
+                """))
+        .containsExactly("suspect: stale", "violation: stale");
+  }
+
+  @Test
+  void aRaceLeavesDoubtUntilEveryOrderHasComeToTheSameThing() {
+    emit(0, "ops", "reopen", Map.of("account", "a"));
+    emit(100, "risk", "close", Map.of("account", "a"));
+    hold(3600 * SECOND, "auth", "h1");
+    emit(3601 * SECOND, "pay", "release", holdOf("h1"));
+    emit(7200 * SECOND, "risk", "close", Map.of("account", "a"));
+    hold(7201 * SECOND, "auth", "h2");
+    emit(7202 * SECOND, "pay", "release", holdOf("h2"));
+
+    assertThat(check(Tallyfin.TEXT))
+        .containsExactly(
+            "suspect: new hold on a closed account", "violation: new hold on a closed account");
+    assertThat(keptBindings).isZero();
+  }
+
+  @Test
+  void aCloseAmongManyHoldsLeavesLaterHoldsConclusive() {
+    String rule =
+        """
+        event hold(account: key, hold: key, amount: int) event close(account: key)
+        rule closed per account { expect no hold after close else fail "held" }
+        """;
+    for (int i = 0; i < 400; i++) {
+      hold(10L * i + 5, "auth" + i % 7, "h" + i);
+    }
+    emit(1000, "ops", "close", Map.of("account", "a"));
+
+    List<String> found = check(rule);
+
+    assertThat(found.subList(0, 200)).containsOnly("suspect: held");
+    assertThat(found.subList(200, found.size())).hasSize(100).containsOnly("violation: held");
+  }
+
+  @Test
+  void aParentsEventRacesWithItsChildsThatNameNoParent() {
+    hold(0, "auth", "near");
+    hold(0, "auth", "far");
+    emit(SECOND, "ops", "close", Map.of("account", "a"));
+    emit(SECOND + 500, "pay", "capture", holdOf("near"));
+    emit(2 * SECOND, "pay", "capture", holdOf("far"));
+
+    assertThat(check(Tallyfin.TEXT))
+        .containsExactly(
+            "suspect: captured after the account closed",
+            "violation: captured after the account closed");
+  }
+
+  @Test
+  void aRunningTotalIsConclusiveHoweverManyEventsRace() {
+    for (int i = 0; i < 1000; i++) {
+      spend(3L * i, "s" + i % 50, 1 + i % 3);
+      emit(3L * i + 1, "r" + i % 50, "refund", Map.of("account", "a", "amount", 1L + i % 3));
+    }
+    for (int i = 0; i < 100; i++) {
+      spend(SECOND + i, "s" + i % 50, 10);
+    }
+    spend(SECOND + 100, "last", 1);
+
+    assertThat(check(TOTAL)).containsExactly("violation: over");
+    assertThat(keptBindings).isZero();
+  }
+
+  @Test
+  void aRefundThatCouldHaveComeFirstSparesTheTotal() {
+    spend(0, "a", 900);
+    spend(SECOND, "a", 200);
+    emit(SECOND + 100, "b", "refund", Map.of("account", "a", "amount", 500L));
+
+    assertThat(check(TOTAL)).containsExactly("suspect: over");
+  }
+
+  @Test
+  void whichRefundWasRefusedLeavesTheRestUnsure() {
+    emit(0, "a", "charge", Map.of("account", "a", "amount", 100L));
+    spend(SECOND, "a", 60);
+    spend(SECOND + 100, "b", 50);
+    spend(5 * SECOND, "a", 45);
+    spend(9 * SECOND, "a", 500);
+
+    assertThat(
+            check(
+                SPEND
+                    + """
+                    event charge(account: key, amount: int)
+                    rule within per account {
+                      var left: int = 0
+                      state start { on charge set left = amount -> paid }
+                      state paid  { on spend if amount <= left set left = left - amount
+                                    on spend fail "refused" }
+                    }
+                    """))
+        .containsExactly("violation: refused", "suspect: refused", "violation: refused");
+  }
+
+  @Test
+  void aBurstFromManySourcesBreaksARateLimit() {
+    for (int i = 0; i < 30; i++) {
+      spend(i, "s" + i, 1);
+    }
+
+    assertThat(check(SPEND + "rule rate per account { expect spend at most 20 times in any 5s }"))
+        .hasSize(10)
+        .allMatch(each -> each.startsWith("violation"));
+  }
+
+  @Test
+  void aSlidingWindowThatIsBrokenByLessThanTheBoundsIsARace() {
+    spend(0, "a", 1);
+    spend(3 * SECOND, "a", 1);
+    spend(5 * SECOND - 500, "b", 1);
+
+    assertThat(check(SPEND + "rule rate per account { expect spend at most 2 times in any 5s }"))
+        .singleElement()
+        .asString()
+        .startsWith("suspect");
+  }
+
+  @Test
+  void aRaceThatIsTooLargeToTryIsASuspectAndItsDoubtEnds() {
+    for (int i = 0; i < 40; i++) {
+      emit(i, "s" + i, i % 2 == 0 ? "reopen" : "close", Map.of("account", "a"));
+    }
+    hold(SECOND, "auth", "h1");
+    emit(2 * SECOND, "risk", "close", Map.of("account", "a"));
+    emit(2 * SECOND + 5000, "pay", "release", holdOf("h1"));
+    hold(3 * SECOND, "auth", "h2");
+    emit(4 * SECOND, "pay", "release", holdOf("h2"));
+
+    assertThat(check(Tallyfin.TEXT))
+        .containsExactly(
+            "suspect: new hold on a closed account", "violation: new hold on a closed account");
+  }
+}

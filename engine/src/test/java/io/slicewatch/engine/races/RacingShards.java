@@ -1,0 +1,168 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.engine.order.Router;
+import io.slicewatch.engine.order.SourceNames;
+import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Runs stamped events through a lane's log, inboxes and engines, as shards do. */
+final class RacingShards {
+  /** Events with their sequence numbers, and a time after which all later ones truly happened. */
+  private record Entry(List<Integer> events, long frontierNs) {}
+
+  final List<Verdict> verdicts = new ArrayList<>();
+
+  /** How many bindings the engines still kept something about at the end. */
+  long keptBindings;
+
+  private final Program program;
+  private final List<Stamped> events;
+  private final List<Entry> log = new ArrayList<>();
+  private final List<String> sources;
+
+  /** Logs events, in each source's order, as entries of up to {@code entryEvents}. */
+  RacingShards(Program program, List<Stamped> events, long endNs, int entryEvents) {
+    this.program = program;
+    this.events = events;
+    this.sources = events.stream().map(each -> each.event().source()).distinct().toList();
+    List<Integer> order =
+        IntStream.range(0, events.size())
+            .boxed()
+            .sorted(Comparator.comparingLong(this::earliestNs))
+            .toList();
+    for (int from = 0; from < order.size(); from += entryEvents) {
+      int to = Math.min(order.size(), from + entryEvents);
+      long frontierNs = to == order.size() ? endNs : earliestNs(order.get(to)) - 1;
+      log.add(new Entry(order.subList(from, to), frontierNs));
+    }
+  }
+
+  private long earliestNs(int event) {
+    return events.get(event).timeNs() - events.get(event).earlyNs();
+  }
+
+  /** Runs one engine on everything. */
+  RacingShards whole() {
+    Shard shard = new Shard(PositionRange.ALL, 0);
+    shard.runTo(log.size(), Long.MAX_VALUE);
+    finish(shard);
+    return this;
+  }
+
+  /** Runs engines that restart from their snapshots, and split, at random. */
+  RacingShards shaken(RandomGenerator random, long stepNs) {
+    List<Shard> shards = List.of(new Shard(PositionRange.ALL, 0));
+    for (int entries = 1; entries <= log.size(); entries++) {
+      List<Shard> next = new ArrayList<>();
+      for (Shard shard : shards) {
+        shard.runTo(entries, stepNs);
+        long middle = shard.range.first() + ((shard.range.last() - shard.range.first()) >>> 1);
+        switch (random.nextInt(shards.size() < 4 ? 24 : 12)) {
+          case 0, 1 -> next.add(shard.restarted(shard.range));
+          case 12 -> {
+            next.add(shard.restarted(shard.range.below(middle)));
+            next.add(shard.restarted(shard.range.from(middle)));
+          }
+          default -> next.add(shard);
+        }
+        if (!next.contains(shard)) {
+          shard.engine.close();
+        }
+      }
+      shards = next;
+    }
+    for (Shard shard : shards) {
+      shard.runTo(log.size(), Long.MAX_VALUE);
+      finish(shard);
+    }
+    return this;
+  }
+
+  private void finish(Shard shard) {
+    keptBindings += shard.engine.races().bindings();
+    shard.engine.close();
+  }
+
+  private final class Shard {
+    final PositionRange range;
+    final Engine engine;
+    private final Inbox inbox;
+    private final Router router;
+    private int next;
+
+    Shard(PositionRange range, int firstEntry) {
+      Sources table = new Sources();
+      SourceNames names = new SourceNames();
+      sources.forEach(name -> names.put(sources.indexOf(name), name, name.hashCode()));
+      this.range = range;
+      this.engine = Engine.create(program, range, table, verdicts::add);
+      this.inbox = new Inbox(program, table, null);
+      this.router = new Router(program, List.of(range), names);
+      this.next = firstEntry;
+    }
+
+    void runTo(int entries, long stepNs) {
+      while (next < entries) {
+        log.get(next).events.forEach(this::route);
+        byte[] batch = router.take(0);
+        router.clear();
+        if (batch != null) {
+          inbox.add(0, next, batch);
+        }
+        long frontierNs = log.get(next++).frontierNs;
+        for (long cutsNs = cutsNs() + 1; cutsNs != cutsNs(); ) {
+          cutsNs = cutsNs();
+          inbox.advance(
+              TraceSink.of(engine), rule -> stopNs(rule, frontierNs, stepNs), _ -> frontierNs);
+          inbox.release(engine::cutNs, Long.MAX_VALUE);
+        }
+      }
+    }
+
+    private long stopNs(int rule, long frontierNs, long stepNs) {
+      long cutNs = engine.cutNs(rule);
+      return cutNs < 0 || frontierNs - cutNs < stepNs ? frontierNs : cutNs + stepNs;
+    }
+
+    private long cutsNs() {
+      return IntStream.range(0, program.rules().size()).mapToLong(r -> engine.cutNs(r) / 2).sum()
+          + engine.cutNs(0) % 2;
+    }
+
+    private void route(int sequence) {
+      Stamped stamped = events.get(sequence);
+      router.setTiming(stamped.earlyNs(), stamped.lateNs(), stamped.tagNs());
+      for (EventType type : program.typesNamed(stamped.event().type())) {
+        byte[] fields = stamped.event().encode(type.schema(), false);
+        int source = sources.indexOf(stamped.event().source());
+        router.route(
+            type.index(), 0, stamped.timeNs(), 0, source, sequence, fields, 0, fields.length, -1);
+      }
+    }
+
+    Shard restarted(PositionRange part) {
+      Shard copy = new Shard(part, (int) Math.min(next, inbox.lowestOffset(0)));
+      Restore restore = copy.engine.restore();
+      try (Snapshot snapshot = engine.snapshot(part)) {
+        for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
+          restore.add(chunk);
+        }
+      }
+      restore.finish();
+      return copy;
+    }
+  }
+}
