@@ -39,12 +39,13 @@ final class Described {
     return call("GET", path, "");
   }
 
-  Reply post(String path, String body) {
-    return call("POST", path, body);
+  /** Headers are names and values in turn. */
+  Reply post(String path, String body, String... headers) {
+    return call("POST", path, body, headers);
   }
 
-  Reply call(String method, String path, String body) {
-    HttpResponse<String> response = send(method, path, body);
+  Reply call(String method, String path, String body, String... headers) {
+    HttpResponse<String> response = send(method, path, body, headers);
     JsonNode responses =
         description
             .path("paths")
@@ -115,12 +116,14 @@ final class Described {
         : node;
   }
 
-  private HttpResponse<String> send(String method, String path, String body) {
-    HttpRequest request =
+  private HttpResponse<String> send(String method, String path, String body, String... headers) {
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("http://" + endpoint + path))
             .timeout(Processes.PATIENCE)
-            .method(method, HttpRequest.BodyPublishers.ofString(body))
-            .build();
-    return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
   }
 }

@@ -37,7 +37,9 @@ class UpAndNodeTest {
   void verdictsAndInstancesOutliveKillsAndAResumeOnOtherPorts() throws IOException {
     int port = LocalCluster.freePorts(6);
     String data = folder.toString();
-    Process up = start("up", "--nodes", "3", "--data", data, "--port", "" + port);
+    // A resumed cluster waits this long for sources that started while it was down.
+    Process up =
+        start("up", "--nodes", "3", "--data", data, "--port", "" + port, "--source-wait", "3s");
     assertThat(up.inputReader().readLine()).startsWith("ready");
     List<String> nodes =
         IntStream.range(port, port + 3).mapToObj(each -> "127.0.0.1:" + each).toList();

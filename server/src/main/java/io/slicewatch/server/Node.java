@@ -1,5 +1,6 @@
 package io.slicewatch.server;
 
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.node.NodeAgent;
@@ -13,6 +14,7 @@ import io.slicewatch.server.delivery.Couriers;
 import io.slicewatch.server.delivery.DestinationRoutes;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.disk.FileDisk;
+import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.HttpBudget;
 import io.slicewatch.server.http.HttpService;
 import io.slicewatch.server.http.Route;
@@ -122,11 +124,16 @@ public final class Node {
     runtime.spawn(
         ProcessStatus.address(self.id()),
         context -> new ProcessKeeper(context, runtime, folder, port, guard, membership, follow));
+    Arrivals arrivals =
+        new Arrivals((untilNs, turnedAway) ->
+            runtime.tell(PostDesk.address(self.id()), new PostDesk.Swept(untilNs, turnedAway)));
+    arrivals.start(port.loop());
     HttpService http =
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),
             guard,
-            HttpBudget.forNode(self.memoryBytes()));
+            HttpBudget.forNode(self.memoryBytes()),
+            arrivals);
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
@@ -15,7 +16,6 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.wire.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +35,9 @@ class DelayedPostsTest {
         state open  { on capture -> done  after 5s fail "not captured" -> done }
       }
       """;
+
+  /** After an outage of every node, all rules wait this long for sources that began in it. */
+  private static final int NEWCOMER_WAIT_S = 30;
 
   private final World world = new World(1);
   private final SimulatedCluster cluster =
@@ -160,7 +163,7 @@ class DelayedPostsTest {
     settleOne();
     post("hold", "a");
     outage();
-    run(30);
+    run(NEWCOMER_WAIT_S + 8);
 
     assertThat(verdicts()).containsExactly("a not captured");
   }
@@ -172,7 +175,7 @@ class DelayedPostsTest {
     post("hold", "a");
     outage();
     post("capture", "a");
-    run(8);
+    run(NEWCOMER_WAIT_S + 8);
 
     assertThat(verdicts()).containsExactly("a not captured", "a no hold");
   }
@@ -228,13 +231,10 @@ class DelayedPostsTest {
   }
 
   private Optional<Message> send(String type, String id) {
-    byte[] values = new byte[64];
-    int length = Keys.pack(id, values, 0);
-    Post.Line line = new Post.Line(0, 0, Post.ABSENT, Post.ABSENT, false, -1, 0, length);
-    Post.Part part =
-        new Post.Part("client", 1, sequence, true, false, Post.ABSENT, false, List.of(line));
-    Post post =
-        new Post(List.of(RuleSet.compile(RULES).event(type)), List.of(part), values, mayBeDelayed);
-    return operator.await(cluster.map().log(0).primary(), post, Duration.ofMillis(400));
+    Post post = new Posted(RuleSet.compile(RULES)).event("client", type, id).numbered(sequence);
+    int node = cluster.map().log(0).primary().node();
+    long nowNs = world.host(node).monotonicNs();
+    PostDesk.Submit submit = new PostDesk.Submit(post, false, !mayBeDelayed, nowNs, nowNs);
+    return operator.await(PostDesk.address(node), submit, Duration.ofMillis(400));
   }
 }

@@ -52,6 +52,9 @@ class OutagesTest {
       }
       """;
 
+  /** After an outage of every node, all rules wait this long for sources that began in it. */
+  private static final int NEWCOMER_WAIT_S = 30;
+
   private final World world = new World(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
@@ -87,6 +90,37 @@ class OutagesTest {
 
     cluster.hosts().forEach(host -> host.disk().setCapacity(100L << 30));
     run(10);
+    assertOnlyUnsettled(0, 1);
+  }
+
+  @Test
+  void aSourceThatStartsWhileEveryNodeIsDownIsWaitedFor() {
+    emit(connect("hold"), "hold", 0, 100);
+    run(5);
+    cluster.hosts().forEach(Host::losePower);
+    Application captures = start("capture");
+    world.network().isolate(captures.host().id());
+    run(5);
+    emit(captures, "capture", 1, 100);
+    run(30);
+    cluster.hosts().forEach(cluster::boot);
+    run(20);
+    world.network().healAll();
+    run(60);
+
+    assertOnlyUnsettled(0, 1);
+  }
+
+  @Test
+  void aLaneWhoseTwoNodesRestartDoesNotWaitSoLong() {
+    emit(connect("hold"), "hold", 0, 1);
+    run(20);
+    List<Host> holders = cluster.map().log(0).open().holders().stream().map(world::host).toList();
+    holders.forEach(Host::kill);
+    run(5);
+    holders.forEach(cluster::boot);
+    run(12);
+
     assertOnlyUnsettled(0, 1);
   }
 
@@ -137,7 +171,7 @@ class OutagesTest {
     emit(captures, "capture", 10, 1_000);
     run(110);
     cluster.hosts().forEach(cluster::boot);
-    run(15);
+    run(NEWCOMER_WAIT_S + 12);
     assertOnlyUnsettled(0, 10);
   }
 
@@ -150,7 +184,7 @@ class OutagesTest {
     emit(start("capture"), "capture", 10, 1_000);
     run(110);
     cluster.hosts().forEach(cluster::boot);
-    run(15);
+    run(NEWCOMER_WAIT_S + 12);
     assertOnlyUnsettled(0, 10);
   }
 
@@ -210,9 +244,9 @@ class OutagesTest {
     run(20);
     cluster.hosts().forEach(Host::losePower);
     cluster.hosts().forEach(cluster::boot);
-    run(9);
+    run(NEWCOMER_WAIT_S);
     assertThat(subscriber.verdicts()).isEmpty();
-    run(3);
+    run(12);
     assertOnlyUnsettled(0, 1_000);
   }
 

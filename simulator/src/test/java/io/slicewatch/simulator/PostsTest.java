@@ -3,6 +3,7 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
@@ -57,7 +58,9 @@ class PostsTest {
     }
 
     Optional<Message> send(Post post, Duration wait) {
-      return operator.await(cluster.map().log(0).primary(), post, wait);
+      long nowNs = primary().monotonicNs();
+      PostDesk.Submit submit = new PostDesk.Submit(post, false, true, nowNs, nowNs);
+      return operator.await(PostDesk.address(primary().id()), submit, wait);
     }
 
     void sendUntilTaken(Post post) {
@@ -116,8 +119,10 @@ class PostsTest {
     rig.cluster.hosts().forEach(host -> host.disk().setCapacity(100L << 30));
 
     rig.sendUntilTaken(post(2, 1));
-    assertThat(rig.send(post(4, 1), Duration.ofSeconds(5))).contains(new Post.OutOfSequence(3));
-    rig.assertEachSeenOnce(3);
+    assertThat(rig.send(post(4, 1), Duration.ofSeconds(5)))
+        .contains(new Post.Conflict(Post.Conflict.Cause.OUT_OF_SEQUENCE, 3));
+    rig.sendUntilTaken(post(3, 2));
+    rig.assertEachSeenOnce(5);
   }
 
   /** Events whose keys are their sequence numbers. A post declares only the types that it uses. */
@@ -133,8 +138,8 @@ class PostsTest {
     }
     return new Post(
         schemas,
-        List.of(new Post.Part("client", 1, firstSequence, true, false, Post.ABSENT, false, lines)),
+        List.of(new Post.Part("client", Post.Numbering.CLIENT, 1, firstSequence, null, lines)),
         values,
-        false);
+        null);
   }
 }

@@ -5,7 +5,6 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -83,11 +82,6 @@ public final class Declarations {
   /** Declares a rule set's types, for a trace in the usual layout. */
   public Declarations(RuleSet rules) {
     this(typesOf(rules), TraceOptions.DEFAULT);
-  }
-
-  /** Declares types that traces spell as rules do. */
-  public Declarations(Collection<EventSchema> schemas) {
-    this(schemas.stream().map(Declarations::plain).toList(), TraceOptions.DEFAULT);
   }
 
   /** A type that traces spell as rules do. */

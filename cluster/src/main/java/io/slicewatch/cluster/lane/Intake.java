@@ -9,6 +9,8 @@ import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.WireException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Takes the records of data frames into the log, exactly once each.
@@ -52,6 +54,11 @@ final class Intake {
   private int runOpeningLength;
   private long runLastNs;
 
+  // The frame's records whose times are too uncertain to be treated as races.
+  private final Set<String> unsureTypes = new TreeSet<>();
+  private long unsureFromNs = Long.MAX_VALUE;
+  private long unsureUntilNs;
+
   Intake(Draft draft, Watch watch, SourceGaps gaps) {
     this.draft = draft;
     this.watch = watch;
@@ -82,10 +89,11 @@ final class Intake {
         logRun(source, frame);
         refuseMalformed(source, endSequence, Math.max(nowNs, source.lastNs), refusals);
       }
-      watch.promised(source, source.lastNs - 1, nowNs);
+      logUnsure(source);
+      watch.promised(source, source.impliedPromiseNs(), nowNs);
     }
     if (source.nextSequence >= endSequence) {
-      watch.promised(source, frame.promiseNs(), nowNs);
+      watch.promised(source, frame.promiseNs() - source.unstatedErrorNs, nowNs);
     }
   }
 
@@ -97,7 +105,9 @@ final class Intake {
     long latestNs = Math.min(horizonNs, aheadNs);
     long wildNs = refusals.canWait() ? nowNs + MAX_CLOCK_WAIT_NS : aheadNs;
     long endSequence = frame.firstSequence() + frame.count();
-    cursor.reset(declared.layouts, bytes, frame.blockOffset(), frame.blockLength());
+    cursor
+        .reset(declared.layouts, bytes, frame.blockOffset(), frame.blockLength())
+        .assuming(source.unstatedErrorNs);
     for (long sequence = frame.firstSequence(); sequence < endSequence; sequence++) {
       if (!cursor.nextChecked()) {
         throw new WireException("a block has fewer records than its frame says");
@@ -108,7 +118,8 @@ final class Intake {
       }
       if (timeNs > latestNs && (timeNs <= wildNs || horizonNs < nowNs)) {
         logRun(source, frame);
-        watch.promised(source, Math.min(timeNs - 1, nowNs), nowNs);
+        long errorNs = source.unstatedErrorNs > 0 ? source.unstatedErrorNs : Protocol.MAX_ERROR_NS;
+        watch.promised(source, Math.min(timeNs - 1, nowNs) - errorNs, nowNs);
         watch.heldBack(source);
         refusals.heldBack(sequence);
         return;
@@ -129,6 +140,11 @@ final class Intake {
       } else {
         noteUse(declared, schema, timeNs);
         extendRun(declared, schema, timeNs);
+        if (Math.max(cursor.earlyNs(), cursor.lateNs()) > Protocol.MAX_ERROR_NS) {
+          unsureTypes.add(declared.names.get(schema));
+          unsureFromNs = Math.min(unsureFromNs, earliestNs());
+          unsureUntilNs = Math.max(unsureUntilNs, timeNs + cursor.lateNs());
+        }
       }
     }
     logRun(source, frame);
@@ -156,7 +172,7 @@ final class Intake {
     byte[] bytes = cursor.bytes();
     int offset = runOffset;
     int length = runEnd - runOffset;
-    if (offset != frame.blockOffset()) {
+    if (offset != frame.blockOffset() || source.unstatedErrorNs > 0) {
       length = rebase(bytes);
       bytes = scratch;
       offset = 0;
@@ -179,6 +195,21 @@ final class Intake {
     System.arraycopy(runOpening, 0, scratch, 0, runOpeningLength);
     System.arraycopy(bytes, runBodyOffset, scratch, runOpeningLength, runEnd - runBodyOffset);
     return runOpeningLength + runEnd - runBodyOffset;
+  }
+
+  /** Such records stay accepted, but their bounds are a gap in which no order is certain. */
+  private void logUnsure(Source source) {
+    if (!unsureTypes.isEmpty()) {
+      stretch(source, List.copyOf(unsureTypes), unsureFromNs, unsureUntilNs, Gap.Reason.CLOCK);
+      unsureTypes.clear();
+      unsureFromNs = Long.MAX_VALUE;
+      unsureUntilNs = 0;
+    }
+  }
+
+  /** The earliest that the cursor's record may truly have happened. */
+  private long earliestNs() {
+    return Math.max(1, cursor.timeNs() - cursor.earlyNs());
   }
 
   private void refuse(Source source, DropReason reason, long nowNs, Refusals refusals) {
@@ -214,21 +245,21 @@ final class Intake {
           case LATE -> Gap.Reason.LATE;
           case CLOCK -> Gap.Reason.CLOCK;
         };
-    long fromNs = cursor.timeNs() > wildNs ? source.promiseNs + 1 : cursor.timeNs();
+    long fromNs = cursor.timeNs() > wildNs ? source.promiseNs + 1 : earliestNs();
     stretch(
         source,
         schema < 0 ? names : List.of(names.get(schema)),
         fromNs,
-        Math.min(cursor.untilNs(), wildNs),
+        Math.min(cursor.untilNs(), wildNs) + cursor.lateNs(),
         reason);
-    draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0));
+    draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0, false));
   }
 
   private void refuseMalformed(Source source, long endSequence, long untilNs, Refusals refusals) {
     long sequence = source.nextSequence;
-    long fromNs = Math.max(source.lastNs, source.promiseNs + 1);
+    long fromNs = Math.max(source.impliedPromiseNs(), source.promiseNs) + 1;
     stretch(source, source.declarations.names, fromNs, untilNs, Gap.Reason.MALFORMED);
-    draft.note(new Note.Skipped(source.ref(), endSequence, endSequence - sequence));
+    draft.note(new Note.Skipped(source.ref(), endSequence, endSequence - sequence, false));
     refusals.refused(sequence, (int) (endSequence - sequence), DropReason.MALFORMED);
   }
 
@@ -245,7 +276,7 @@ final class Intake {
   }
 
   /** Makes sure that the type counts as used by this time, and gives the time of its first use. */
-  private long noteUse(String type, long timeNs) {
+  long noteUse(String type, long timeNs) {
     long firstNs = draft.state().firstUseNs().getOrDefault(type, Long.MAX_VALUE);
     if (timeNs < firstNs) {
       draft.note(new Note.TypeUsed(type, timeNs));

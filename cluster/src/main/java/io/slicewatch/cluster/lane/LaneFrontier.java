@@ -2,10 +2,12 @@ package io.slicewatch.cluster.lane;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * How far a lane's log is complete: no later entry holds an event, or a notice about a type, whose
- * place in time is at or before that type's frontier. No type's frontier ever goes back.
+ * place in time is at or before that type's frontier. No type's frontier ever goes back. The events
+ * of sources that the lane was waiting for are later even at the early end of their error bounds.
  *
  * @param commonNs the frontier of most types; all but the overdue sources have promised this much
  * @param lagging the types that an overdue source holds back, with their earlier frontiers
@@ -16,6 +18,21 @@ import java.util.Map;
 public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change, long markNs) {
   public long ofType(String eventType) {
     return lagging.getOrDefault(eventType, commonNs);
+  }
+
+  /** Keeps types from passing their limits, though none goes back from where it was before. */
+  LaneFrontier holding(Map<String, Long> limitNsByType, LaneFrontier before) {
+    if (limitNsByType.isEmpty()) {
+      return this;
+    }
+    Map<String, Long> held = new TreeMap<>(lagging);
+    limitNsByType.forEach((type, limitNs) -> {
+      long heldNs = Math.max(limitNs, before.ofType(type));
+      if (heldNs < ofType(type)) {
+        held.put(type, heldNs);
+      }
+    });
+    return new LaneFrontier(commonNs, held, change, markNs);
   }
 
   /** The latest frontier of any of these types. */

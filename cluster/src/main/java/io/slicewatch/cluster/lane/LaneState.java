@@ -6,6 +6,7 @@ import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.SourceInfo;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a lane's log adds up to: its sources, the event types used so far, and its frontier. */
 final class LaneState implements RecordSink {
-  private static final int HEAD_VERSION = 2;
+  private static final int HEAD_VERSION = 3;
 
-  /** A retired source may come back, and then only its old sequence number removes repeats. */
+  /** The most recently retired sources are kept whole, and the others leave {@link Receipts}. */
   private static final int REMEMBERED_RETIRED = 10_000;
 
   private record Identity(String name, long incarnation, int visit) {}
@@ -29,6 +30,7 @@ final class LaneState implements RecordSink {
    * The stored form. Declarations are listed once, and sources refer to them by index.
    *
    * @param postedNs null in version 1
+   * @param voters null before version 3, as are the two after it
    */
   record Head(
       int version,
@@ -40,9 +42,16 @@ final class LaneState implements RecordSink {
       @Nullable Map<String, Long> postedNs,
       long delayedUntilNs,
       List<List<EventSchema>> declarations,
-      List<StoredSource> sources) {}
+      List<StoredSource> sources,
+      Note.@Nullable Voters voters,
+      Note.@Nullable Unsettled unsettled,
+      Receipts.@Nullable Stored receipts) {}
 
-  /** One source in a {@link Head}. */
+  /**
+   * One source in a {@link Head}.
+   *
+   * @param first 0 before version 3
+   */
   record StoredSource(
       int ref,
       String name,
@@ -52,6 +61,7 @@ final class LaneState implements RecordSink {
       long pid,
       boolean ownTimes,
       int declarations,
+      long first,
       long next,
       long refused,
       long lastNs,
@@ -70,6 +80,9 @@ final class LaneState implements RecordSink {
   /** In front of {@link #byRef}, whose nodes and boxed keys miss the cache on every frame. */
   private @Nullable Source[] recent = new Source[16];
 
+  private Receipts receipts = new Receipts();
+  private Note.Voters voters = Note.Voters.UNKNOWN;
+  private Note.Unsettled unsettled = new Note.Unsettled(Map.of());
   private LaneFrontier frontier;
   private int nextRef;
   private int openSources;
@@ -95,8 +108,11 @@ final class LaneState implements RecordSink {
     return Codec.encode(head());
   }
 
+  /** The copy shares the receipts, which change only when both are trimmed. */
   LaneState copy() {
-    return of(head());
+    LaneState copy = of(head());
+    copy.receipts = receipts;
+    return copy;
   }
 
   void apply(long entryOffset, byte[] entry) {
@@ -111,16 +127,23 @@ final class LaneState implements RecordSink {
 
   /** Forgets the sources that ended before every entry that can still be read, and lists them. */
   List<Integer> trim(long trimOffset) {
-    long spareRetired =
-        byRef.values().stream().filter(s -> s.phase == Note.Phase.RETIRED).count()
-            - REMEMBERED_RETIRED;
     List<Integer> refs = new ArrayList<>();
+    List<Source> retired = new ArrayList<>();
     for (Source source : byRef.values()) {
-      boolean unread = source.ended() && source.phaseOffset < trimOffset;
-      if (unread && (source.phase == Note.Phase.CLOSED || spareRetired-- > 0)) {
+      if (source.phase == Note.Phase.RETIRED) {
+        retired.add(source);
+      } else if (source.ended() && source.phaseOffset < trimOffset) {
         refs.add(source.ref());
       }
     }
+    List<Source> leastRecent =
+        retired.stream()
+            .sorted(Comparator.comparingLong(source -> source.phaseOffset))
+            .limit(Math.max(0, retired.size() - REMEMBERED_RETIRED))
+            .filter(source -> source.phaseOffset < trimOffset)
+            .toList();
+    receipts.add(leastRecent);
+    leastRecent.forEach(source -> refs.add(source.ref()));
     forget(refs);
     return refs;
   }
@@ -149,6 +172,18 @@ final class LaneState implements RecordSink {
 
   @Nullable Source find(SourceInfo info, int visit) {
     return byIdentity.get(identityOf(info, visit));
+  }
+
+  Receipts receipts() {
+    return receipts;
+  }
+
+  Note.Voters voters() {
+    return voters;
+  }
+
+  Note.Unsettled unsettled() {
+    return unsettled;
   }
 
   Collection<Source> sources() {
@@ -241,6 +276,7 @@ final class LaneState implements RecordSink {
                 opened.ref(),
                 SourceInfo.decode(opened.info(), 0, opened.info().length),
                 opened.visit());
+        source.firstSequence = opened.firstSequence();
         source.nextSequence = opened.nextSequence();
         source.lastNs = opened.earliestNs();
         nextRef = opened.ref() + 1;
@@ -248,6 +284,7 @@ final class LaneState implements RecordSink {
       case Note.Skipped skipped -> {
         Source source = source(skipped.ref());
         source.nextSequence = skipped.nextSequence();
+        source.firstSequence = skipped.elsewhere() ? source.nextSequence : source.firstSequence;
         source.refused += skipped.refused();
       }
       case Note.Standing standing ->
@@ -260,6 +297,8 @@ final class LaneState implements RecordSink {
       case Note.Posted posted -> postedNs.put(posted.type(), posted.atNs());
       case Note.Delayed delayed -> delayedUntilNs = delayed.untilNs();
       case Note.Promised promised -> source(promised.ref()).postedPromiseNs = promised.promiseNs();
+      case Note.Voters newer -> voters = newer;
+      case Note.Unsettled newer -> unsettled = newer;
       case Note.Lost lost -> accepted -= lost.records();
       case Note.TypeUsed used -> firstUseNs.merge(used.type(), used.firstNs(), Math::min);
     }
@@ -306,6 +345,7 @@ final class LaneState implements RecordSink {
               s.info.pid(),
               s.info.ownTimes(),
               Objects.requireNonNull(indexes.get(s.declarations)),
+              s.firstSequence,
               s.nextSequence,
               s.refused,
               s.lastNs,
@@ -325,7 +365,10 @@ final class LaneState implements RecordSink {
         postedNs,
         delayedUntilNs,
         List.copyOf(declarations.keySet()),
-        stored);
+        stored,
+        voters,
+        unsettled,
+        receipts.stored());
   }
 
   private static LaneState of(Head head) {
@@ -337,6 +380,9 @@ final class LaneState implements RecordSink {
     state.firstUseNs.putAll(head.firstUseNs());
     state.postedNs.putAll(Objects.requireNonNullElse(head.postedNs(), Map.of()));
     state.delayedUntilNs = head.delayedUntilNs();
+    state.voters = Objects.requireNonNullElse(head.voters(), state.voters);
+    state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
+    state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
     for (StoredSource s : head.sources()) {
       List<EventSchema> schemas = head.declarations().get(s.declarations());
       Source source =
@@ -344,6 +390,7 @@ final class LaneState implements RecordSink {
               s.ref(),
               new SourceInfo(s.name(), s.incarnation(), s.host(), s.pid(), s.ownTimes(), schemas),
               s.visit());
+      source.firstSequence = s.first();
       source.nextSequence = s.next();
       source.refused = s.refused();
       source.lastNs = s.lastNs();

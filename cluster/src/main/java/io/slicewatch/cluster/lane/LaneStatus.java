@@ -10,7 +10,7 @@ import java.util.Map;
 /**
  * A lane as its primary sees it. Counts by type and of frames start again with each primary.
  *
- * @param waitsForNewcomers whether the frontier stands still, briefly, after an outage
+ * @param waitsForNewcomers whether the frontier stands still after an outage
  * @param awaitedPosts the types whose frontier stands still while HTTP clients may be retrying
  * @param acceptedByType has every type that a source declares, whether or not a rule uses it
  * @param refused the events of its present sources that became gaps

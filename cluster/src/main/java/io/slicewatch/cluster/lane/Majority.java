@@ -1,10 +1,15 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Tells until when a lane was in touch with most of the voters.
@@ -13,13 +18,18 @@ import java.util.List;
  * absence for its sources' silence. Copies that are most of the voters themselves ask nobody.
  */
 final class Majority {
+  /** Often enough that a frontier need not wait for the answers. */
+  private static final long KNOCK_NS = Duration.ofMillis(150).toNanos();
+
+  private final Context context;
   private final ClusterClock clock;
-  private final RollCall otherVoters;
+  private final Map<Integer, Long> heardNsByVoter = new TreeMap<>();
   private int othersNeeded;
+  private long knockedNs;
 
   Majority(Context context, ClusterClock clock) {
+    this.context = context;
     this.clock = clock;
-    this.otherVoters = new RollCall(context, clock);
   }
 
   void ask(ClusterMap map, int lane) {
@@ -27,18 +37,33 @@ final class Majority {
     int voters = others.size();
     others.removeAll(map.log(lane).open().holders());
     othersNeeded = voters / 2 + 1 - (voters - others.size());
-    otherVoters.call(othersNeeded > 0 ? others : List.of());
+    if (othersNeeded <= 0) {
+      others.clear();
+    }
+    long nowNs = clock.nowNs();
+    heardNsByVoter.keySet().retainAll(others);
+    others.forEach(node -> heardNsByVoter.putIfAbsent(node, nowNs - Watch.NEWCOMER_SLACK_NS));
+    if (nowNs - knockedNs >= KNOCK_NS) {
+      knockedNs = nowNs;
+      heardNsByVoter
+          .keySet()
+          .forEach(node -> context.send(Address.agent(node), new LogMessage.Knock()));
+    }
   }
 
   boolean isAsking() {
-    return otherVoters.size() > 0;
+    return !heardNsByVoter.isEmpty();
   }
 
   void heard(int node) {
-    otherVoters.heard(node);
+    heardNsByVoter.computeIfPresent(node, (_, _) -> clock.nowNs());
   }
 
   long heardNs() {
-    return isAsking() ? otherVoters.heardNs(othersNeeded) : clock.nowNs();
+    return heardNsByVoter.values().stream()
+        .sorted()
+        .skip(Math.max(0, heardNsByVoter.size() - othersNeeded))
+        .findFirst()
+        .orElseGet(clock::nowNs);
   }
 }

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.wire.SourceInfo;
 import java.util.List;
+import java.util.Map;
 
 /** A rare record of a lane's log, which only the lane itself reads. */
 sealed interface Note {
@@ -15,18 +16,27 @@ sealed interface Note {
           Lost.class,
           Posted.class,
           Delayed.class,
-          Promised.class);
+          Promised.class,
+          Voters.class,
+          Unsettled.class);
 
   /**
    * A source's first contact.
    *
    * @param info an encoded {@link SourceInfo}
+   * @param firstSequence the lane has had the source's records from here to {@code nextSequence}.
+   *     Entries of version 2 leave it 0
    */
-  record Opened(int ref, byte[] info, int visit, long nextSequence, long earliestNs)
+  record Opened(
+      int ref, byte[] info, int visit, long firstSequence, long nextSequence, long earliestNs)
       implements Note {}
 
-  /** Sequence numbers that were used up without a record of their own. */
-  record Skipped(int ref, long nextSequence, long refused) implements Note {}
+  /**
+   * Sequence numbers that were used up without a record of their own.
+   *
+   * @param elsewhere whether another lane took them, before this one had any of the source's
+   */
+  record Skipped(int ref, long nextSequence, long refused, boolean elsewhere) implements Note {}
 
   /**
    * A source's new phase.
@@ -45,11 +55,23 @@ sealed interface Note {
   /** Events of this type are posted without times, as one was at about this time. */
   record Posted(String type, long atNs) implements Note {}
 
-  /** Posts that arrive until this time may have been delayed by the cluster. */
+  /** Posts that arrive until this time may be retries of posts that the cluster kept out. */
   record Delayed(long untilNs) implements Note {}
 
   /** A promise that came in a post, whose answer says that all of it is on disk. */
   record Promised(int ref, long promiseNs) implements Note {}
+
+  /**
+   * The voters' processes.
+   *
+   * @param newcomersUntilNs the end of the wait for sources that started while all were down
+   */
+  record Voters(Map<Integer, Long> bootIdByNode, long newcomersUntilNs) implements Note {
+    static final Voters UNKNOWN = new Voters(Map.of(), 0);
+  }
+
+  /** By type, the earliest event of the refused posts that are neither sent again nor a gap yet. */
+  record Unsettled(Map<String, Long> fromNsByType) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

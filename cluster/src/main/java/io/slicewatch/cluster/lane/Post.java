@@ -1,47 +1,90 @@
 package io.slicewatch.cluster.lane;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Events that came over HTTP. A lane takes all of them or none, and it is safe to send again. The
- * answer is {@link Taken}, {@link Busy} or {@link OutOfSequence}.
+ * answer is {@link Taken}, {@link Busy} or {@link Conflict}.
  *
  * @param schemas the types that records refer to by index
  * @param values the records' trace IDs and field values
- * @param mayBeDelayed whether the events have no times, and may have happened well before arriving
+ * @param arrival when the post reached its node. It is null if the events have their own times, or
+ *     count as happening when the lane takes them
  */
-public record Post(List<EventSchema> schemas, List<Part> parts, byte[] values, boolean mayBeDelayed)
-    implements LaneMessage {
+public record Post(
+    List<EventSchema> schemas, List<Part> parts, byte[] values, @Nullable Arrival arrival) {
   /** Stands for a time, tag or promise that is not given. */
   public static final long ABSENT = Long.MIN_VALUE;
 
   /**
+   * A stretch of cluster time in which a post reached a node.
+   *
+   * @param earliestNs the last moment at which the node knows that it had not arrived
+   * @param readNs when the node read it
+   * @param errorNs how wrong the node's clock may have been about both
+   */
+  public record Arrival(long earliestNs, long readNs, long errorNs) {}
+
+  /** Who chose a part's incarnation and sequence numbers. */
+  public enum Numbering {
+    /** The client. Its posts must follow one another with no number missing. */
+    CLIENT,
+    /**
+     * They stand for an idempotency key: the incarnation is the key's hash, and the first sequence
+     * number is the body's.
+     */
+    KEY,
+    /** The receiving node, so that it can send the post again. See {@link PostDesk}. */
+    NODE
+  }
+
+  /**
+   * What a source that gives its own times says of them.
+   *
+   * @param errorNs how wrong they may be, either way
+   * @param promiseNs a time that all of its later events are later than, or {@link #ABSENT}
+   */
+  public record OwnTimes(long errorNs, long promiseNs, boolean closes) {}
+
+  /**
    * One source's share of a post.
    *
-   * @param mustFollow whether to refuse it unless it follows what the lane has of this source
-   * @param ownTimes whether it gives times and promises, so that rules wait for it. If not, the
-   *     lane stamps its events on arrival
+   * @param ownTimes null if the cluster stamps its events. Otherwise rules wait for the source
    */
   public record Part(
       String source,
+      Numbering numbering,
       long incarnation,
       long firstSequence,
-      boolean mustFollow,
-      boolean ownTimes,
-      long promiseNs,
-      boolean closes,
-      List<Line> lines) {}
+      @Nullable OwnTimes ownTimes,
+      List<Line> lines) {
+    Part withoutLines() {
+      return new Part(source, numbering, incarnation, firstSequence, ownTimes, List.of());
+    }
+
+    Part numbered(long newIncarnation, long newFirstSequence) {
+      return new Part(source, numbering, newIncarnation, newFirstSequence, ownTimes, lines);
+    }
+  }
 
   /**
    * One event.
    *
    * @param number its place in the whole post, from 0
+   * @param lost whether it has only its keys
    * @param traceOffset where its trace ID is among the values, or -1
+   * @param offset where its values are. In a refused post it is -1 if not even the keys could be
+   *     read, and {@code lost} then says that the line may stand for many events
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   @JsonPropertyOrder({
@@ -64,21 +107,59 @@ public record Post(List<EventSchema> schemas, List<Part> parts, byte[] values, b
       int offset,
       int length) {}
 
+  Post with(List<Part> newParts, @Nullable Arrival newArrival) {
+    return new Post(schemas, newParts, values, newArrival);
+  }
+
+  /** Makes lanes and incarnations of clients' names for things. It must never change. */
+  public static long hash(String text) {
+    return Hashing.komihash5_0().hashBytesToLong(text.getBytes(UTF_8));
+  }
+
+  int size() {
+    return parts.stream().mapToInt(part -> part.lines.size()).sum();
+  }
+
+  /** A post that its node refused is on record, and becomes a gap unless it is sent again. */
+  public record Noted() implements LaneMessage {}
+
+  /** Tells a lane that events of these types may be posted without times. There is no answer. */
+  public record Expect(Set<String> types) implements LaneMessage {}
+
   /**
    * The post is committed.
    *
    * @param repeated the events that the lane had already
    * @param repeatsMayBeRefused whether some of those may have been refused the first time
    * @param refused why events became gaps, by their numbers
-   * @param tagNs a causal tag for what follows these events
+   * @param tagNs a signed causal tag for what follows these events
+   * @param answerAtNs the time from which a new post, on any node, is provably later than these
    */
   public record Taken(
-      int repeated, boolean repeatsMayBeRefused, Map<Integer, DropReason> refused, long tagNs)
+      int repeated,
+      boolean repeatsMayBeRefused,
+      Map<Integer, DropReason> refused,
+      long tagNs,
+      long answerAtNs)
       implements LaneMessage {}
 
   /** Backpressure: nothing was taken. */
   public record Busy(String reason) implements LaneMessage {}
 
-  /** Nothing was taken, because events before these are missing. */
-  public record OutOfSequence(long expected) implements LaneMessage {}
+  /**
+   * Nothing was taken because of the post's numbers, and it becomes a gap unless it is sent again.
+   *
+   * @param expected the sequence number that the lane would take next, if it knows one
+   */
+  public record Conflict(Cause cause, long expected) implements LaneMessage {
+    /** What is wrong with the numbers. */
+    public enum Cause {
+      /** Events before these are missing. */
+      OUT_OF_SEQUENCE,
+      /** The lane cannot tell whether it has had these events. */
+      FORGOTTEN,
+      /** The idempotency key has been used for another body. */
+      KEY_REUSED
+    }
+  }
 }

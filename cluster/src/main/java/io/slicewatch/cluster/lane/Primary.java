@@ -53,7 +53,9 @@ final class Primary implements ClientListener {
   private final Watch watch;
   private final Registry registry;
   private final Intake intake;
-  private final PostDelays delays;
+  private final Newcomers newcomers;
+  private final PostWatch postWatch;
+  private final RefusedPosts refusedPosts;
   private final Posts posts;
   private final Admission admission;
   private final Shedder shedder;
@@ -92,8 +94,13 @@ final class Primary implements ClientListener {
     watch = new Watch(draft.state(), gaps, clock, majority, newLane);
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
-    delays = new PostDelays(context, clock, draft, watch, gaps);
-    posts = new Posts(draft, watch, registry, intake, delays);
+    newcomers = new Newcomers(context, services, draft, map, newLane);
+    postWatch = new PostWatch(context, clock, draft, gaps);
+    if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
+      postWatch.postsMayBeLost();
+    }
+    refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
+    posts = new Posts(draft, clock, watch, registry, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
     marks = new ChangeMarks(context, clock, lane);
     feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
@@ -108,7 +115,7 @@ final class Primary implements ClientListener {
   }
 
   void committed(long offset, byte[] entry) {
-    delays.noticeOutage();
+
     watch.committed();
     feed.committed(offset, entry);
     draft.committed(offset);
@@ -128,15 +135,17 @@ final class Primary implements ClientListener {
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
       case LaneMessage.Shed shed -> shedder.plan(shed);
-      case Post post -> {
-        LaneMessage answer = posts.take(post, clock.nowNs(), admission.horizonNs());
-        draft.afterCommit(() -> context.send(from, answer));
+      case PostDesk.Forward forward -> {
+        LaneMessage answer = posts.take(forward.post(), forward.refused(), admission.horizonNs());
+        draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));
         prompter.postWaits();
       }
-      case LogMessage.AtHome _ -> {
-        majority.heard(from.node());
-        delays.heard(from.node());
+      case Post.Expect expect -> postWatch.expect(expect.types());
+      case PostDesk.Report report -> {
+        postWatch.heard(from.node(), report);
+        newcomers.heard(from.node(), report.bootId());
       }
+      case LogMessage.AtHome _ -> majority.heard(from.node());
       case MapUpdate update -> {
         feed.receive(from, message);
         follow(update.map());
@@ -242,17 +251,21 @@ final class Primary implements ClientListener {
   private void tick() {
     boolean empty = draft.state().openSources() == 0 && !draft.hasRecords();
     majority.ask(map, lane);
-    boolean asksNodes = majority.isAsking() || delays.isWatching();
+    postWatch.ask(map);
+    newcomers.ask(map);
+    boolean asksNodes = majority.isAsking() || postWatch.isWatching();
     planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     shedder.advise(this::move);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 
     boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;
-    boolean due = (stale || draft.waitingReplies() > 0) && draft.entriesInFlight() == 0;
+    // Under a stream of posts one entry is nearly always in flight, and those move no frontier.
+    long inFlight = draft.entriesInFlight();
+    boolean due = (stale && inFlight <= 1) || (draft.waitingReplies() > 0 && inFlight == 0);
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
-      LaneFrontier next =
-          delays.hold(map, watch.advance(map.sourceWaitNs(), admission.horizonNs()));
+      LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
+      next = refusedPosts.settle(postWatch.hold(newcomers.hold(map, next)), clock.nowNs());
       draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
       advancedAtNs = context.monotonicNs();
     }
@@ -299,8 +312,8 @@ final class Primary implements ClientListener {
         clock.nowNs(),
         committed.frontier(),
         admission.pressure(),
-        watch.waitsForNewcomers(),
-        delays.awaited(),
+        watch.waitsForNewcomers() || newcomers.areAwaited(),
+        postWatch.awaited(),
         state.openSources(),
         connections,
         committed.accepted(),

@@ -1,8 +1,11 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,11 +25,14 @@ final class Registry {
   private final Draft draft;
   private final Watch watch;
   private final SourceGaps gaps;
+  private final long termStartNs;
 
   Registry(Draft draft, Watch watch, SourceGaps gaps) {
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
+    LaneFrontier frontier = draft.state().frontier();
+    this.termStartNs = frontier.lagging().values().stream().reduce(frontier.commonNs(), Math::min);
   }
 
   /** Why this hello cannot be taken, or null. */
@@ -55,15 +61,70 @@ final class Registry {
         : null;
   }
 
-  /** Finds or opens the source of a hello that met no objection. */
-  Source admit(Request.Hello hello, long nowNs) {
-    long earliestNs = Math.min(hello.earliestNs(), nowNs);
+  /** Finds or opens the source of an emitter's hello that met no objection. */
+  Source greet(Request.Hello hello, long nowNs) {
+    Source known = recall(hello.source(), hello.visit());
+    // On a later visit, the numbers before its first record were taken by the lane that it left.
+    boolean isArriving =
+        hello.visit() > 0 && (known == null || known.nextSequence == known.firstSequence);
+    boolean lacksRecords =
+        !isArriving && hello.firstSequence() > (known == null ? 0 : known.nextSequence);
+    long missingFromNs = (known == null ? termStartNs : known.promiseNs) + 1;
+    Source source = open(hello, nowNs);
+    source.unstatedErrorNs = hello.unstatedErrorNs();
+    if (lacksRecords && source.missingFromNs == 0) {
+      source.missingFromNs = missingFromNs;
+    }
+    if (hello.firstSequence() > source.nextSequence) {
+      draft.note(new Note.Skipped(source.ref(), hello.firstSequence(), 0, isArriving));
+    }
+    if (source.missingFromNs == 0) {
+      watch.promised(source, earliestNs(hello, nowNs) - 1, nowNs);
+    }
+    return source;
+  }
+
+  /**
+   * The source goes on sending to this lane. If the log lacks records that it had acknowledged,
+   * they are lost, as after an operator vouched for an old disk. A hello alone does not prove that:
+   * a source that has moved says the same to the lane that it left, and then closes.
+   */
+  void resumed(Source source, long nowNs) {
+    if (source.missingFromNs != 0) {
+      long untilNs = nowNs + Protocol.MAX_AHEAD_NS;
+      gaps.stretch(
+          source, source.declarations.names, source.missingFromNs, untilNs, Gap.Reason.VANISHED);
+      source.missingFromNs = 0;
+    }
+  }
+
+  /** Finds a source. One that has left only a receipt is put back into the log, still retired. */
+  @Nullable Source recall(SourceInfo info, int visit) {
+    LaneState state = draft.state();
+    Source known = state.find(info, visit);
+    Receipts.Receipt receipt = known == null ? state.receipts().find(info, visit) : null;
+    if (receipt == null) {
+      return known;
+    }
+    int ref = state.nextRef();
+    draft.note(new Note.Opened(ref, info.encode(), visit, 0, receipt.nextSequence(), 0));
+    if (receipt.hadRefusals()) {
+      draft.note(new Note.Skipped(ref, receipt.nextSequence(), 1, false));
+    }
+    draft.note(new Note.Standing(ref, Note.Phase.RETIRED, 0, 0));
+    state.source(ref).promiseNs = termStartNs;
+    return state.source(ref);
+  }
+
+  /** Opens a source that is new or retired, and waits for it from now on. */
+  Source open(Request.Hello hello, long nowNs) {
     Source source = draft.state().find(hello.source(), hello.visit());
     if (source == null) {
       int ref = draft.state().nextRef();
+      long first = hello.firstSequence();
       draft.note(
           new Note.Opened(
-              ref, hello.source().encode(), hello.visit(), hello.firstSequence(), earliestNs));
+              ref, hello.source().encode(), hello.visit(), first, first, earliestNs(hello, nowNs)));
       source = draft.state().source(ref);
       if (bringsNothingOld(hello)) {
         watch.promised(source, draft.state().floorNs(source), nowNs);
@@ -71,13 +132,12 @@ final class Registry {
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));
     }
-    if (hello.firstSequence() > source.nextSequence) {
-      // The lane that it is moving from took these, or an operator vouched for an old disk.
-      draft.note(new Note.Skipped(source.ref(), hello.firstSequence(), 0));
-    }
     watch.heard(source);
-    watch.promised(source, earliestNs - 1, nowNs);
     return source;
+  }
+
+  private static long earliestNs(Request.Hello hello, long nowNs) {
+    return Math.max(0, Math.min(hello.earliestNs(), nowNs) - hello.unstatedErrorNs());
   }
 
   /**

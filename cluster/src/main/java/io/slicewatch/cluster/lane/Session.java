@@ -86,6 +86,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       throw new WireException("a retired source must say hello again");
     }
     long nowNs = lane.nowNs();
+    lane.registry().resumed(source, nowNs);
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
     if (frame.wantsAck()) {
@@ -124,7 +125,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       reply(rejected);
       return;
     }
-    Source source = lane.registry().admit(hello, nowNs);
+    Source source = lane.registry().greet(hello, nowNs);
     release(hello.handle());
     sources.put(hello.handle(), source);
     source.connections++;
@@ -145,6 +146,10 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     Source source = source(close.handle());
     if (close.nextSequence() > source.nextSequence) {
       throw new WireException("a source closed before all its records were taken");
+    }
+    // A lane may forget a closed source, which then closes again with none of its records here.
+    if (close.nextSequence() > source.firstSequence) {
+      lane.registry().resumed(source, lane.nowNs());
     }
     lane.registry().close(source, close.ending());
     release(close.handle());

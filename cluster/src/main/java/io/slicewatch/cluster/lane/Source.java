@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class Source {
   private final int ref;
 
   // From the log.
+  long firstSequence;
   long nextSequence;
   long refused;
   long lastNs;
@@ -29,6 +31,12 @@ final class Source {
   boolean holdsFrontier;
   boolean awaitsReconnect;
   int connections;
+
+  /** The error bound that its protocol cannot state, and that the lane therefore assumes. */
+  long unstatedErrorNs;
+
+  /** If its hello spoke of acknowledged records that the log lacks, when they may start; else 0. */
+  long missingFromNs;
 
   /** The connection that it last said hello on, while that lasts, and its handle there. */
   @Nullable Session session;
@@ -60,6 +68,11 @@ final class Source {
 
   int ref() {
     return ref;
+  }
+
+  /** What its last record says of the later ones. Their times are no earlier, but may be wrong. */
+  long impliedPromiseNs() {
+    return lastNs - 1 - Protocol.MAX_ERROR_NS;
   }
 
   boolean ended() {

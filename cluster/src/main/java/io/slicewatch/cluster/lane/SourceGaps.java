@@ -20,21 +20,26 @@ final class SourceGaps {
 
   /** Opens a gap after a silent source's last promise. */
   void open(Source source) {
-    Gap gap = gap(source, source.declarations.names, source.promiseNs + 1, Gap.Reason.SILENT);
+    Gap gap =
+        new Gap(
+            newId(),
+            source.info.name(),
+            source.declarations.names,
+            source.promiseNs + 1,
+            Gap.Reason.SILENT);
     draft.gap(new GapNotice.Opened(placeOf(gap), gap));
     draft.note(new Note.Standing(source.ref(), Note.Phase.SILENT, gap.id(), gap.fromNs()));
   }
 
   /** Records a stretch whose contents will never be known. */
   void stretch(Source source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
-    Gap gap = gap(source, types, fromNs, reason);
-    draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
+    stretch(source.info.name(), types, fromNs, untilNs, reason);
   }
 
-  /** Records a stretch in which posts without times may have happened before they arrived. */
-  void delayed(List<String> types, long fromNs, long untilNs) {
-    Gap gap = new Gap(newId(), Posts.HOST, types, fromNs, Gap.Reason.DELAYED);
-    draft.gap(new GapNotice.Stretch(fromNs, gap, Math.max(fromNs, untilNs)));
+  /** Records such a stretch for posts, whose sources are not open. */
+  void stretch(String source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
+    Gap gap = new Gap(newId(), source, types, fromNs, reason);
+    draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
   }
 
   /** Ends the gap of a source that has returned and sent all that is too old to be accepted. */
@@ -88,10 +93,6 @@ final class SourceGaps {
 
   private long placeOf(Gap gap) {
     return Math.max(gap.fromNs(), draft.state().frontier().ofAny(gap.types()) + 1);
-  }
-
-  private Gap gap(Source source, List<String> types, long fromNs, Gap.Reason reason) {
-    return new Gap(newId(), source.info.name(), types, fromNs, reason);
   }
 
   private long newId() {

@@ -28,7 +28,8 @@ final class Watch {
   /** A longer time between two commits is an outage, in which the lane heard nobody. */
   static final long OUTAGE_NS = 1_000_000_000;
 
-  // After an outage, the frontier waits for sources that were born during it. After a failover the
+  // After an outage of the lane, the frontier waits for sources that were born during it. After a
+  // failover the
   // wait is shorter, because emitters are still trying often and alerts are still nearly on time.
   private static final long FAILOVER_NS = 4_000_000_000L;
   private static final long WAIT_AFTER_FAILOVER_NS = 500_000_000;
@@ -60,7 +61,7 @@ final class Watch {
       source.awaitsReconnect = source.holdsFrontier;
       source.promiseNs = source.holdsFrontier ? state.floorNs(source) : source.sinceNs - 1;
       source.promiseNs =
-          Math.max(source.promiseNs, Math.max(source.lastNs - 1, source.postedPromiseNs));
+          Math.max(source.promiseNs, Math.max(source.impliedPromiseNs(), source.postedPromiseNs));
     }
   }
 

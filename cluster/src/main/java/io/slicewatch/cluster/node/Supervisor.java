@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.lane.Lane;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.log.LogActor;
 import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -84,6 +85,7 @@ final class Supervisor {
   private Map<Address, Function<Context, Actor>> wanted(ClusterMap next) {
     Map<Address, Function<Context, Actor>> wanted = new LinkedHashMap<>();
     if (!next.logs().isEmpty() && next.member(self) != null) {
+      wanted.put(PostDesk.address(self), own -> new PostDesk(own, services, next));
       wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
       wanted.put(VerdictRelay.address(self), own -> new VerdictRelay(own, next));
     }

@@ -33,7 +33,8 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
      * certain, even where the types only read.
      */
     DELAYED("posted events without times while the cluster could not take them promptly"),
-    CLOCK("stamped events with a clock that was wrong, or uncertain by over a second");
+    CLOCK("stamped events with a clock that was wrong, or uncertain by over a second"),
+    VANISHED("had events acknowledged that its lane no longer has");
 
     private final String phrase;
 

@@ -1,14 +1,11 @@
 package io.slicewatch.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.Post;
-import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
@@ -16,18 +13,17 @@ import io.slicewatch.server.security.Role;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
-import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Deque;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes events as JSON. The node decodes them and passes them to a lane, which stamps them and
- * removes repeats, so a client may retry on any node.
+ * Takes events as JSON. The node decodes them, and its {@link PostDesk} passes them to a lane. That
+ * removes repeats, so a client may retry on any node. A post that is refused goes there too, to
+ * become a gap.
  */
 final class EventRoutes {
   static final int MAX_BODY_BYTES = 4 << 20;
@@ -49,19 +45,13 @@ final class EventRoutes {
       @Nullable Long nextSequence,
       @Nullable String tag) {}
 
-  /**
-   * Numbers the events of clients that do not, one request at a time. The node can then send a post
-   * again through a failover without its events counting twice.
-   */
-  private record Numbering(long incarnation, long next) {}
-
   private record Known(RuleSet rules, Declarations declarations) {}
 
   private static final int MAX_REFUSALS_LISTED = 100;
+  private static final Duration DESK_PATIENCE = PostDesk.PATIENCE.plusSeconds(4);
 
   private final ClusterAccess cluster;
-  private final Deque<Numbering> spareNumberings = new ConcurrentLinkedDeque<>();
-  private final SecureRandom random = new SecureRandom();
+
   private volatile @Nullable Known known;
 
   EventRoutes(ClusterAccess cluster) {
@@ -73,79 +63,94 @@ final class EventRoutes {
   }
 
   private Answer post(Call call) {
-    PostOptions options = PostOptions.of(call);
     Known rules = known();
-    PostedEvents events =
-        new PostedEvents(call.body(), rules.declarations(), options.source(), options.ownTimes());
-    if (options.ownTimes()) {
-      declareTypes(events, options.types(), rules.rules());
-    } else if (events.size() == 0) {
+    PostOptions options = PostOptions.ofRefused(call);
+    PostedEvents events;
+    try {
+      options = PostOptions.of(call);
+      call.requireBody();
+      events =
+          new PostedEvents(
+              call.body(), rules.declarations(), options.source(), options.ownTimes() != null);
+      if (options.ownTimes() != null) {
+        declareTypes(events, options.types(), rules.rules());
+      }
+    } catch (HttpFailure refusal) {
+      leaveGap(call, options, rules);
+      throw refusal;
+    }
+    if (events.size() == 0 && options.ownTimes() == null) {
       return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null));
     }
-    return options.incarnation() == null
-        ? postUnnumbered(events, options)
-        : postNumbered(events, options);
+    Message reply = submit(call, options, events, false);
+    if (reply instanceof Post.Conflict conflict) {
+      return explain(conflict);
+    }
+    Post.Taken taken = (Post.Taken) reply;
+    call.arrival().awaitBacklog();
+    boolean numbered = options.incarnation() != null;
+    return answer(
+        events,
+        taken,
+        numbered || options.key() != null ? taken.repeated() : 0,
+        numbered ? options.sequence() + events.size() : null);
   }
 
-  private Answer postNumbered(PostedEvents events, PostOptions options) {
-    String source = requireNonNull(options.source());
-    long incarnation = hash(options.incarnation() + "/" + options.ownTimes());
-    List<Post.Line> lines = events.linesBySource().getOrDefault(source, List.of());
-    Post.Part part =
-        new Post.Part(
-            source,
-            incarnation,
-            options.sequence(),
-            true,
-            options.ownTimes(),
-            options.promiseNs(),
-            options.closes(),
-            lines);
-    Post.Taken taken = send(events.toPost(List.of(part), options));
-    return answer(events, taken, taken.repeated(), options.sequence() + lines.size());
-  }
-
-  private Answer postUnnumbered(PostedEvents events, PostOptions options) {
-    Numbering spare = spareNumberings.pollFirst();
-    Numbering numbering = spare != null ? spare : new Numbering(random.nextLong(), 0);
-    List<Post.Part> parts = new ArrayList<>();
-    events
-        .linesBySource()
-        .forEach((source, lines) ->
-            parts.add(
-                new Post.Part(
-                    source,
-                    numbering.incarnation(),
-                    numbering.next(),
-                    false,
-                    false,
-                    Post.ABSENT,
-                    false,
-                    lines)));
-    boolean reusable = true;
-    try {
-      Post.Taken taken = send(events.toPost(parts, options));
-      reusable = taken.refused().isEmpty() && !taken.repeatsMayBeRefused();
-      return answer(events, taken, 0, null);
-    } finally {
-      if (reusable) {
-        spareNumberings.addFirst(
-            new Numbering(numbering.incarnation(), numbering.next() + events.size()));
-      }
+  private void leaveGap(Call call, PostOptions options, Known rules) {
+    RefusedBody body = new RefusedBody(rules.rules(), rules.declarations(), options.source());
+    if (call.hasBody()) {
+      body.read(call.body());
+    } else {
+      List<String> types = options.types();
+      body.unread(
+          rules.declarations().schemas().stream()
+              .filter(schema -> types == null || types.contains(schema.name()))
+              .toList());
+    }
+    if (!body.linesBySource().isEmpty()) {
+      submit(call, options, body, true);
     }
   }
 
-  private Post.Taken send(Post post) {
-    return switch (cluster.askPrimary(
-        laneOf(post.parts().getFirst().source()), post, 0, LaneMessage.class)) {
-      case Post.Taken taken -> taken;
+  /** Gives the lane's answer, unless the client must try again. */
+  private Message submit(Call call, PostOptions options, PostLines events, boolean refused) {
+    Arrivals.Arrival arrival = call.arrival();
+    PostDesk.Submit submit =
+        new PostDesk.Submit(
+            options.toPost(events, call.body()),
+            refused,
+            options.onArrival(),
+            arrival.earliestNs(),
+            arrival.readNs());
+    CompletableFuture<Message> reply =
+        cluster.ask(PostDesk.address(cluster.node()), submit, DESK_PATIENCE);
+    arrival.passedOn();
+    return switch (ClusterAccess.await(reply)) {
+      case null -> throw HttpFailure.unavailable("this node is too busy to answer");
       case Post.Busy busy -> throw new HttpFailure(429, busy.reason());
-      case Post.OutOfSequence gap ->
+      case PostDesk.Unanswered silent ->
+          throw HttpFailure.unavailable(
+              "lane " + silent.lane() + " is not answering; see 'slicewatch status'");
+      case Message answer -> answer;
+    };
+  }
+
+  private static Answer explain(Post.Conflict conflict) {
+    return switch (conflict.cause()) {
+      case OUT_OF_SEQUENCE ->
           throw new HttpFailure(
               409,
-              "the events from sequence " + gap.expected() + " on must come first",
-              Map.of("next_sequence", gap.expected()));
-      default -> throw new IllegalStateException("a lane gave an unknown answer to a post");
+              "the events from sequence " + conflict.expected() + " on must come first",
+              Map.of("next_sequence", conflict.expected()));
+      case FORGOTTEN ->
+          throw new HttpFailure(
+              410,
+              "the cluster cannot tell whether it has had these events, so they are now a gap."
+                  + " Go on with a new incarnation, or a new Idempotency-Key");
+      case KEY_REUSED -> {
+        String error = "this Idempotency-Key was used for another body, so nothing was taken";
+        yield Answer.json(422, new Outcome(error, 0, 0, 0, 0, null, null, null));
+      }
     };
   }
 
@@ -195,25 +200,13 @@ final class EventRoutes {
     }
   }
 
-  /** A source's lane must never change, so it is one of those that the cluster began with. */
-  private int laneOf(String source) {
-    List<LogChain> lanes = cluster.mapWithLogs().lanes();
-    long founding =
-        lanes.stream().filter(lane -> lane.fromNs() == lanes.getFirst().fromNs()).count();
-    return lanes.get((int) Math.floorMod(hash(source), founding)).id();
-  }
-
   private Known known() {
     RuleSet rules = RulesInForce.ruleSetOf(cluster.readyView());
     Known last = known;
-    if (last == null || !last.rules().events().equals(rules.events())) {
-      last = new Known(rules, new Declarations(rules.events().values()));
+    if (last == null || !last.rules().declarations().equals(rules.declarations())) {
+      last = new Known(rules, new Declarations(rules));
       known = last;
     }
     return last;
-  }
-
-  private static long hash(String text) {
-    return Hashing.komihash5_0().hashBytesToLong(text.getBytes(UTF_8));
   }
 }

@@ -1,7 +1,10 @@
 package io.slicewatch.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
@@ -9,6 +12,7 @@ import io.slicewatch.traces.Times;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.wire.Protocol;
 import java.time.DateTimeException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The parameters of {@code POST /v1/events}, which say who sends the events.
  *
  * @param incarnation given exactly when the client numbers its events
+ * @param key the {@code Idempotency-Key} of a post that is not numbered
+ * @param ownTimes null if the cluster stamps the events
  * @param onArrival whether the events count as happening when they arrive, however late that is
  * @param types the types that a source with its own times emits, or null for all
  */
@@ -24,12 +30,24 @@ record PostOptions(
     @Nullable String source,
     @Nullable String incarnation,
     long sequence,
-    long promiseNs,
-    boolean closes,
+    @Nullable String key,
+    Post.@Nullable OwnTimes ownTimes,
     boolean onArrival,
     @Nullable List<String> types) {
   private static final List<String> NAMES =
-      List.of("source", "incarnation", "sequence", "promise", "close", "on_arrival", "types");
+      List.of(
+          "source",
+          "incarnation",
+          "sequence",
+          "promise",
+          "close",
+          "error_ms",
+          "on_arrival",
+          "types");
+  private static final long MAX_ERROR_MS = 86_400_000;
+
+  /** Leaves 40 bits, which tell bodies apart and are still a short sequence number. */
+  private static final int BODY_HASH_SHIFT = 24;
 
   static PostOptions of(Call call) {
     for (String name : call.query().keySet()) {
@@ -46,29 +64,54 @@ record PostOptions(
     require(
         numbered == (incarnation != null) && (!numbered || source != null),
         "sequence goes with source and incarnation, which is any text that is new each time that the numbering starts again");
-    PostOptions options =
-        new PostOptions(
-            source,
-            incarnation,
-            call.number("sequence", 0, Long.MAX_VALUE / 2),
-            promiseNs(call.parameter("promise")),
-            flag(call, "close"),
-            flag(call, "on_arrival"),
-            types == null ? null : List.of(types.split(",", -1)));
-    require(
-        numbered || !options.ownTimes(),
-        "promise and close go with source, incarnation and sequence");
-    require(types == null || options.ownTimes(), "types goes with promise or close");
-    require(!options.onArrival || !options.ownTimes(), "on_arrival is for events without times");
-    return options;
+    long promiseNs = promiseNs(call.parameter("promise"));
+    boolean closes = flag(call, "close");
+    boolean ownTimes = closes || promiseNs != Post.ABSENT;
+    boolean onArrival = flag(call, "on_arrival");
+    long errorNs = MILLISECONDS.toNanos(call.number("error_ms", 0, MAX_ERROR_MS));
+    String key = call.headers().get("Idempotency-Key");
+    require(numbered || !ownTimes, "promise and close go with source, incarnation and sequence");
+    require(types == null || ownTimes, "types goes with promise or close");
+    require(call.parameter("error_ms") == null || ownTimes, "error_ms goes with promise or close");
+    require(!onArrival || !ownTimes, "on_arrival is for events without times");
+    require(key == null || !key.isBlank(), "Idempotency-Key is empty");
+    return new PostOptions(
+        source,
+        incarnation,
+        call.number("sequence", 0, Long.MAX_VALUE / 2),
+        numbered ? null : key,
+        ownTimes ? new Post.OwnTimes(errorNs, promiseNs, closes) : null,
+        onArrival,
+        types == null ? null : List.of(types.split(",", -1)));
   }
 
-  boolean ownTimes() {
-    return closes || promiseNs != Post.ABSENT;
+  /** What is left of parameters that are wrong. */
+  static PostOptions ofRefused(Call call) {
+    String source = call.parameter("source");
+    boolean fits = source != null && source.getBytes(UTF_8).length <= Protocol.MAX_NAME_BYTES;
+    return new PostOptions(fits ? source : null, null, 0, null, null, false, null);
   }
 
-  boolean mayBeDelayed() {
-    return !ownTimes() && !onArrival;
+  /** Numbers a body's events as these options say. */
+  Post toPost(PostLines events, byte[] body) {
+    List<Post.Part> parts = new ArrayList<>();
+    if (incarnation != null) {
+      String name = requireNonNull(source);
+      List<Post.Line> lines = events.linesBySource().getOrDefault(name, List.of());
+      long hash = Post.hash(incarnation + "/" + (ownTimes != null));
+      parts.add(new Post.Part(name, Post.Numbering.CLIENT, hash, sequence, ownTimes, lines));
+    } else {
+      String firstSource = events.linesBySource().keySet().iterator().next();
+      Post.Numbering numbering = key == null ? Post.Numbering.NODE : Post.Numbering.KEY;
+      long hash = key == null ? 0 : Post.hash(key + "\n" + firstSource);
+      long first =
+          key == null ? 0 : Hashing.komihash5_0().hashBytesToLong(body) >>> BODY_HASH_SHIFT;
+      events
+          .linesBySource()
+          .forEach(
+              (name, lines) -> parts.add(new Post.Part(name, numbering, hash, first, null, lines)));
+    }
+    return new Post(events.schemas(), parts, events.values(), null);
   }
 
   private static boolean flag(Call call, String name) {

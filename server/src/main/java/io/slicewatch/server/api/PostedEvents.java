@@ -25,7 +25,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /** The events in a request's body, checked against the rules' declarations. */
-final class PostedEvents {
+final class PostedEvents implements PostLines {
   /** Stands for the event names that no rule file could declare. */
   private static final String UNNAMEABLE = "undeclared";
 
@@ -55,7 +55,7 @@ final class PostedEvents {
       EventSchema schema;
       if (events.type(i) == Events.UNDECLARED) {
         eventNames = eventNames.isEmpty() ? eventNames(body) : eventNames;
-        schema = undeclaredType(i, i < eventNames.size() ? eventNames.get(i) : "");
+        schema = undeclaredType(i, i < eventNames.size() ? eventNames.get(i) : "", declared);
       } else {
         schema = declared.schemas().get(events.type(i));
         lost += events.isLost(i) ? 1 : 0;
@@ -82,12 +82,19 @@ final class PostedEvents {
     return schemas.computeIfAbsent(schema, _ -> schemas.size());
   }
 
-  Map<String, List<Post.Line>> linesBySource() {
+  @Override
+  public List<EventSchema> schemas() {
+    return List.copyOf(schemas.keySet());
+  }
+
+  @Override
+  public Map<String, List<Post.Line>> linesBySource() {
     return linesBySource;
   }
 
-  Post toPost(List<Post.Part> parts, PostOptions options) {
-    return new Post(List.copyOf(schemas.keySet()), parts, events.bytes(), options.mayBeDelayed());
+  @Override
+  public byte[] values() {
+    return events.bytes();
   }
 
   int size() {
@@ -133,9 +140,14 @@ final class PostedEvents {
   }
 
   /** An undeclared event is logged by its name alone, so that a later rule knows it has a past. */
-  private EventSchema undeclaredType(int event, String name) {
+  private EventSchema undeclaredType(int event, String name, Declarations declared) {
     ignored++;
-    String type = NAME.matcher(name).matches() ? name : UNNAMEABLE;
+    if (undeclared.contains(name)) {
+      return EventSchema.of(name);
+    }
+    // A type that JSON spells otherwise is not meant by its own name.
+    boolean isFree = declared.schemas().stream().noneMatch(schema -> schema.name().equals(name));
+    String type = isFree && NAME.matcher(name).matches() ? name : UNNAMEABLE;
     if (undeclared.add(type) && undeclared.size() > MAX_UNDECLARED_TYPES) {
       throw refusal(
           event,

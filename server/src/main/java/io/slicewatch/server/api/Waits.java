@@ -129,8 +129,7 @@ final class Waits {
       waits.add(Wait.onNodes("lane " + chain.id() + " " + reason, chain.open().holders(), ""));
     }
     if (lane != null && lane.waitsForNewcomers()) {
-      String newcomers =
-          "lane " + chain.id() + " waits up to 3 s for sources that started during an outage";
+      String newcomers = "lane " + chain.id() + " waits for sources that started during an outage";
       waits.add(Wait.onNodes(newcomers, List.of(), ""));
     }
     if (lane != null && !lane.awaitedPosts().isEmpty()) {

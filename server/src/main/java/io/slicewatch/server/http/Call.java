@@ -1,5 +1,7 @@
 package io.slicewatch.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +14,37 @@ public final class Call {
   private final HttpHeaders headers;
   private final byte[] body;
   private final HttpBudget.Lease memory;
+  private Arrivals.@Nullable Arrival arrival;
+  private @Nullable HttpFailure oversize;
 
   Call(Map<String, List<String>> query, HttpHeaders headers, byte[] body, HttpBudget.Lease memory) {
     this.query = query;
     this.headers = headers;
     this.body = body;
     this.memory = memory;
+  }
+
+  /** Makes this a post of events. {@code tooLarge} is the refusal of its body, if it had one. */
+  Call arrived(Arrivals.@Nullable Arrival when, @Nullable HttpFailure tooLarge) {
+    arrival = when;
+    oversize = tooLarge;
+    return this;
+  }
+
+  /** When a post of events reached the node. */
+  public Arrivals.Arrival arrival() {
+    return requireNonNull(arrival);
+  }
+
+  /** A post of events reaches its handler even if it is too large, but without its body. */
+  public boolean hasBody() {
+    return oversize == null;
+  }
+
+  public void requireBody() {
+    if (oversize != null) {
+      throw oversize;
+    }
   }
 
   public Map<String, List<String>> query() {

@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.slicewatch.server.net.HeldBytes;
 import io.slicewatch.server.net.Sockets;
 import io.slicewatch.server.security.LocalUser;
+import io.slicewatch.server.security.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -101,6 +102,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void begin(HttpRequest head) {
     restartTimeout();
     request = head;
+    route = null;
     refusal = null;
     bodyBytes = 0;
     try {
@@ -115,7 +117,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       refusal = refused;
     }
     if (HttpUtil.is100ContinueExpected(head)) {
-      if (refusal != null) {
+      if (refusal != null && isPostOfEvents()) {
+        HttpUtil.setKeepAlive(head, false);
+        finish(head);
+      } else if (refusal != null) {
         refuseAndClose(refusal);
       } else {
         var _ =
@@ -179,19 +184,54 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     byte[] bytes = ByteBufUtil.getBytes(body);
     request = null;
     releaseBody();
-    Consumer<Answer> done = answer -> channel.eventLoop().execute(() -> respond(head, answer));
-    if (refusal != null) {
-      done.accept(refusal.answer());
-      return;
-    }
+    Arrivals arrivals = service.arrivals();
+    Arrivals.Arrival arrival = isPostOfEvents() ? arrivals.read(channel) : null;
+    Consumer<Answer> done =
+        answer ->
+            channel
+                .eventLoop()
+                .execute(() -> {
+                  if (arrival != null) {
+                    arrivals.answered(arrival, answer.status());
+                  }
+                  respond(head, answer);
+                });
     try {
-      long costBytes = decoder.heldBytes() + CallCosts.ofRequest(requireNonNull(route), bytes);
-      lease = budget.admit(route, costBytes);
-      budget.connections.release(closer);
-      service.run(route, new Call(query, head.headers(), bytes, lease), done);
-    } catch (HttpFailure noRoom) {
-      done.accept(noRoom.answer());
+      admit(head, bytes, arrival, done);
+    } catch (HttpFailure refused) {
+      done.accept(refused.answer());
     }
+  }
+
+  /** A post of events that is too large still runs, with no body, so that it can leave a gap. */
+  private void admit(
+      HttpRequest head, byte[] bytes, Arrivals.@Nullable Arrival arrival, Consumer<Answer> done) {
+    if (refusal == null) {
+      try {
+        lease = leaseFor(bytes);
+      } catch (HttpFailure noRoom) {
+        refusal = noRoom;
+      }
+    }
+    if (refusal != null) {
+      if (arrival == null || refusal.status() != 413) {
+        throw refusal;
+      }
+      bytes = new byte[0];
+      lease = leaseFor(bytes);
+    }
+    budget.connections.release(closer);
+    Call call = new Call(query, head.headers(), bytes, requireNonNull(lease));
+    service.run(requireNonNull(route), call.arrived(arrival, refusal), done);
+  }
+
+  private HttpBudget.Lease leaseFor(byte[] bytes) {
+    long costBytes = decoder.heldBytes() + CallCosts.ofRequest(requireNonNull(route), bytes);
+    return budget.admit(route, costBytes);
+  }
+
+  private boolean isPostOfEvents() {
+    return route != null && route.role() == Role.EMIT;
   }
 
   private void respond(HttpRequest head, Answer answer) {

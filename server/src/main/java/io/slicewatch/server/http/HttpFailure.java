@@ -31,6 +31,10 @@ public final class HttpFailure extends RuntimeException {
     return new HttpFailure(503, message);
   }
 
+  int status() {
+    return status;
+  }
+
   Answer answer() {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("error", String.valueOf(getMessage()));

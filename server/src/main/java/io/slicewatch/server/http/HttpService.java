@@ -40,12 +40,19 @@ public final class HttpService {
   private final List<Route> routes;
   private final @Nullable Guard guard;
   private final HttpBudget budget;
+  private final Arrivals arrivals;
   private final CallCosts costs = new CallCosts();
 
-  public HttpService(List<Route> routes, @Nullable Guard guard, HttpBudget budget) {
+  public HttpService(
+      List<Route> routes, @Nullable Guard guard, HttpBudget budget, Arrivals arrivals) {
     this.routes = List.copyOf(routes);
     this.guard = guard;
     this.budget = budget;
+    this.arrivals = arrivals;
+  }
+
+  Arrivals arrivals() {
+    return arrivals;
   }
 
   /** Makes a connection speak HTTP. */

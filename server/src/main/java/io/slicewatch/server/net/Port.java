@@ -76,6 +76,11 @@ public final class Port implements AutoCloseable {
     server.config().setAutoRead(true);
   }
 
+  /** The loop that serves HTTP. */
+  public IoLoop loop() {
+    return loop;
+  }
+
   public int number() {
     return ((InetSocketAddress) server.localAddress()).getPort();
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 
@@ -11,7 +12,9 @@ import io.slicewatch.cluster.verdicts.VerdictMessage;
 enum Traffic {
   /** Heartbeats, votes and maps. */
   CONTROL(16 << 20),
-  /** The copies of a log, on which acknowledgements wait, and those alerts. */
+  /**
+   * The copies of a log, on which acknowledgements wait, those alerts, and what frontiers wait for.
+   */
   LOG(64 << 20),
   /** Routed events, checkpoints and verdicts. */
   BULK(64 << 20);
@@ -28,6 +31,9 @@ enum Traffic {
     if (isControl(from) || isControl(to)) {
       return CONTROL;
     } else if (envelope.message() instanceof VerdictMessage.Publish publish && publish.isSmall()) {
+      return LOG;
+    } else if (envelope.message() instanceof PostDesk.Ask
+        || envelope.message() instanceof PostDesk.Report) {
       return LOG;
     }
     return from.kind() == Address.Kind.LOG && to.kind() == Address.Kind.LOG ? LOG : BULK;

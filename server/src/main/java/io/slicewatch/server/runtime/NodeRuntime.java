@@ -107,6 +107,11 @@ public final class NodeRuntime implements AutoCloseable {
     return reply;
   }
 
+  /** Sends a message that has no reply, from outside the actors. */
+  public void tell(Address to, Message message) {
+    send(new Address(node, Address.Kind.CALLER, 0), to, message);
+  }
+
   /** Stops every actor, and then the threads. */
   @Override
   public void close() {

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.disk.FileDisk;
+import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.HttpBudget;
 import io.slicewatch.server.http.HttpService;
 import io.slicewatch.server.http.Route;
@@ -61,7 +62,8 @@ final class TestNode implements AutoCloseable {
         new Port.Services(
             runtime.peers(),
             runtime.listeners(),
-            new HttpService(routes, guard, new HttpBudget(HTTP_BYTES))::install,
+            new HttpService(routes, guard, new HttpBudget(HTTP_BYTES), new Arrivals((_, _) -> {}))
+                ::install,
             guard));
   }
 

@@ -44,6 +44,11 @@ final class LaneRig implements Log {
   final World world = new World(7);
   final List<String> transcript = new ArrayList<>();
   final List<GapNotice> notices = new ArrayList<>();
+  final List<Long> incarnations = new ArrayList<>();
+
+  /** Each event's early and late bound, in milliseconds. */
+  final List<String> bounds = new ArrayList<>();
+
   final List<Message> toAgent = new ArrayList<>();
   LaneFrontier frontier = new LaneFrontier(0, Map.of(), 0, 0);
   long freeBytes = Long.MAX_VALUE;
@@ -52,11 +57,11 @@ final class LaneRig implements Log {
   private final Host node = world.addHost(0);
   private final Host application = world.addHost(100);
   private final List<byte[]> entries = new ArrayList<>();
-  private final LaneState replayed = new LaneState(0);
+  private LaneState replayed = new LaneState(0);
   private final Context context = node.spawn(Address.log(0, 0), _ -> new Silent());
   private ClusterMap map =
       ClusterMap.empty(Settings.defaults(1))
-          .with(Member.of(0, node.endpoint(), "a", 1, 1L << 30))
+          .with(Member.of(0, node.endpoint(), "a", 1, 1L << 30).withBoot(1))
           .with(LogChain.create(LogChain.VERDICTS, 0, List.of(0)))
           .with(LogChain.create(0, 0, List.of(0)))
           .with(new Change(0, Map.of(), false, 1, Set.of(), true));
@@ -82,6 +87,24 @@ final class LaneRig implements Log {
     lane.receive(Address.agent(0), message);
   }
 
+  void post(Post post) {
+    tell(new PostDesk.Forward(0, post, false));
+  }
+
+  /** The lane's answers to posts. */
+  List<LaneMessage> answers() {
+    return toAgent.stream()
+        .filter(PostDesk.Return.class::isInstance)
+        .map(answer -> ((PostDesk.Return) answer).answer())
+        .toList();
+  }
+
+  /** Tells the lane that no entry so far is needed any more. */
+  void trim() {
+    map = map.with(map.log(0).trimmedTo(committed));
+    tell(new MapUpdate(map));
+  }
+
   void decide(Change change) {
     map = map.with(change);
     tell(new MapUpdate(map));
@@ -96,6 +119,21 @@ final class LaneRig implements Log {
     lane = newLane();
     lane.restore(head);
     lane.lead(this);
+  }
+
+  /** Starts a new primary from an earlier head, as after a vouch for an old disk. */
+  void fallBackTo(byte[] head) {
+    lane.resign();
+    entries.subList(committed, entries.size()).clear();
+    replayed = LaneState.fromHead(head);
+    frontier = replayed.frontier();
+    lane = newLane();
+    lane.restore(head);
+    lane.lead(this);
+  }
+
+  byte[] head() {
+    return lane.head();
   }
 
   Sender sender(String name, String type) {
@@ -170,6 +208,8 @@ final class LaneRig implements Log {
         assertThat(cursor.timeNs())
             .isGreaterThan(frontier.ofType(source.schemas().getFirst().name()));
         transcript.add(Keys.unpack(bytes, cursor.valuesOffset()));
+        incarnations.add(source.incarnation());
+        bounds.add(cursor.earlyNs() / MS + "/" + cursor.lateNs() / MS);
       }
     }
 
@@ -200,6 +240,9 @@ final class LaneRig implements Log {
     final List<Reply> replies = new ArrayList<>();
     private final SourceInfo info;
     private FakeConnection connection;
+    long errorNs;
+    private long acknowledged;
+    private boolean v2;
 
     private Sender(String name, String type, long earliestNs, boolean ownTimes) {
       EventSchema schema = EventSchema.of(type, new EventSchema.Field("id", FieldType.KEY));
@@ -211,9 +254,20 @@ final class LaneRig implements Log {
       connection = open(earliestNs);
     }
 
+    /** Reconnects, as a source whose records before this one have been acknowledged. */
+    void resume(long sequence) {
+      acknowledged = sequence;
+      reconnect(nowNs());
+    }
+
+    void reconnectAsVersion2() {
+      v2 = true;
+      reconnect(nowNs());
+    }
+
     private FakeConnection open(long earliestNs) {
       FakeConnection opened = world.network().connect(application, node.endpoint(), 0, this);
-      opened.send(new Request.Hello(0, 0, info, 0, 0, earliestNs).encode());
+      opened.send(new Request.Hello(0, 0, info, 0, acknowledged, earliestNs, v2).encode());
       return opened;
     }
 
@@ -221,7 +275,7 @@ final class LaneRig implements Log {
     void send(long firstSequence, Object... keysAndTimes) {
       byte[] bytes = new byte[1000];
       DataFrame frame = new DataFrame().begin(bytes, 0, 0, 0, firstSequence);
-      BlockWriter block = new BlockWriter();
+      BlockWriter block = new BlockWriter().bound(errorNs, errorNs);
       int end = frame.blockOffset();
       long promiseNs = nowNs();
       for (int i = 0; i < keysAndTimes.length; i += 2) {
@@ -262,7 +316,9 @@ final class LaneRig implements Log {
 
     @Override
     public void frame(byte[] payload) {
-      replies.add(Reply.decode(payload, 0, payload.length));
+      if (!v2) {
+        replies.add(Reply.decode(payload, 0, payload.length));
+      }
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.Command;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
@@ -192,13 +193,13 @@ class LaneTest {
     payments.close(0, Request.Ending.CLEAN);
     rig.run(200);
     long promiseNs = rig.nowNs() + 900 * MS;
-    Post.Part part = new Post.Part("bridge", 1, 0, true, true, rig.nowNs(), false, List.of());
-    List<EventSchema> types = List.of(EventSchema.of("hold"));
-    rig.tell(new Post(types, List.of(part), new byte[0], false));
-    part = new Post.Part("bridge", 1, 0, true, true, promiseNs, false, List.of());
-    rig.tell(new Post(types, List.of(part), new byte[0], false));
+    for (long promisedNs : List.of(rig.nowNs(), promiseNs)) {
+      Post.OwnTimes times = new Post.OwnTimes(0, promisedNs, false);
+      Post.Part part = new Post.Part("bridge", Post.Numbering.CLIENT, 1, 0, times, List.of());
+      rig.post(new Post(List.of(EventSchema.of("hold")), List.of(part), new byte[0], null));
+    }
     rig.run(20);
-    assertThat(rig.toAgent).filteredOn(Post.Taken.class::isInstance).hasSize(2);
+    assertThat(rig.answers()).filteredOn(Post.Taken.class::isInstance).hasSize(2);
 
     rig.failOver(100);
     rig.run(35_000);
@@ -208,6 +209,70 @@ class LaneTest {
         .isInstanceOfSatisfying(
             GapNotice.Opened.class,
             opened -> assertThat(opened.gap().fromNs()).isEqualTo(promiseNs + 1));
+  }
+
+  @Test
+  void aReleasedEmitterIsTakenToBeWrongBy50Ms() {
+    rig.run(100);
+    payments.reconnectAsVersion2();
+    rig.run(100);
+    long atNs = rig.nowNs();
+    payments.send(0, "a", atNs, "b", atNs + 1);
+    rig.run(2000);
+
+    assertThat(rig.bounds).containsExactly("50/50", "50/50");
+    assertThat(rig.frontier.ofType("capture")).isEqualTo(atNs + 1 - 50 * MS);
+  }
+
+  @Test
+  void aBoundOfOverASecondIsAGapOverAllOfIt() {
+    long atNs = rig.nowNs();
+    payments.errorNs = 1000 * MS;
+    payments.send(0, "sure", atNs);
+    payments.errorNs = 1500 * MS;
+    payments.send(1, "unsure", atNs + 1);
+    rig.run(300);
+
+    assertThat(rig.transcript).containsExactly("sure", "unsure", "Stretch");
+    GapNotice.Stretch stretch = (GapNotice.Stretch) rig.notices.getFirst();
+    assertThat(stretch.gap().fromNs()).isEqualTo(atNs + 1 - 1500 * MS);
+    assertThat(stretch.untilNs()).isEqualTo(atNs + 1 + 1500 * MS);
+  }
+
+  @Test
+  void acknowledgedEventsThatAnOldDiskLacksAreAGap() {
+    payments.keepUp(0, 500);
+    byte[] old = rig.head();
+    long lostNs = rig.nowNs();
+    payments.send(0, "lost", lostNs);
+    payments.keepUp(1, 500);
+
+    rig.fallBackTo(old);
+    payments.resume(1);
+    rig.run(300);
+    payments.keepUp(1, 500);
+
+    assertThat(rig.notices)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            GapNotice.Stretch.class,
+            stretch -> {
+              assertThat(lostNs).isBetween(stretch.atNs(), stretch.untilNs());
+              assertThat(stretch.gap().reason()).isEqualTo(Gap.Reason.VANISHED);
+            });
+  }
+
+  @Test
+  void aSourceThatHasGoneOnInAnotherLanePartsWithNoGap() {
+    payments.send(0, "a", rig.nowNs());
+    rig.run(300);
+
+    payments.resume(5);
+    rig.run(300);
+    payments.close(0, Request.Ending.CLEAN);
+    rig.run(300);
+
+    assertThat(rig.transcript).containsExactly("a");
   }
 
   @Test

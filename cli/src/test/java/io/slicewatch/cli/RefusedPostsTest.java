@@ -1,0 +1,196 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Processes.eventually;
+import static io.slicewatch.cli.Processes.verdicts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import tools.jackson.databind.JsonNode;
+
+/** Posts that a cluster of node processes refuses, or has had before. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class RefusedPostsTest {
+  /** Each kind of refusal has a rule of its own, since some gaps have no keys. */
+  private static final List<String> KINDS =
+      List.of("value", "mended", "syntax", "array", "parameter", "order", "huge", "key");
+
+  private static final String RULE =
+      """
+      event NAME_order(id: key)
+      event NAME_payment(id: key, amount: decimal)
+      event NAME_audit(id: key)
+      rule NAME per id {
+        state start { on NAME_order -> open }
+        state open  { on NAME_payment -> paid
+                      on NAME_audit fail "unpaid" -> done }
+        state paid  { on NAME_payment fail "paid twice"
+                      on NAME_audit -> done }
+      }
+      """;
+
+  private static final String INEXACT = "0.30000000000000004";
+
+  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2));
+  private final List<String> endpoints = scratch.cluster().endpoints();
+  private final ClusterClient client = new ClusterClient(endpoints, null);
+  private final Described first = new Described(endpoints.get(0));
+  private final Described second = new Described(endpoints.get(1));
+
+  RefusedPostsTest() throws IOException {
+    String rules =
+        KINDS.stream()
+            .map(kind -> RULE.replace("NAME", kind + "_rule"))
+            .collect(Collectors.joining());
+    Path file = Files.writeString(scratch.folder().resolve("all.rules"), rules);
+    Processes.slicewatch("rules", "apply", file.toString(), "--cluster", endpoints.getFirst())
+        .outIfOk();
+    eventually(() -> second.get("/v1/rules").json().path("files").size(), files -> files == 1);
+  }
+
+  @AfterAll
+  void stop() {
+    scratch.close();
+  }
+
+  @Test
+  void aWrongValueIsNamedAndLeavesAGapForTheKeysOfItsPostAlone() {
+    order("value");
+
+    Described.Reply bad =
+        second.post("/v1/events", payment("value", "a", "1") + payment("value", "b", INEXACT));
+
+    assertThat(bad.status()).isEqualTo(400);
+    assertThat(bad.body()).contains("\"line\":2", "\"field\":\"amount\"");
+    assertThat(audit("value")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unpaid");
+  }
+
+  @Test
+  void aPostThatIsMendedIsNeverCountedTwice() {
+    order("mended");
+
+    second.post("/v1/events", payment("mended", "a", "1") + payment("mended", "b", INEXACT));
+    first.post("/v1/events", payment("mended", "a", "1") + payment("mended", "b", "0.3"));
+
+    assertThat(audit("mended"))
+        .filteredOn(found -> !found.endsWith("unsure"))
+        .containsExactly("c unpaid");
+  }
+
+  @Test
+  void aLineThatIsNotJsonLeavesAGapForTheTypeThatItNames() {
+    order("syntax");
+
+    assertThat(second.post("/v1/events", payment("syntax", "a", "1,")).status()).isEqualTo(400);
+
+    assertThat(audit("syntax")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
+  }
+
+  @Test
+  void theKeysOfAnArrayAreReadToo() {
+    order("array");
+
+    String body = "[" + payment("array", "a", "true") + "," + payment("array", "b", "1") + "]";
+    assertThat(second.post("/v1/events", body).status()).isEqualTo(400);
+
+    assertThat(audit("array")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unpaid");
+  }
+
+  @Test
+  void aWrongParameterLeavesAGap() {
+    order("parameter");
+
+    Described.Reply bad = second.post("/v1/events?sequence=3", payment("parameter", "a", "1"));
+
+    assertThat(bad.status()).isEqualTo(400);
+    assertThat(audit("parameter")).containsExactlyInAnyOrder("a unsure", "b unpaid", "c unpaid");
+  }
+
+  @Test
+  void numbersThatLeaveEventsOutLeaveAGapForThoseToo() {
+    order("order");
+    String path = "/v1/events?source=skipper&incarnation=a&sequence=";
+    first.post(path + 0, payment("order", "other", "1"));
+
+    Described.Reply skipping = second.post(path + 9, payment("order", "a", "1"));
+
+    assertThat(skipping.status()).isEqualTo(409);
+    assertThat(skipping.json().path("next_sequence").asInt()).isEqualTo(1);
+    assertThat(audit("order")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
+  }
+
+  @Test
+  void aBodyThatIsTooLargeLeavesAGapForItsSourcesTypes() {
+    order("huge");
+
+    String path =
+        "/v1/events?source=big&incarnation=a&sequence=0&close=true&types=huge_rule_payment";
+    assertThat(second.post(path, payment("huge", "a", "1").repeat(100_000)).status())
+        .isEqualTo(413);
+
+    assertThat(audit("huge")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
+  }
+
+  @Test
+  void anIdempotencyKeyCountsOnceOnAnyNodeAndOnlyForItsOwnBody() {
+    order("key");
+    String[] key = {"Idempotency-Key", "k-1"};
+
+    first.post("/v1/events", payment("key", "a", "1"), key);
+    Described.Reply again = second.post("/v1/events", payment("key", "a", "1"), key);
+    Described.Reply other = second.post("/v1/events", payment("key", "b", "1"), key);
+
+    assertThat(again.json().path("repeated").asInt()).isOne();
+    assertThat(other.status()).isEqualTo(422);
+    assertThat(audit("key")).containsExactlyInAnyOrder("b unsure", "c unpaid");
+  }
+
+  private void order(String kind) {
+    assertThat(first.post("/v1/events", lines(kind, "order", "a", "b", "c")).status())
+        .isEqualTo(200);
+  }
+
+  /** Audits the three orders, and gives what was found once the last has been judged. */
+  private List<String> audit(String kind) {
+    first.post("/v1/events", lines(kind, "audit", "a", "b", "c"));
+    first.post("/v1/events", lines(kind, "order", "last") + lines(kind, "audit", "last"));
+    Supplier<List<String>> found =
+        () ->
+            verdicts(client, "\"rule\":\"" + kind + "_rule\"").stream()
+                .filter(verdict -> verdict.path("binding").has("id"))
+                .map(RefusedPostsTest::describe)
+                .distinct()
+                .toList();
+    eventually(found, all -> all.stream().filter(each -> each.matches("(c|last) .*")).count() == 2);
+    // Other shards may be a moment behind the one that has these two keys.
+    LockSupport.parkNanos(500_000_000);
+    return found.get().stream().filter(each -> !each.startsWith("last")).toList();
+  }
+
+  private static String describe(JsonNode verdict) {
+    boolean sure = verdict.path("verdict").asString().equals("violation");
+    return verdict.at("/binding/id").asString()
+        + " "
+        + (sure ? verdict.path("message").asString() : "unsure");
+  }
+
+  private static String lines(String kind, String event, String... ids) {
+    return Stream.of(ids)
+        .map(id -> "{\"event\":\"%s_rule_%s\",\"id\":\"%s\"}\n".formatted(kind, event, id))
+        .collect(Collectors.joining());
+  }
+
+  private static String payment(String kind, String id, String amount) {
+    return "{\"event\":\"%s_rule_payment\",\"id\":\"%s\",\"amount\":%s}\n"
+        .formatted(kind, id, amount);
+  }
+}

@@ -1,0 +1,336 @@
+package io.slicewatch.cluster.lane;
+
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.runtime.Actor;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Protocol;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the posts that reach one node to their lanes, and tells lanes how far it has got.
+ *
+ * <p>A post without times happened when it reached the node, so a lane's frontier must not pass
+ * that moment while the post is on its way. The desk therefore {@linkplain Report reports} the time
+ * before which every post that reached the node has been committed or turned away.
+ *
+ * <p>The desk holds back each answer until the post's time has provably passed. So whatever a
+ * client posts after an answer is ordered after that post, on any node and whatever its tags were.
+ */
+public final class PostDesk implements Actor {
+  /**
+   * A post from this node's port. The answer is its lane's, or {@link Unanswered}. Times are by the
+   * node's monotonic clock.
+   *
+   * @param post has no arrival yet, and no numbers in parts that the node is to number
+   * @param refused whether the post is only to be made a gap. Its lines are what could be read
+   * @param onArrival whether its events count as happening when their lane takes them
+   * @param earliestNs the last moment at which it had not reached the node
+   */
+  public record Submit(Post post, boolean refused, boolean onArrival, long earliestNs, long readNs)
+      implements Message {}
+
+  /** The lane did not answer in time. It has taken all of the post or none. */
+  public record Unanswered(int lane) implements Message {}
+
+  /**
+   * Every post that reached the port before this monotonic time has been submitted. A desk that is
+   * never told so has no port, and gets each post as it arrives.
+   *
+   * @param turnedAway whether the port has told a post to come back later, since it last spoke
+   */
+  public record Swept(long untilNs, boolean turnedAway) implements Message {}
+
+  /** A lane's question, which a {@link Report} answers. */
+  public record Ask() implements LaneMessage {}
+
+  /**
+   * How far a node has got with its posts, in cluster time.
+   *
+   * @param doneNs every post that truly reached it by then is committed, or was turned away
+   * @param turnedAwayNs when it last told a client to come back later, or 0
+   * @param errorNs how wrong its clock may be
+   */
+  public record Report(long bootId, long doneNs, long turnedAwayNs, long errorNs)
+      implements LaneMessage {}
+
+  /** How long a post waits for its lane. */
+  public static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  private static final long SERVICE_ID = 70;
+  private static final long FIRST_RESEND_NS = 300_000_000;
+  private static final long ANNOUNCE_EVERY_NS = 10_000_000_000L;
+  private static final int MAX_SPARE_NUMBERINGS = 1000;
+
+  /** A post on its way to its lane, with the desk's number for it. */
+  public record Forward(long id, Post post, boolean refused) implements LaneMessage {}
+
+  /** A lane's answer to a {@link Forward}. Without any of the three, it is {@link Post.Noted}. */
+  record Return(
+      long id,
+      Post.@Nullable Taken taken,
+      Post.@Nullable Busy busy,
+      Post.@Nullable Conflict conflict)
+      implements LaneMessage {
+    static Return of(long id, LaneMessage answer) {
+      return new Return(
+          id,
+          answer instanceof Post.Taken taken ? taken : null,
+          answer instanceof Post.Busy busy ? busy : null,
+          answer instanceof Post.Conflict conflict ? conflict : null);
+    }
+
+    LaneMessage answer() {
+      return Stream.<@Nullable LaneMessage>of(taken, busy, conflict)
+          .filter(Objects::nonNull)
+          .findAny()
+          .orElseGet(Post.Noted::new);
+    }
+  }
+
+  /**
+   * An incarnation that the desk lends to one unnumbered post after another.
+   *
+   * @param tagNs no event that has had it is later than this
+   */
+  private record Numbering(long incarnation, long next, long tagNs) {}
+
+  /** A post that its lane has not answered yet. */
+  private static final class Open {
+    final Address caller;
+    final Forward forward;
+    final int lane;
+    final long earliestNs;
+    final long submittedNs;
+    long epoch;
+    long pauseNs;
+    Context.@Nullable Timer resending;
+
+    Open(Address caller, Forward forward, int lane, long earliestNs, long submittedNs) {
+      this.caller = caller;
+      this.forward = forward;
+      this.lane = lane;
+      this.earliestNs = earliestNs;
+      this.submittedNs = submittedNs;
+    }
+  }
+
+  private final Context context;
+  private final NodeServices services;
+  private final ClusterClock clock;
+  private final Map<Long, Open> open = new LinkedHashMap<>();
+  private final Deque<Numbering> spareNumberings = new ArrayDeque<>();
+  private final Set<String> announced = new HashSet<>();
+  private ClusterMap map;
+  private long nextId;
+  private long announcedSinceNs;
+  private long turnedAwayNs;
+  private @Nullable Swept swept;
+
+  public PostDesk(Context context, NodeServices services, ClusterMap map) {
+    this.context = context;
+    this.services = services;
+    this.clock = services.clock();
+    this.map = map;
+    // A late answer to an earlier process must find no post.
+    this.nextId = context.random().nextLong();
+  }
+
+  public static Address address(int node) {
+    return new Address(node, Address.Kind.SERVICE, SERVICE_ID);
+  }
+
+  @Override
+  public void start() {
+    // It has nothing to do until it is spoken to.
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Submit submit -> submit(from, submit);
+      case Return answer -> answered(answer);
+      case Ask _ -> context.send(from, report());
+      case Swept newer -> {
+        swept = newer;
+        turnedAwayNs = newer.turnedAway() ? clock.nowNs() : turnedAwayNs;
+      }
+      case MapUpdate update -> follow(update.map());
+      default -> {}
+    }
+  }
+
+  private void submit(Address caller, Submit submit) {
+    long offsetNs = clock.nowNs() - context.monotonicNs();
+    Post.Arrival arrival =
+        new Post.Arrival(
+            submit.earliestNs() + offsetNs, submit.readNs() + offsetNs, clock.errorNs());
+    List<Post.Part> parts = submit.post().parts();
+    Post.Part first = parts.getFirst();
+    if (first.numbering() == Post.Numbering.NODE) {
+      Numbering numbering = borrowNumbering(arrival.earliestNs());
+      parts =
+          parts.stream()
+              .map(part -> part.numbered(numbering.incarnation(), numbering.next()))
+              .toList();
+    }
+    boolean timedByArrival = first.ownTimes() == null && !submit.onArrival();
+    Post post = submit.post().with(parts, timedByArrival ? arrival : null);
+    if (timedByArrival && !submit.refused()) {
+      announce(post.schemas());
+    }
+    Open sent =
+        new Open(
+            caller,
+            new Forward(nextId++, post, submit.refused()),
+            laneOf(first.source()),
+            timedByArrival ? arrival.earliestNs() - arrival.errorNs() : Long.MAX_VALUE,
+            context.monotonicNs());
+    open.put(sent.forward.id(), sent);
+    send(sent, FIRST_RESEND_NS);
+  }
+
+  /**
+   * Events of one incarnation never race. So a post gets a used one only if it provably arrived
+   * after all the events that have had it, whichever clients sent them.
+   */
+  private Numbering borrowNumbering(long earliestNs) {
+    for (Iterator<Numbering> spares = spareNumberings.iterator(); spares.hasNext(); ) {
+      Numbering spare = spares.next();
+      if (spare.tagNs() < earliestNs) {
+        spares.remove();
+        return spare;
+      }
+    }
+    return new Numbering(context.random().nextLong(), 0, 0);
+  }
+
+  /**
+   * Has every lane that takes posts wait for these types, and for those that share a rule with
+   * them. The first post of a capture is then awaited as soon as a hold has been posted.
+   */
+  private void announce(List<EventSchema> schemas) {
+    if (clock.nowNs() - announcedSinceNs > ANNOUNCE_EVERY_NS) {
+      announcedSinceNs = clock.nowNs();
+      announced.clear();
+    }
+    Set<String> fresh = new HashSet<>();
+    schemas.stream().map(EventSchema::name).filter(announced::add).forEach(fresh::add);
+    if (fresh.isEmpty()) {
+      return;
+    }
+    Set<String> types = new TreeSet<>();
+    for (Rule rule : services.programs().latest(map).latest().rules()) {
+      List<String> used = rule.triggers().stream().map(Trigger::event).toList();
+      if (used.stream().anyMatch(fresh::contains)) {
+        types.addAll(used);
+      }
+    }
+    postLanes().forEach(lane -> context.send(lane.primary(), new Post.Expect(types)));
+  }
+
+  /** A source's lane must never change, so it is one of those that the cluster began with. */
+  private List<LogChain> postLanes() {
+    List<LogChain> lanes = map.lanes();
+    return lanes.stream().filter(lane -> lane.fromNs() == lanes.getFirst().fromNs()).toList();
+  }
+
+  private int laneOf(String source) {
+    List<LogChain> lanes = postLanes();
+    return lanes.get(Math.floorMod(Post.hash(source), lanes.size())).id();
+  }
+
+  private void send(Open post, long pauseNs) {
+    LogChain lane = map.log(post.lane);
+    post.epoch = lane.open().epoch();
+    post.pauseNs = pauseNs;
+    context.send(lane.primary(), post.forward);
+    post.resending = context.schedule(pauseNs, () -> resend(post));
+  }
+
+  private void resend(Open post) {
+    if (context.monotonicNs() - post.submittedNs < PATIENCE.toNanos()) {
+      send(post, Math.min(2 * post.pauseNs, 4 * FIRST_RESEND_NS));
+      return;
+    }
+    open.remove(post.forward.id());
+    turnedAwayNs = post.forward.post().arrival() == null ? turnedAwayNs : clock.nowNs();
+    context.send(post.caller, new Unanswered(post.lane));
+  }
+
+  private void follow(ClusterMap newer) {
+    map = newer;
+    for (Open post : open.values()) {
+      if (map.log(post.lane).open().epoch() != post.epoch) {
+        requireNonNull(post.resending).cancel();
+        send(post, FIRST_RESEND_NS);
+      }
+    }
+  }
+
+  private void answered(Return answer) {
+    Open post = open.remove(answer.id());
+    if (post == null) {
+      return;
+    }
+    requireNonNull(post.resending).cancel();
+    Post.Taken taken = answer.taken();
+    if (taken == null) {
+      context.send(post.caller, answer.answer());
+      return;
+    }
+    giveBackNumbering(post.forward.post(), taken);
+    long waitNs = Math.min(taken.answerAtNs() - clock.nowNs(), 2 * Protocol.MAX_AHEAD_NS);
+    if (waitNs <= 0) {
+      context.send(post.caller, taken);
+    } else {
+      context.schedule(waitNs, () -> context.send(post.caller, taken));
+    }
+  }
+
+  /** After a refusal, a repeat under the same incarnation could not be answered with certainty. */
+  private void giveBackNumbering(Post post, Post.Taken taken) {
+    Post.Part first = post.parts().getFirst();
+    if (first.numbering() == Post.Numbering.NODE
+        && taken.refused().isEmpty()
+        && !taken.repeatsMayBeRefused()) {
+      spareNumberings.addFirst(
+          new Numbering(first.incarnation(), first.firstSequence() + post.size(), taken.tagNs()));
+      if (spareNumberings.size() > MAX_SPARE_NUMBERINGS) {
+        spareNumberings.removeLast();
+      }
+    }
+  }
+
+  private Report report() {
+    long doneNs = clock.nowNs() - (swept == null ? 0 : context.monotonicNs() - swept.untilNs());
+    long errorNs = clock.errorNs();
+    doneNs -= errorNs;
+    for (Open post : open.values()) {
+      doneNs = Math.min(doneNs, post.earliestNs);
+    }
+    return new Report(services.bootId(), doneNs - 1, turnedAwayNs, errorNs);
+  }
+}

@@ -1,0 +1,239 @@
+package io.slicewatch.cluster.lane;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.wire.Protocol;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps the frontier of the types that are posted without times behind every post on its way.
+ *
+ * <p>Each node {@linkplain PostDesk.Report reports} how far it has got with its posts, and the
+ * frontier stays behind the slowest. That covers every post that a node holds.
+ *
+ * <p>It cannot cover a post that was turned away, or sent to a node that has gone silent. The
+ * client will send that again, and nothing marks the retry as old. So the frontier stands still
+ * until clients have had time to retry. If a post arrives in that time, the stretch is a gap for
+ * its types. If none does, the wait was all that it cost.
+ */
+final class PostWatch {
+  // Clients back off, so they retry within about as long again as the trouble has lasted. After a
+  // node's death they may also have to time out.
+  private static final long SHORTEST_RETRY_NS = Duration.ofSeconds(2).toNanos();
+  private static final long LONGEST_RETRY_NS = Duration.ofSeconds(15).toNanos();
+
+  /** No client gives up on a node within a second. A node is asked five times a second or more. */
+  private static final long SILENCE_NS = Duration.ofMillis(1200).toNanos();
+
+  /** A wait is extended by this much more, so that lasting trouble is logged once a second. */
+  private static final long STEP_NS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * Trouble that lasts longer becomes a gap at once. A held frontier pins the log, which could be
+   * the very cause of the backpressure.
+   */
+  private static final long LONGEST_WAIT_NS = Duration.ofSeconds(30).toNanos();
+
+  private static final long REMEMBERED_NS = Duration.ofDays(7).toNanos();
+  private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
+
+  private record Heard(PostDesk.Report report, long atNs) {}
+
+  /** The latest stretch that gaps cover without a break. */
+  private record Span(long fromNs, long untilNs) {
+    static final Span NONE = new Span(0, 0);
+  }
+
+  private final Context context;
+  private final ClusterClock clock;
+  private final Draft draft;
+  private final SourceGaps gaps;
+  private final Map<Integer, Heard> heardByNode = new TreeMap<>();
+  private final Map<String, Span> gapByType = new HashMap<>();
+  private long troubleSinceNs;
+
+  PostWatch(Context context, ClusterClock clock, Draft draft, SourceGaps gaps) {
+    this.context = context;
+    this.clock = clock;
+    this.draft = draft;
+    this.gaps = gaps;
+    this.troubleSinceNs = clock.nowNs();
+  }
+
+  /** Events of these types may be posted without times. */
+  void expect(Collection<String> types) {
+    long nowNs = clock.nowNs();
+    for (String type : types) {
+      if (nowNs - draft.state().postedNs().getOrDefault(type, 0L) > NOTED_EVERY_NS) {
+        draft.note(new Note.Posted(type, nowNs));
+      }
+    }
+  }
+
+  /** Posts may have gone to nodes that will never account for them. */
+  void postsMayBeLost() {
+    awaitRetries(clock.nowNs(), LONGEST_RETRY_NS);
+  }
+
+  /** The cluster has been keeping posts out since this time. */
+  void keptOut(long sinceNs) {
+    long lastedNs = clock.nowNs() - (awaitsRetries() ? Math.min(sinceNs, troubleSinceNs) : sinceNs);
+    awaitRetries(sinceNs, Math.clamp(lastedNs, SHORTEST_RETRY_NS, LONGEST_RETRY_NS));
+  }
+
+  /**
+   * Events of these types are about to be stamped, having arrived no earlier than {@code
+   * earliestNs}. Tells whether they fall in a gap that reaches back to that time.
+   */
+  boolean arrived(Collection<String> types, long earliestNs) {
+    expect(types);
+    noticeSilence();
+    if (awaitsRetries()) {
+      openGaps(types, earliestNs);
+    }
+    return awaitsRetries();
+  }
+
+  boolean isWatching() {
+    return !postedTypes().isEmpty();
+  }
+
+  /** Call this every tick. */
+  void ask(ClusterMap map) {
+    if (!isWatching()) {
+      heardByNode.clear();
+      return;
+    }
+    List<Member> up = map.members().stream().filter(Member::up).toList();
+    if (heardByNode.isEmpty()) {
+      // Nodes that come up later are awaited from their first report, as they take no post before.
+      long nowNs = clock.nowNs();
+      up.forEach(node ->
+          heardByNode.put(
+              node.id(), new Heard(new PostDesk.Report(node.bootId(), 0, 0, 0), nowNs)));
+    } else if (heardByNode.keySet().retainAll(up.stream().map(Member::id).collect(toSet()))) {
+      postsMayBeLost();
+    }
+    noticeSilence();
+    up.forEach(node -> context.send(PostDesk.address(node.id()), new PostDesk.Ask()));
+  }
+
+  void heard(int node, PostDesk.Report report) {
+    if (heardByNode.isEmpty()) {
+      return;
+    }
+    noticeSilence();
+    long nowNs = clock.nowNs();
+    Heard before = heardByNode.put(node, new Heard(report, nowNs));
+    if (before != null && before.report.bootId() != report.bootId()) {
+      postsMayBeLost();
+    }
+    boolean isNews = before == null || report.turnedAwayNs() != before.report.turnedAwayNs();
+    if (isNews && nowNs - report.turnedAwayNs() < LONGEST_RETRY_NS) {
+      keptOut(before == null || before.report.doneNs() == 0 ? nowNs : before.report.doneNs());
+    }
+  }
+
+  /** How wrong the clock of any node that takes posts may be. */
+  long greatestErrorNs() {
+    return heardByNode.values().stream()
+        .mapToLong(heard -> heard.report.errorNs())
+        .reduce(clock.errorNs(), Math::max);
+  }
+
+  /** Holds back the posted types in the next frontier, as far as a post could be on its way. */
+  LaneFrontier hold(LaneFrontier next) {
+    List<String> types = postedTypes();
+    boolean waits = awaitsRetries();
+    if (waits && clock.nowNs() - troubleSinceNs > LONGEST_WAIT_NS) {
+      openGaps(types, Long.MAX_VALUE);
+    }
+    long doneNs =
+        waits
+            ? 0
+            : heardByNode.values().stream().mapToLong(each -> each.report.doneNs()).min().orElse(0);
+    Map<String, Long> limits = new HashMap<>();
+    types.forEach(type -> limits.put(type, Math.max(gapEndNs(type), doneNs)));
+    return next.holding(limits, draft.state().frontier());
+  }
+
+  /** The types that rules are waiting for, because clients may still be retrying. */
+  List<String> awaited() {
+    long nowNs = clock.nowNs();
+    return awaitsRetries()
+        ? postedTypes().stream().filter(type -> gapEndNs(type) < nowNs).toList()
+        : List.of();
+  }
+
+  private void noticeSilence() {
+    long heardNs =
+        heardByNode.values().stream().mapToLong(Heard::atNs).min().orElse(Long.MAX_VALUE);
+    if (heardNs < clock.nowNs() - SILENCE_NS) {
+      keptOut(heardNs);
+    }
+  }
+
+  private boolean awaitsRetries() {
+    return clock.nowNs() <= draft.state().delayedUntilNs();
+  }
+
+  private void awaitRetries(long sinceNs, long forNs) {
+    troubleSinceNs = awaitsRetries() ? troubleSinceNs : sinceNs;
+    long untilNs = clock.nowNs() + forNs;
+    if (untilNs > draft.state().delayedUntilNs()) {
+      draft.note(new Note.Delayed(untilNs + STEP_NS));
+    }
+  }
+
+  /** A gap starts at its type's frontier, or earlier for a post that is known to be older. */
+  private void openGaps(Collection<String> types, long earliestNs) {
+    // A causal tag can place an event this far after its arrival.
+    long untilNs = draft.state().delayedUntilNs() + Protocol.MAX_AHEAD_NS;
+    long neededNs = clock.nowNs() + Protocol.MAX_AHEAD_NS;
+    LaneFrontier frontier = draft.state().frontier();
+    types.stream()
+        .filter(type -> gapEndNs(type) < neededNs || earliestNs < gapStartNs(type))
+        .collect(groupingBy(frontier::ofType, TreeMap::new, toList()))
+        .forEach((frontierNs, alike) -> {
+          long fromNs = Math.min(earliestNs, frontierNs + 1);
+          gaps.stretch(Posts.HOST, alike, fromNs, untilNs, Gap.Reason.DELAYED);
+          for (String type : alike) {
+            boolean joins = gapEndNs(type) >= fromNs - 1;
+            gapByType.put(
+                type, new Span(joins ? Math.min(fromNs, gapStartNs(type)) : fromNs, untilNs));
+          }
+        });
+  }
+
+  /** They are forgotten by the frontier's time, so that a long outage forgets none. */
+  private List<String> postedTypes() {
+    if (draft.state().postedNs().isEmpty()) {
+      return List.of();
+    }
+    LaneFrontier frontier = draft.state().frontier();
+    return draft.state().postedNs().entrySet().stream()
+        .filter(posted -> frontier.ofType(posted.getKey()) - posted.getValue() < REMEMBERED_NS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private long gapStartNs(String type) {
+    return gapByType.getOrDefault(type, Span.NONE).fromNs;
+  }
+
+  private long gapEndNs(String type) {
+    return gapByType.getOrDefault(type, Span.NONE).untilNs;
+  }
+}

@@ -1,0 +1,171 @@
+package io.slicewatch.server.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.traces.Declarations;
+import io.slicewatch.traces.Events;
+import io.slicewatch.traces.TraceException;
+import io.slicewatch.traces.TraceReader;
+import io.slicewatch.wire.EventSchema;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * What can be read of a post that is refused, so that its gap is as narrow as possible.
+ *
+ * <p>Each object is read alone: whole if it can be, else its keys, else only the declared types
+ * that its text names. Text that names none holds no event that a rule could have used.
+ */
+final class RefusedBody implements PostLines {
+  private static final Pattern EVENT = Pattern.compile("\"event\"\\s*:\\s*\"([^\"\\\\]*)\"");
+
+  private static final Pattern ONE_OBJECT_A_LINE = Pattern.compile("\\A[^{\\[]*\\{ *[^\\r\\n]");
+  private static final int MAX_SOURCES = 1000;
+
+  private final RuleSet rules;
+  private final Declarations declared;
+  private final @Nullable String source;
+  private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
+  private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
+  private final ByteArrayOutputStream values = new ByteArrayOutputStream();
+  private int size;
+
+  /** Starts with no events. {@code source} is every event's, if it is given. */
+  RefusedBody(RuleSet rules, Declarations declared, @Nullable String source) {
+    this.rules = rules;
+    this.declared = declared;
+    this.source = source;
+  }
+
+  /** Adds a body's events. */
+  RefusedBody read(byte[] body) {
+    // This character set maps bytes one to one, so pieces can be cut out and put back exactly.
+    String text = new String(body, ISO_8859_1);
+    if (text.indexOf('\0') >= 0) {
+      return unread(declared.schemas());
+    }
+    if (ONE_OBJECT_A_LINE.matcher(text).find()) {
+      text.lines().filter(line -> !line.isBlank()).forEach(this::readPiece);
+    } else {
+      readObjects(body, text);
+    }
+    return this;
+  }
+
+  /** Adds any number of events of these types, of which nothing else is known. */
+  RefusedBody unread(Collection<EventSchema> types) {
+    types.forEach(type -> addKeyless(type, true));
+    return this;
+  }
+
+  @Override
+  public List<EventSchema> schemas() {
+    return List.copyOf(schemas.keySet());
+  }
+
+  @Override
+  public Map<String, List<Post.Line>> linesBySource() {
+    return linesBySource;
+  }
+
+  @Override
+  public byte[] values() {
+    return values.toByteArray();
+  }
+
+  private void readObjects(byte[] body, String text) {
+    int end = 0;
+    try (JsonParser json = Answer.JSON.createParser(body)) {
+      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+        if (token == JsonToken.START_OBJECT) {
+          int start = (int) json.currentTokenLocation().getByteOffset();
+          json.skipChildren();
+          end = (int) json.currentTokenLocation().getByteOffset() + 1;
+          readPiece(text.substring(start, end).replaceAll("[\\r\\n]", " "));
+        }
+      }
+    } catch (JacksonException notJson) {
+      unread(typesNamedIn(text.substring(end)));
+    }
+  }
+
+  private void readPiece(String piece) {
+    boolean isOneObject = piece.indexOf('{') == piece.lastIndexOf('{');
+    // A line that rehearses a drop is read for its keys alone.
+    if (!decode(piece) && !decode(piece.replaceFirst("\\{", "{\"lost\":true,"))) {
+      List<EventSchema> types = typesNamedIn(piece);
+      types.forEach(type -> addKeyless(type, !isOneObject));
+    }
+  }
+
+  private boolean decode(String piece) {
+    Sources names = new Sources();
+    Events events;
+    try {
+      events = TraceReader.decodeJson(piece.getBytes(ISO_8859_1), declared, names);
+    } catch (TraceException wrong) {
+      return false;
+    }
+    for (int i = 0; i < events.size(); i++) {
+      if (events.type(i) != Events.UNDECLARED) {
+        int schema = indexOf(declared.schemas().get(events.type(i)));
+        int length = events.length(i);
+        add(
+            names.name(events.source(i)),
+            new Post.Line(
+                size++,
+                schema,
+                events.timeNs(i),
+                Post.ABSENT,
+                events.isLost(i),
+                -1,
+                values.size(),
+                length));
+        values.write(events.bytes(), events.offset(i), length);
+      }
+    }
+    return true;
+  }
+
+  /** A type's name counts anywhere in the text, unless each object plainly has its "event". */
+  private List<EventSchema> typesNamedIn(String bytes) {
+    String text = new String(bytes.getBytes(ISO_8859_1), UTF_8);
+    List<String> named = EVENT.matcher(text).results().map(match -> match.group(1)).toList();
+    boolean isPlain = named.size() >= Math.max(1, text.chars().filter(c -> c == '{').count());
+    Predicate<String> occurs = isPlain ? Set.copyOf(named)::contains : text::contains;
+    return declared.schemas().stream()
+        .filter(type -> occurs.test(rules.declaration(type.name()).spelling()))
+        .toList();
+  }
+
+  private void addKeyless(EventSchema type, boolean mayBeMany) {
+    add("", new Post.Line(size++, indexOf(type), Post.ABSENT, Post.ABSENT, mayBeMany, -1, -1, 0));
+  }
+
+  private int indexOf(EventSchema schema) {
+    return schemas.computeIfAbsent(schema, _ -> schemas.size());
+  }
+
+  private void add(String own, Post.Line line) {
+    boolean fits = linesBySource.size() < MAX_SOURCES || linesBySource.containsKey(own);
+    linesBySource
+        .computeIfAbsent(source != null ? source : fits ? own : "", _ -> new ArrayList<>())
+        .add(line);
+  }
+}

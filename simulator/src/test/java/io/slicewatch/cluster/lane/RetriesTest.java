@@ -1,0 +1,118 @@
+package io.slicewatch.cluster.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.Posted;
+import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.Tags;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Numbered posts that come again, after the lane has had many other sources. */
+class RetriesTest {
+  private static final RuleSet RULES = RuleSet.compile("event tick(id: key)");
+
+  private static final Declarations NO_TYPES = new Declarations(List.of());
+
+  private final LaneRig rig = new LaneRig();
+
+  @Test
+  void aRetryAfterManyOtherSourcesIsStillARepeat() {
+    rig.post(tick("old", "once", 0));
+    crowd(10_100);
+    rig.failOver(100);
+
+    assertThat(answerTo(tick("old", "once", 0)))
+        .isInstanceOfSatisfying(Post.Taken.class, taken -> assertThat(taken.repeated()).isOne());
+    assertThat(answerTo(tick("old", "next", 1))).isInstanceOf(Post.Taken.class);
+    assertThat(rig.transcript).containsOnlyOnce("once", "next");
+  }
+
+  @Test
+  void receiptsGiveNumbersThenOnlyRefuseAndThenAdmitToHavingDropped() {
+    Receipts receipts = new Receipts();
+    Source old = source("old");
+    old.nextSequence = 5;
+    receipts.add(List.of(old));
+
+    fill(receipts, 0, 100_000);
+    assertThat(receipts.find(old.info, 0)).isEqualTo(new Receipts.Receipt(5, false));
+
+    fill(receipts, 100_000, 500_000);
+    assertThat(receipts.find(old.info, 0)).isNull();
+    assertThat(receipts.hasForgotten(old.info)).isTrue();
+    assertThat(receipts.hasForgotten(source("new").info)).isFalse();
+    assertThat(receipts.hasDropped()).isFalse();
+
+    fill(receipts, 500_000, 550_000);
+    assertThat(receipts.hasDropped()).isTrue();
+  }
+
+  @Test
+  void eventsFromBeforeASourcesFirstKnownNumberAreRefusedAndNotTakenForRepeats() {
+    rig.post(tick("shop", "second", 1));
+
+    assertThat(answerTo(tick("shop", "first", 0)))
+        .isEqualTo(new Post.Conflict(Post.Conflict.Cause.FORGOTTEN, 2));
+    rig.run(1500);
+    assertThat(rig.transcript).containsExactly("second", "refused first");
+  }
+
+  @Test
+  void aPostThatOvertakesAnotherLeavesNoGapIfBothFollowAtOnce() {
+    rig.post(tick("shop", "a", 0));
+    assertThat(answerTo(tick("shop", "c", 2))).isInstanceOf(Post.Conflict.class);
+    rig.post(tick("shop", "b", 1));
+    rig.post(tick("shop", "c", 2));
+    rig.run(1500);
+
+    assertThat(rig.transcript).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aKeyIsGoodForOneBody() {
+    rig.post(new Posted(RULES).event("", "tick", "a").as(Post.Numbering.KEY, 7, 500, null));
+
+    assertThat(
+            answerTo(new Posted(RULES).event("", "tick", "b").as(Post.Numbering.KEY, 7, 9, null)))
+        .isEqualTo(new Post.Conflict(Post.Conflict.Cause.KEY_REUSED, 501));
+  }
+
+  @Test
+  void sourcesThatChoseTheSameIncarnationSignDifferently() {
+    rig.post(tick("one", "a", 0));
+    Post.Taken taken = (Post.Taken) answerTo(tick("two", "b", 0));
+
+    assertThat(rig.incarnations).hasSize(2).doesNotHaveDuplicates();
+    assertThat(Tags.isSignedBy(taken.tagNs(), rig.incarnations.getLast())).isTrue();
+  }
+
+  private void crowd(int sources) {
+    for (int i = 0; i < sources; i++) {
+      rig.post(tick("other-" + i, "x", 0));
+    }
+    rig.run(500);
+    rig.trim();
+    rig.run(500);
+  }
+
+  private LaneMessage answerTo(Post post) {
+    rig.post(post);
+    rig.run(150);
+    return rig.answers().getLast();
+  }
+
+  private static Post tick(String source, String key, long sequence) {
+    return new Posted(RULES).event(source, "tick", key).numbered(sequence);
+  }
+
+  private static void fill(Receipts receipts, int from, int to) {
+    receipts.add(IntStream.range(from, to).mapToObj(i -> source("s" + i)).toList());
+  }
+
+  private static Source source(String name) {
+    return new Source(0, new SourceInfo(name, 1, "", 0, true, List.of()), 0, NO_TYPES);
+  }
+}

@@ -1,0 +1,282 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Posts without times, on their way from a node's port to their verdicts. */
+class PostedTimesTest {
+  private static final long MS = 1_000_000;
+  private static final String TEXT =
+      """
+      event hold(id: key)
+      event capture(id: key)
+      rule settled per id {
+        state start { on hold -> open  on capture fail "no hold" }
+        state open  { on capture -> done  after 5s fail "not captured" -> done }
+      }
+      """;
+  private static final RuleSet RULES = RuleSet.compile(TEXT);
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", TEXT));
+  private final Subscriber subscriber = new Subscriber(cluster);
+  private final Operator operator = new Operator(cluster);
+
+  private int laneOfLastPost;
+
+  PostedTimesTest() {
+    world
+        .network()
+        .addObserver((_, to, message) ->
+            laneOfLastPost = message instanceof PostDesk.Forward ? (int) to.id() : laneOfLastPost);
+    run(5000);
+  }
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @Test
+  void aCaptureWhoseWayToItsLaneIsSlowIsInTime() {
+    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    run(4900);
+    Host node = bystander();
+    world.network().setFilter((from, _, _) -> from.equals(PostDesk.address(node.id())));
+    world.schedule(700 * MS, () -> world.network().setFilter((_, _, _) -> false));
+    post(node.id(), event("pay", "capture", "a").unnumbered());
+    run(3000);
+
+    assertThat(verdicts()).containsExactly("b not captured");
+  }
+
+  @Test
+  void aSteadyStreamFromManyClientsIsConclusive() {
+    int posts = 2100;
+    for (int i = 0; i < posts; i++) {
+      Host node = world.host(i % 4);
+      Post hold = event("client-" + i % 8, "hold", "k" + i).unnumbered();
+      long nowNs = node.monotonicNs();
+      operator.ask(
+          PostDesk.address(node.id()),
+          new PostDesk.Submit(hold, false, false, nowNs, nowNs),
+          _ -> {});
+      world.runFor(Duration.ofNanos(1_430_000));
+    }
+    run(6000);
+
+    assertThat(subscriber.verdicts()).hasSize(posts).allMatch(Verdict::isViolation);
+  }
+
+  @Test
+  void postsThatFollowEachOthersAnswersStayInOrderAndConclusive() {
+    List<String> expected = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      post(i % 4, event("auth-" + i, "hold", "k" + i).unnumbered());
+      post((i + 1) % 4, event("pay-" + i, "capture", "k" + i).unnumbered());
+      post((i + 2) % 4, event("again-" + i, "capture", "k" + i).unnumbered());
+      expected.add("k" + i + " no hold");
+    }
+    run(7000);
+
+    assertThat(verdicts()).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aTagAheadKeepsLaterLinesAndLaterPostsBehindIt() {
+    long tagNs = post(0, event("shop", "hold", "first").unnumbered()).tagNs() + 500 * MS;
+    Posted lifted = new Posted(RULES).line("shop", "hold", "a", Post.ABSENT, tagNs, false);
+    post(
+        1,
+        lifted
+            .event("shop", "hold", "first-too")
+            .event("other", "capture", "first-too")
+            .unnumbered());
+    post(2, event("shop", "capture", "a").event("shop", "capture", "first").unnumbered());
+    run(7000);
+
+    assertThat(verdicts()).isEmpty();
+  }
+
+  @Test
+  void clientsShareAnIncarnationOnlyWhenOneProvablyCameAfterTheOther() {
+    List<Long> incarnations = new ArrayList<>();
+    world
+        .network()
+        .addObserver((_, _, message) -> {
+          if (message instanceof PostDesk.Forward forward) {
+            incarnations.add(forward.post().parts().getFirst().incarnation());
+          }
+        });
+    Host node = world.host(0);
+    long beforeNs = node.monotonicNs();
+    post(0, event("", "hold", "a").unnumbered());
+    Post stuck = event("", "hold", "b").unnumbered();
+    submit(node, new PostDesk.Submit(stuck, false, false, beforeNs, node.monotonicNs()));
+
+    assertThat(incarnations).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPostWithAKeyCountsOnceOnAnyNodeAndThroughAFailover() {
+    Post keyed = event("pay", "capture", "a").as(Post.Numbering.KEY, 7, 1234, null);
+    assertThat(post(0, keyed).repeated()).isZero();
+    Host victim = world.host(cluster.map().log(laneOfLastPost).primary().node());
+    victim.kill();
+    int survivor = (victim.id() + 1) % 4;
+
+    assertThat(post(survivor, keyed).repeated()).isEqualTo(1);
+    run(30_000);
+    assertThat(verdicts()).containsExactly("a no hold");
+  }
+
+  @Test
+  void aRefusedPostIsAGapForItsKeysAlone() {
+    post(
+        0,
+        event("auth", "hold", "a")
+            .event("auth", "hold", "b")
+            .event("auth", "hold", "c")
+            .unnumbered());
+    refuse(twoCaptures(true));
+    run(8000);
+
+    assertThat(violations()).containsExactly("c not captured");
+    assertThat(verdicts()).contains("a inconclusive", "b inconclusive");
+  }
+
+  @Test
+  void aRefusedPostThatIsMendedAtOnceLeavesNoDoubt() {
+    post(
+        0,
+        event("auth", "hold", "a")
+            .event("auth", "hold", "b")
+            .event("auth", "hold", "c")
+            .unnumbered());
+    refuse(twoCaptures(true));
+    run(300);
+    post(2, twoCaptures(false));
+    run(8000);
+
+    assertThat(verdicts()).containsExactly("c not captured");
+  }
+
+  @Test
+  void aRefusedPostThatIsMendedLaterDoesNotCountTwice() {
+    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    refuse(twoCaptures(true));
+    run(3000);
+    post(2, twoCaptures(false));
+    run(8000);
+
+    assertThat(violations()).isEmpty();
+  }
+
+  @Test
+  void anotherEventWithTheSameKeyIsNoMendedPost() {
+    refuse(
+        new Posted(RULES).line("auth", "hold", "a", Post.ABSENT, Post.ABSENT, true).unnumbered());
+    post(0, event("auth", "hold", "a").unnumbered());
+    run(2000);
+
+    assertThat(verdicts()).contains("a inconclusive");
+  }
+
+  @Test
+  void aRefusalOutlivesAFailover() {
+    post(0, event("pay", "hold", "a").unnumbered());
+    refuse(twoCaptures(true));
+    world.host(cluster.map().log(laneOfLastPost).primary().node()).kill();
+    run(40_000);
+
+    assertThat(violations()).isEmpty();
+    assertThat(verdicts()).contains("a inconclusive");
+  }
+
+  @Test
+  void aShortPauseOfANodeCostsOnlyAShortDoubt() {
+    post(0, event("auth", "hold", "first").event("auth", "capture", "first").unnumbered());
+    run(1000);
+    bystander().pause();
+    run(1200);
+    cluster.hosts().forEach(Host::resume);
+    run(4000);
+    post(0, event("auth", "hold", "a").unnumbered());
+    run(6000);
+
+    assertThat(verdicts()).containsExactly("a not captured");
+  }
+
+  private static Post twoCaptures(boolean secondIsWrong) {
+    return event("pay", "capture", "a")
+        .line("pay", "capture", "b", Post.ABSENT, Post.ABSENT, secondIsWrong)
+        .unnumbered();
+  }
+
+  private static Posted event(String source, String type, String key) {
+    return new Posted(RULES).event(source, type, key);
+  }
+
+  private Post.Taken post(int node, Post post) {
+    long nowNs = world.host(node).monotonicNs();
+    return (Post.Taken)
+        submit(world.host(node), new PostDesk.Submit(post, false, false, nowNs, nowNs));
+  }
+
+  private void refuse(Post post) {
+    long nowNs = world.host(1).monotonicNs();
+    assertThat(submit(world.host(1), new PostDesk.Submit(post, true, false, nowNs, nowNs)))
+        .isInstanceOf(Post.Noted.class);
+  }
+
+  private Message submit(Host node, PostDesk.Submit submit) {
+    return operator
+        .await(PostDesk.address(node.id()), submit, Duration.ofSeconds(10))
+        .orElseThrow();
+  }
+
+  /** A node that is no lane's primary. */
+  private Host bystander() {
+    return cluster.hosts().stream()
+        .filter(host ->
+            cluster.map().lanes().stream().noneMatch(lane -> lane.primary().node() == host.id()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void run(long ms) {
+    world.runFor(Duration.ofMillis(ms));
+  }
+
+  private List<String> violations() {
+    return subscriber.violations().stream().map(PostedTimesTest::describe).toList();
+  }
+
+  private List<String> verdicts() {
+    return subscriber.verdicts().stream().map(PostedTimesTest::describe).toList();
+  }
+
+  private static String describe(Verdict verdict) {
+    return verdict.binding().getOrDefault("id", "*")
+        + " "
+        + (verdict.isViolation() ? verdict.message() : "inconclusive");
+  }
+}
