@@ -70,7 +70,7 @@ class EditsUnderGapsTest {
   }
 
   static IntStream seeds() {
-    return RandomCase.seeds(150);
+    return RandomCase.seeds(300);
   }
 
   @ParameterizedTest
@@ -108,10 +108,14 @@ class EditsUnderGapsTest {
                       found.binding().equals(verdict.binding())
                           && found.timeNs() <= verdict.timeNs()));
     }
-    List<Verdict> unedited = Fleet.plain(given.program).run(gaps.inputs(), given.endNs);
-    assertThat(decidedBefore(edits.adjustedNs, verdicts))
-        .as(given.text)
-        .isEqualTo(decidedBefore(edits.adjustedNs, unedited));
+    for (int known = 1; known <= 2; known++) {
+      Program unaware = Program.of(edits.program.history().subList(0, known), given.program.seed());
+      long nextEditNs = edits.program.history().get(known).fromNs();
+      assertThat(decidedBefore(nextEditNs, verdicts))
+          .as(given.text)
+          .isEqualTo(
+              decidedBefore(nextEditNs, Fleet.plain(unaware).run(gaps.inputs(), given.endNs)));
+    }
   }
 
   private static List<String> decidedBefore(long timeNs, List<Verdict> verdicts) {
