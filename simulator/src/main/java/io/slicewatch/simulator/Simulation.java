@@ -134,7 +134,7 @@ public final class Simulation {
     history.accept(cluster.shape().toString());
     Invariant.PROGRESS.require(
         world.runUntil(cluster::isReady, READY_WITHIN), () -> "not ready: " + cluster.map().logs());
-    tenants.forEach(tenant -> tenant.start(cluster));
+    tenants.forEach(tenant -> tenant.start(cluster, nemesis.habits()));
     world.runFor(Duration.ofMillis(random.nextInt(2_000)));
     nemesis.start();
     world.runFor(Duration.ofSeconds(random.nextInt(8) == 0 ? 45 : random.nextInt(5, 20)));

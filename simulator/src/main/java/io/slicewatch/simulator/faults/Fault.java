@@ -1,5 +1,8 @@
 package io.slicewatch.simulator.faults;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** The kinds of thing that a run does to its cluster. Most are undone after a while. */
 public enum Fault {
   KILL,
@@ -12,9 +15,13 @@ public enum Fault {
   ISOLATION,
   /** The nodes fall into two sides. */
   PARTITION,
+  /** The nodes fall into two sides, and each client of one tenant reaches only one of them. */
+  PARTITION_WITH_CLIENTS,
   /** Random directions between random nodes are cut. */
   PARTIAL_PARTITION,
   DELAY,
+  /** What one host sends, or what it is sent, takes longer. */
+  ONE_WAY_DELAY,
   LOST_MESSAGES,
   BROKEN_CONNECTIONS,
   /** Frames of an old connection arrive after a new one has been made. */
@@ -22,6 +29,10 @@ public enum Fault {
   /** A monotonic clock runs fast or slow from now on. */
   CLOCK_DRIFT,
   CLOCK_JUMP,
+  /** A node is paused, and its monotonic clock stops. */
+  SUSPENSION,
+  /** Every node loses power, and all return with their wall clocks wrong alike. */
+  OUTAGE_WITH_CLOCK_JUMP,
   SLOW_DISK,
   FULL_DISK,
   OLD_DISK,
@@ -49,11 +60,37 @@ public enum Fault {
   SOURCE_STRAGGLES,
   /** A source is cut off, perhaps for longer than the cluster waits. */
   SOURCE_CUT_OFF,
+  /** A source is paused, and its monotonic clock stops. */
+  SOURCE_SUSPENSION,
+  /** A source starts and emits while its host is cut off. */
+  NEWCOMER_CUT_OFF,
+  /** Every node loses power, and sources start and emit meanwhile. */
+  NEWCOMERS_IN_OUTAGE,
   /** A host dies with its spool, and an operator retires its source. */
   SOURCE_HOST_LOSS,
   SOURCE_OVERFLOW,
   /** A host dies with nothing unsent, so that its gap is empty. */
   SOURCE_VANISHES,
   /** An operator dismisses such gaps. */
-  DISMISSAL
+  DISMISSAL,
+  /** All through the run, one source's event is followed within microseconds by another's. */
+  HAND_OFFS,
+  /** All through the run, events come just before and just after deadlines. */
+  NEAR_DEADLINES,
+  /** All through the run, some tags are made up, and as much as 0.9 s ahead. */
+  STRAY_TAGS;
+
+  /** Drawn only with -Doracle.all=true, until the cluster survives them. */
+  static final Set<Fault> PENDING =
+      EnumSet.of(
+          SUSPENSION,
+          OUTAGE_WITH_CLOCK_JUMP,
+          SOURCE_SUSPENSION,
+          NEWCOMER_CUT_OFF,
+          NEWCOMERS_IN_OUTAGE);
+
+  /** Whether this is something that clients do all through a run, and not one that strikes. */
+  boolean isHabit() {
+    return compareTo(HAND_OFFS) >= 0;
+  }
 }

@@ -12,9 +12,11 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +44,7 @@ public final class Nemesis {
   private final NodeFaults nodes;
   private final SourceFaults sources;
   private final List<Fault> faults;
+  private final Set<Tenant.Habit> habits = EnumSet.noneOf(Tenant.Habit.class);
   private final long meanPauseNs;
   private final Map<Fault, Integer> struck = new EnumMap<>(Fault.class);
   private boolean stopped;
@@ -68,8 +71,22 @@ public final class Nemesis {
     this.ambush = new Ambush(cluster.world(), schedule);
     this.nodes = new NodeFaults(cluster, schedule);
     this.sources = new SourceFaults(cluster, operator, schedule, tenants);
+    for (Tenant.Habit habit : Tenant.Habit.values()) {
+      if (random.nextBoolean() && allowed.contains(Fault.valueOf(habit.name()))) {
+        habits.add(habit);
+      }
+    }
+    allowed =
+        allowed.stream()
+            .filter(fault -> Boolean.getBoolean("oracle.all") || !Fault.PENDING.contains(fault))
+            .collect(java.util.stream.Collectors.toSet());
     double share = Math.max(random.nextDouble(0.1, 0.7), 4.0 / allowed.size());
-    this.faults = allowed.stream().sorted().filter(_ -> random.nextDouble() < share).toList();
+    this.faults =
+        allowed.stream()
+            .sorted()
+            .filter(fault -> !fault.isHabit())
+            .filter(_ -> random.nextDouble() < share)
+            .toList();
     this.meanPauseNs =
         MILLISECONDS.toNanos(random.nextInt(150, random.nextBoolean() ? 700 : 2_500));
   }
@@ -79,6 +96,11 @@ public final class Nemesis {
     Map<String, String> files = new TreeMap<>();
     tenants.forEach(tenant -> files.put(tenant.name(), tenant.rules().text()));
     return files;
+  }
+
+  /** What the clients do all through this run. */
+  public Set<Tenant.Habit> habits() {
+    return habits;
   }
 
   public void start() {
@@ -154,7 +176,19 @@ public final class Nemesis {
               new Request.Shuffle(Request.Shuffle.Move.valueOf(fault.name()), random.nextLong()));
       case MOVE_SOURCES -> moveSources();
       case RULE_CHANGE -> changeRules();
-      case SOURCE_RESTART,
+      case PARTITION_WITH_CLIENTS -> {
+        List<Client> clients = sources.exposedClients();
+        List<Runnable> ends = clients.stream().map(Client::beginSilence).toList();
+        nodes.partitionWith(
+            clients.stream().map(Client::host).toList(), () -> ends.forEach(Runnable::run));
+      }
+      case NEWCOMER_CUT_OFF -> sources.startCutOff();
+      case NEWCOMERS_IN_OUTAGE -> {
+        nodes.strike(Fault.CLUSTER_POWER_LOSS, nodes.fragile());
+        sources.startInOutage();
+      }
+      case SOURCE_SUSPENSION,
+          SOURCE_RESTART,
           SOURCE_CRASH,
           SOURCE_STRAGGLES,
           SOURCE_CUT_OFF,

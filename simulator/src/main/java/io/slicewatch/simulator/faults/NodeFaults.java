@@ -11,6 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Faults of nodes, their disks and the network between them.
@@ -21,9 +22,6 @@ import java.util.random.RandomGenerator;
 final class NodeFaults {
   private static final Duration LONGEST = Duration.ofSeconds(6);
 
-  /** The most network delays that can add up in a stamp's bound. */
-  private static final int CLOCK_HOPS = 4;
-
   private static final Duration USUAL_SYNC = Duration.ofMillis(1);
   private static final long USUAL_CAPACITY_BYTES = 100L << 30;
 
@@ -31,11 +29,13 @@ final class NodeFaults {
   private final Network network;
   private final Schedule schedule;
   private final RandomGenerator random;
+  private final ClockFaults clocks;
   private final Host fragile;
   private final List<FakeDisk.Image> images = new ArrayList<>();
   private boolean damaged;
 
   NodeFaults(SimulatedCluster cluster, Schedule schedule) {
+    this.clocks = new ClockFaults(cluster, schedule);
     this.cluster = cluster;
     this.network = cluster.world().network();
     this.schedule = schedule;
@@ -97,16 +97,13 @@ final class NodeFaults {
         network.stallConnectionsOf(
             host, Duration.ofMillis(random.nextInt(800)), Duration.ofMillis(random.nextInt(200)));
       }
-      case CLOCK_DRIFT -> {
-        Host any = schedule.pick(List.copyOf(cluster.world().hosts()));
-        int partsPerMillion = random.nextInt(-500, 501);
-        schedule.note(fault + " of host " + any.id() + " by " + partsPerMillion + " ppm");
-        any.setDrift(partsPerMillion);
-      }
-      case CLOCK_JUMP -> {
-        Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
-        host.setWallError(error);
-        schedule.undoWithin(LONGEST, what + " by " + error, () -> host.setWallError(Duration.ZERO));
+      case ONE_WAY_DELAY -> clocks.delayOneWay();
+      case CLOCK_DRIFT -> clocks.drift();
+      case CLOCK_JUMP -> clocks.jump(host);
+      case SUSPENSION -> clocks.suspend(what, host, LONGEST, () -> {});
+      case OUTAGE_WITH_CLOCK_JUMP -> {
+        losePower(fault, _ -> true);
+        clocks.jumpAll();
       }
       case SLOW_DISK -> {
         host.disk().setSyncTime(Duration.ofMillis(random.nextInt(10, 1_500)));
@@ -131,6 +128,17 @@ final class NodeFaults {
     }
   }
 
+  /** Cuts the nodes and some clients into two sides, and runs a task when they meet again. */
+  void partitionWith(List<Host> clients, Runnable healed) {
+    List<Host> all = Stream.concat(cluster.hosts().stream(), clients.stream()).toList();
+    List<Integer> side = all.stream().map(Host::id).filter(_ -> random.nextBoolean()).toList();
+    cut(
+        "PARTITION_WITH_CLIENTS around " + side,
+        all,
+        (a, b) -> side.contains(a) != side.contains(b),
+        healed);
+  }
+
   private void stop(String what, Host host, Consumer<Host> how) {
     if (host.running()) {
       how.accept(host);
@@ -152,7 +160,12 @@ final class NodeFaults {
   }
 
   private void cut(String what, List<Host> among, BiPredicate<Integer, Integer> chosen) {
-    List<Runnable> heals = new ArrayList<>();
+    cut(what, among, chosen, () -> {});
+  }
+
+  private void cut(
+      String what, List<Host> among, BiPredicate<Integer, Integer> chosen, Runnable healed) {
+    List<Runnable> heals = new ArrayList<>(List.of(healed));
     StringBuilder links = new StringBuilder();
     for (Host from : among) {
       for (Host to : among) {
@@ -169,10 +182,10 @@ final class NodeFaults {
 
   private void delay(Duration most) {
     network.setDelay(Duration.ofMillis(1), most);
-    schedule.undoWithin(
-        LONGEST,
+    schedule.undoAfter(
+        schedule.lengthWithin(LONGEST),
         "DELAY of up to " + most,
-        most.multipliedBy(CLOCK_HOPS),
+        most.multipliedBy(ClockFaults.HOPS),
         () -> network.setDelay(Duration.ofNanos(100_000), Duration.ofNanos(500_000)));
   }
 

@@ -1,7 +1,5 @@
 package io.slicewatch.simulator.faults;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.world.World;
 import java.time.Duration;
@@ -38,29 +36,28 @@ final class Schedule {
     history.accept(what);
   }
 
-  /** Notes a fault that may keep clocks from being compared, until the returned task is run. */
-  Runnable disturbClocks(Duration error) {
-    return limits.begin(error);
+  /** Lengths are spread evenly over their orders of magnitude, from 10 ms on. */
+  Duration lengthWithin(Duration longest) {
+    double exponent =
+        random.nextDouble(StrictMath.log(10), StrictMath.log((double) longest.toMillis()));
+    return Duration.ofMillis(
+        random.nextBoolean()
+            ? (long) StrictMath.exp(exponent)
+            : random.nextLong(longest.toMillis()));
   }
 
   void undoWithin(Duration longest, String what, Runnable undo) {
-    undoWithin(longest, what, Duration.ZERO, undo);
+    undoAfter(lengthWithin(longest), what, Duration.ZERO, undo);
   }
 
   /**
-   * Lengths are spread evenly over their orders of magnitude, from 10 ms on.
+   * Notes a fault that has begun, and has it undone later.
    *
    * @param clockError how much the fault may add to the error bound of a stamp, besides drift
    */
-  void undoWithin(Duration longest, String what, Duration clockError, Runnable undo) {
-    Runnable calm = disturbClocks(clockError);
-    double exponent =
-        random.nextDouble(StrictMath.log(10), StrictMath.log((double) longest.toMillis()));
-    long millis =
-        random.nextBoolean()
-            ? (long) StrictMath.exp(exponent)
-            : random.nextLong(longest.toMillis());
-    note(what + " for " + millis + " ms");
+  void undoAfter(Duration length, String what, Duration clockError, Runnable undo) {
+    Runnable calm = limits.begin(clockError);
+    note(what + " for " + length.toMillis() + " ms");
     Runnable noted =
         () -> {
           note("  over: " + what);
@@ -69,7 +66,7 @@ final class Schedule {
         };
     undos.add(noted);
     world.schedule(
-        MILLISECONDS.toNanos(millis),
+        length.toNanos(),
         () -> {
           if (undos.remove(noted)) {
             noted.run();

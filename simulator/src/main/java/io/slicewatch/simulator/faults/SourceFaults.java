@@ -68,6 +68,8 @@ final class SourceFaults {
         schedule.undoWithin(BRIEF, what, host::resume);
       }
       case SOURCE_CUT_OFF -> cutOff(what, client);
+      case SOURCE_SUSPENSION ->
+          new ClockFaults(cluster, schedule).suspend(what, host, LONG, client.beginWrongClock());
       case SOURCE_HOST_LOSS -> {
         client.loseHost(schedule.random().nextBoolean());
         dead.add(application.name());
@@ -80,6 +82,26 @@ final class SourceFaults {
       }
       default -> throw new IllegalArgumentException(fault + " is not a fault of sources");
     }
+  }
+
+  /** Starts an application that cannot reach the cluster for a while, and emits meanwhile. */
+  void startCutOff() {
+    lossy
+        .addNewcomer(cluster)
+        .ifPresent(client -> cutOff("NEWCOMER_CUT_OFF of " + client.name(), client));
+  }
+
+  /** Starts two applications while every node is down. The cluster must wait for them. */
+  void startInOutage() {
+    Tenant tenant = schedule.random().nextBoolean() ? lossy : tenant(Tenant.Fate.STEADY);
+    for (int i = 0; i < 2; i++) {
+      tenant.addNewcomer(cluster).ifPresent(client -> schedule.note(client.name() + " starts"));
+    }
+  }
+
+  /** The clients that may be cut off along with some nodes. */
+  List<Client> exposedClients() {
+    return lossy.clients();
   }
 
   /** Lets an application fall idle, and takes its host away once all its events are accepted. */

@@ -182,6 +182,10 @@ public final class Application {
     }
   }
 
+  void whenConnected(Runnable listener) {
+    var _ = emitter.connected().thenRun(listener);
+  }
+
   /** Calls back once the cluster has answered for everything emitted so far. */
   public void whenAccepted(Runnable listener) {
     var _ = emitter.flushAsync().thenRun(listener);

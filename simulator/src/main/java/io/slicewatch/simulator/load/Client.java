@@ -25,6 +25,9 @@ public interface Client {
   /** A tag that follows what it has sent. */
   Emission.Tag tag();
 
+  /** What it takes the cluster's time to be, once it is connected. */
+  long clusterTimeNs();
+
   /** Does what is due a few times a second, such as promising. */
   void tick();
 

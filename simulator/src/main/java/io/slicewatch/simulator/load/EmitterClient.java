@@ -18,7 +18,9 @@ public final class EmitterClient implements Client {
   /** The events that {@code emit} kept, of all the application's sources. */
   private final List<Emission> kept = new ArrayList<>();
 
+  private final long bornNs;
   private @Nullable Emission last;
+  private boolean newcomer;
   private int keptBeforeSource;
   private int answered;
   private int silences;
@@ -29,6 +31,16 @@ public final class EmitterClient implements Client {
     this.world = world;
     this.application = application;
     this.history = history;
+    this.bornNs = world.trueTimeNs();
+  }
+
+  /** Emits without waiting for its first contact with the cluster. */
+  void startAsNewcomer() {
+    newcomer = true;
+    application.whenConnected(() -> {
+      newcomer = false;
+      history.noteFirstContact(name(), world.trueTimeNs());
+    });
   }
 
   public Application application() {
@@ -52,7 +64,7 @@ public final class EmitterClient implements Client {
 
   @Override
   public boolean canSend() {
-    return application.isWatched();
+    return newcomer ? application.isRunning() : application.isWatched();
   }
 
   @Override
@@ -74,7 +86,7 @@ public final class EmitterClient implements Client {
             fields,
             world.trueTimeNs(),
             application.hasOwnTimes() ? Emission.Timing.OWN : Emission.Timing.EMITTER,
-            application.nextTimeNs(),
+            newcomer ? 0 : application.nextTimeNs(),
             tag);
     history.add(emission);
     last = emission;
@@ -83,7 +95,7 @@ public final class EmitterClient implements Client {
     if (application.dropped() == droppedBefore) {
       kept.add(emission);
     } else {
-      history.noteDrop(emission);
+      history.allowLoss(emission);
       if (droppedBefore == application.knownDrops()) {
         allowGap(false);
       }
@@ -96,6 +108,11 @@ public final class EmitterClient implements Client {
   @Override
   public Emission.Tag tag() {
     return new Emission.Tag(application.tag(), lastOfSource(), 0);
+  }
+
+  @Override
+  public long clusterTimeNs() {
+    return application.clusterTimeNs();
   }
 
   @Override
@@ -119,6 +136,12 @@ public final class EmitterClient implements Client {
       recovering = true;
       silenceEndedNs = world.trueTimeNs();
     };
+  }
+
+  /** Notes that its clock may be found wrong, until the returned task is run. */
+  public Runnable beginWrongClock() {
+    allowGap(false);
+    return beginSilence();
   }
 
   /** Takes the host's power away, and with it whatever the cluster has not answered for. */
@@ -153,6 +176,7 @@ public final class EmitterClient implements Client {
         new History.PossibleGap(
             schemas().stream().map(EventSchema::name).collect(Collectors.toSet()),
             answered == 0 ? null : kept.get(answered - 1),
+            bornNs,
             provesEmpty));
   }
 

@@ -2,7 +2,9 @@ package io.slicewatch.simulator.load;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +14,17 @@ public final class History {
    * A fault that may make a gap whose keys are unknown.
    *
    * @param after an event of that client that was answered for before the fault, if there is one
+   * @param bornNs the true time at which the client started
    * @param provesEmpty whether the source returns or an operator dismisses the gap, so that it may
    *     hold violations back for a while only
    */
-  public record PossibleGap(Set<String> types, @Nullable Emission after, boolean provesEmpty) {}
+  public record PossibleGap(
+      Set<String> types, @Nullable Emission after, long bornNs, boolean provesEmpty) {}
 
   private final List<Emission> emissions = new ArrayList<>();
   private final List<PossibleGap> gaps = new ArrayList<>();
   private final BitSet mayBeLost = new BitSet();
-  private int dropped;
+  private final Map<String, Long> firstContactsNs = new HashMap<>();
 
   /** Every event, at the index of its serial. */
   public List<Emission> emissions() {
@@ -36,9 +40,9 @@ public final class History {
     return mayBeLost.get(emission.serial());
   }
 
-  /** How many events the clients were told were dropped. */
-  public int dropped() {
-    return dropped;
+  /** The true time at which a newcomer first heard from the cluster, and otherwise 0. */
+  public long firstContactNs(String client) {
+    return firstContactsNs.getOrDefault(client, 0L);
   }
 
   void add(Emission emission) {
@@ -53,8 +57,7 @@ public final class History {
     mayBeLost.set(emission.serial());
   }
 
-  void noteDrop(Emission emission) {
-    dropped++;
-    allowLoss(emission);
+  void noteFirstContact(String client, long trueNs) {
+    firstContactsNs.put(client, trueNs);
   }
 }

@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,6 +26,8 @@ import java.util.random.RandomGenerator;
  */
 public final class Tenant {
   private static final int ROOMY_BUFFER_BYTES = 512 << 10;
+  private static final int MOST_NEWCOMERS = 2;
+  private static final long MOST_AHEAD_NS = MILLISECONDS.toNanos(900);
   private static final long MEAN_PAUSE_NS = MILLISECONDS.toNanos(120);
 
   /** What happens to a tenant besides the faults of the cluster. */
@@ -38,6 +42,13 @@ public final class Tenant {
     VOUCHED
   }
 
+  /** What its clients may do all through a run, besides sending random events. */
+  public enum Habit {
+    HAND_OFFS,
+    NEAR_DEADLINES,
+    STRAY_TAGS
+  }
+
   private final Fate fate;
   private final RandomGenerator random;
   private final TenantRules rules;
@@ -46,6 +57,8 @@ public final class Tenant {
   private final int eventsForEachNewKey;
   private final History history = new History();
   private final List<Client> clients = new ArrayList<>();
+  private Set<Habit> habits = Set.of();
+  private int newcomers;
   private boolean stopped;
 
   public Tenant(Fate fate, RandomGenerator random) {
@@ -54,7 +67,7 @@ public final class Tenant {
     this.rules = new TenantRules(name(), random);
     this.values = new RandomTraces(random, 1, random.nextInt(2, 24));
     this.inTrueTime =
-        random.nextInt(4) > 0 && fate != Fate.EDITED && Boolean.getBoolean("oracle.trueTime");
+        random.nextInt(4) > 0 && fate != Fate.EDITED && Boolean.getBoolean("oracle.all");
     this.eventsForEachNewKey = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(4, 30);
   }
 
@@ -99,7 +112,8 @@ public final class Tenant {
   }
 
   /** Starts the clients. The first declares every type. */
-  public void start(SimulatedCluster cluster) {
+  public void start(SimulatedCluster cluster, Set<Habit> drawn) {
+    habits = drawn;
     List<EventSchema> all = List.copyOf(RuleSet.compile(rules.text()).events().values());
     boolean tight = fate == Fate.LOSSY && random.nextBoolean();
     int ownTimesInFour = inTrueTime ? 0 : List.of(0, 2, 4).get(random.nextInt(3));
@@ -118,6 +132,23 @@ public final class Tenant {
     }
   }
 
+  /**
+   * Starts an application that emits before it has reached the cluster, if there is room for one.
+   */
+  public Optional<EmitterClient> addNewcomer(SimulatedCluster cluster) {
+    if (!inTrueTime || newcomers == MOST_NEWCOMERS) {
+      return Optional.empty();
+    }
+    String name = name() + "-new-" + newcomers++;
+    Application application =
+        new Application(cluster, name, clients.getFirst().schemas(), ROOMY_BUFFER_BYTES, 100);
+    EmitterClient client = new EmitterClient(cluster.world(), application, history);
+    client.startAsNewcomer();
+    clients.add(client);
+    cluster.world().schedule(0, () -> keepSending(cluster.world(), client));
+    return Optional.of(client);
+  }
+
   /** Sends nothing more. */
   public void stop() {
     stopped = true;
@@ -126,10 +157,12 @@ public final class Tenant {
   /** Sends random events, if the client can. */
   public void send(Client client, int count) {
     for (int i = 0; i < count && client.canSend(); i++) {
-      Client cause = pick(clients);
-      boolean tagged = random.nextInt(5) == 0 && cause.isConnected();
-      send(client, Map.of(), tagged ? cause.tag() : Emission.Tag.NONE);
+      send(client, Map.of(), random.nextInt(5) == 0 ? tagOf(pick(clients)) : Emission.Tag.NONE);
     }
+  }
+
+  private static Emission.Tag tagOf(Client cause) {
+    return cause.canSend() ? cause.tag() : Emission.Tag.NONE;
   }
 
   /** Sends one event of a random type, which takes what keys it can from an earlier one. */
@@ -157,8 +190,52 @@ public final class Tenant {
     if (!stopped) {
       send(client, random.nextInt(1, 4));
       client.tick();
+      if (client.canSend()) {
+        habits.forEach(habit -> indulge(habit, world, client));
+      }
       world.schedule(random.nextLong(2 * MEAN_PAUSE_NS), () -> keepSending(world, client));
     }
+  }
+
+  private void indulge(Habit habit, World world, Client client) {
+    switch (habit) {
+      case HAND_OFFS -> {
+        if (random.nextInt(6) == 0) {
+          followUp(world, client, 1 + random.nextLong(1L << random.nextInt(10, 23)));
+        }
+      }
+      case NEAR_DEADLINES -> {
+        if (random.nextInt(6) == 0) {
+          long missNs = 1L << random.nextInt(10, 25);
+          followUp(world, client, rules.anyDurationNs(random) + random.nextLong(-missNs, missNs));
+        }
+      }
+      case STRAY_TAGS -> {
+        if (random.nextInt(30) == 0 && client.isConnected()) {
+          // The operator would dismiss a gap that such a tag made in the tenant that is vouched
+          // for.
+          boolean mayBeAhead = inTrueTime && fate != Fate.VOUCHED;
+          long aheadNs = random.nextLong(-MOST_AHEAD_NS, mayBeAhead ? MOST_AHEAD_NS : 0);
+          long tagNs = client.clusterTimeNs() + aheadNs;
+          send(client, Map.of(), new Emission.Tag(tagNs, null, Math.max(0, aheadNs)));
+        }
+      }
+    }
+  }
+
+  /** Has a client send an event, and any client another with the same keys after a delay. */
+  private void followUp(World world, Client first, long delayNs) {
+    send(first, Map.of(), Emission.Tag.NONE);
+    Map<String, Object> earlier = history.emissions().getLast().fields();
+    Emission.Tag tag = random.nextInt(3) == 0 ? first.tag() : Emission.Tag.NONE;
+    Client second = pick(clients);
+    world.schedule(
+        delayNs,
+        () -> {
+          if (!stopped && second.canSend()) {
+            send(second, earlier, tag);
+          }
+        });
   }
 
   private <T> T pick(List<T> options) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class TenantRules {
       }
       """;
 
+  private static final Pattern DURATION = Pattern.compile("(\\d+)ms");
   private static final Pattern DECLARATION = Pattern.compile("(?m)^event (\\S+)\\((.*)\\)$");
 
   private static final String PAYMENT_EVENTS =
@@ -121,6 +123,14 @@ public final class TenantRules {
   /** The name of the rule that fails once for each accepted event, at its effective time. */
   public String witness() {
     return tenant + "_witness";
+  }
+
+  /** One of the durations in the rules. */
+  long anyDurationNs(RandomGenerator chooser) {
+    List<MatchResult> found = DURATION.matcher(String.join("", rules.values())).results().toList();
+    return found.isEmpty()
+        ? TICK_NS
+        : MILLISECONDS.toNanos(Long.parseLong(found.get(chooser.nextInt(found.size())).group(1)));
   }
 
   /** Adds a rule, rewrites one or removes one. */

@@ -1,8 +1,10 @@
 package io.slicewatch.simulator.oracle;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.oracle.RuleHistory.Version;
@@ -11,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Judges the verdicts of one binding of one rule, step by step. */
@@ -54,9 +58,11 @@ final class BindingJudge {
     this.scale = scale;
     this.gaps = gaps;
     this.verdicts = verdicts;
+    Set<VerdictId> withdrawn =
+        verdicts.stream().map(Verdict::withdraws).filter(Objects::nonNull).collect(toSet());
     this.violations =
         verdicts.stream()
-            .filter(Verdict::isViolation)
+            .filter(verdict -> verdict.isViolation() && !withdrawn.contains(verdict.id()))
             .sorted(Comparator.comparingLong(Verdict::timeNs))
             .toList();
     this.lossNs = slice.firstLossNs();
@@ -64,7 +70,7 @@ final class BindingJudge {
   }
 
   Tally tally() {
-    long suspects = verdicts.stream().filter(BindingJudge::isSuspect).count();
+    long suspects = verdicts.stream().filter(Verdict::suspect).count();
     return new Tally(failures, violations.size(), demanded, suspects);
   }
 
@@ -114,6 +120,19 @@ final class BindingJudge {
     }
   }
 
+  /** Only a violation is withdrawn, and only if its slice lost an event that could be earlier. */
+  void checkWithdrawals() {
+    for (Verdict verdict : verdicts) {
+      Invariant.NO_NEEDLESS_DOUBT.require(
+          verdict.withdraws() == null
+              || (verdict.timeNs() >= noLaterThan(Math.min(lossNs, gaps.lastingFromNs()))
+                  && verdicts.stream()
+                      .anyMatch(
+                          other -> other.isViolation() && other.id().equals(verdict.withdraws()))),
+          () -> "nothing allows the withdrawal " + describe(verdict) + context(verdict.timeNs()));
+    }
+  }
+
   /** Each true failure that no race and no lasting gap could have touched is a violation. */
   void checkConclusive(RuleHistory history, long untilNs) {
     List<Window> certain = new ArrayList<>();
@@ -148,21 +167,14 @@ final class BindingJudge {
     }
   }
 
-  private static boolean isSuspect(Verdict verdict) {
-    return verdict.suspect()
-        || (!verdict.isViolation()
-            && !verdict.message().isEmpty()
-            && !verdict.reason().startsWith("overflow"));
-  }
-
   private static boolean reports(Verdict verdict, Finding finding) {
     if (verdict.timeNs() != finding.timeNs()) {
       return false;
     }
     return finding.isViolation()
-        ? (verdict.isViolation() || isSuspect(verdict))
+        ? (verdict.isViolation() || verdict.suspect())
             && agrees(verdict.message(), finding.message())
-        : !verdict.isViolation() && !isSuspect(verdict);
+        : !verdict.isViolation() && !verdict.suspect();
   }
 
   /** A value that a gap or a race could have changed may show as a question mark. */

@@ -33,7 +33,9 @@ public final class Oracle {
     TrueTrace trace = new TrueTrace(tenant, byRule.getOrDefault(witness, List.of()), limits);
     for (TrueEvent event : trace.events()) {
       Invariant.EXACTLY_ONCE.require(
-          event.isAccepted() || tenant.history().mayBeLost(event.emission()),
+          event.isAccepted()
+              || trace.mayBeTooUncertain(event)
+              || tenant.history().mayBeLost(event.emission()),
           () -> "no fault of its source excuses the loss of " + event);
     }
     Tally tally = Tally.NONE;

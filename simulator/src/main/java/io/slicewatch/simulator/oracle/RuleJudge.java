@@ -102,6 +102,7 @@ final class RuleJudge {
       judge.checkAgainstAccepted(stamped.getOrDefault(binding, List.of()));
       judge.checkViolationsAreTrue(
           truth.getOrDefault(binding, List.of()), overflows(truth, binding));
+      judge.checkWithdrawals();
       judge.checkConclusive(history, untilNs);
       tally = tally.plus(judge.tally());
     }
@@ -136,11 +137,17 @@ final class RuleJudge {
   }
 
   private long firstGapNs(Predicate<History.PossibleGap> chosen) {
-    long firstNs = Long.MAX_VALUE;
+    long firstNs =
+        events.stream()
+            .filter(trace::mayBeTooUncertain)
+            .mapToLong(TrueEvent::earliestNs)
+            .min()
+            .orElse(Long.MAX_VALUE);
     for (History.PossibleGap gap : tenant.history().possibleGaps()) {
       if (chosen.test(gap) && !Collections.disjoint(gap.types(), types)) {
         Emission after = gap.after();
-        firstNs = Math.min(firstNs, after == null ? 0 : trace.of(after).earliestNs());
+        long bornNs = tenant.isJudgedInTrueTime() ? gap.bornNs() - COVER_NS : 0;
+        firstNs = Math.min(firstNs, after == null ? bornNs : trace.of(after).earliestNs());
       }
     }
     return firstNs;

@@ -3,10 +3,12 @@ package io.slicewatch.simulator.oracle;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
+import io.slicewatch.simulator.load.History;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.load.TenantRules;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,16 +26,25 @@ final class TrueTrace {
   /** Signing rounds a tag up by less than this, and so may lift the signer's later events. */
   private static final long SIGNING_NS = 200_000;
 
-  private final Tenant tenant;
+  /** The contract makes a gap of an event whose bound is over this. */
+  private static final long MOST_ERROR_NS = 1_000_000_000;
+
+  private final History history;
   private final ClockLimits limits;
   private final long[] stampsNs;
+
+  /** For each event, the true time to which a tag that was ahead may have lifted it. */
+  private final long[] liftedToNs;
+
+  private final BitSet tooUncertain = new BitSet();
   private final List<TrueEvent> bySerial = new ArrayList<>();
   private final List<TrueEvent> events;
 
   TrueTrace(Tenant tenant, List<Verdict> witnessed, ClockLimits limits) {
-    this.tenant = tenant;
+    this.history = tenant.history();
     this.limits = limits;
     List<Emission> emissions = tenant.history().emissions();
+    this.liftedToNs = new long[emissions.size()];
     this.stampsNs = new long[emissions.size()];
     Arrays.fill(stampsNs, TrueEvent.NOT_ACCEPTED);
     witnessed.stream().filter(Verdict::isViolation).forEach(this::takeStamp);
@@ -66,6 +77,11 @@ final class TrueTrace {
     return bySerial.get(emission.serial());
   }
 
+  /** Whether a tag from the future may have widened the event's bound so far that it is a gap. */
+  boolean mayBeTooUncertain(TrueEvent event) {
+    return tooUncertain.get(event.emission().serial());
+  }
+
   private void takeStamp(Verdict seen) {
     int serial = Integer.parseInt(seen.binding().getOrDefault(TenantRules.SERIAL, ""));
     Invariant.EXACTLY_ONCE.require(
@@ -80,11 +96,20 @@ final class TrueTrace {
    */
   private TrueEvent inTrueTime(Emission emission, @Nullable TrueEvent previous) {
     long atNs = emission.happenedNs();
-    long reachNs = 2 * limits.errorNs(atNs);
-    long latestNs = atNs + reachNs + emission.tag().aheadNs();
+    long syncedNs = Math.max(atNs, history.firstContactNs(emission.client()));
+    long errorNs = Math.max(limits.errorNs(atNs), limits.errorNs(syncedNs));
+    long reachNs = 2 * (errorNs + ClockLimits.driftNs(syncedNs - atNs));
+    long liftedNs = atNs + emission.tag().aheadNs();
+    long latestNs = liftedNs + reachNs;
     Emission cause = emission.tag().cause();
-    latestNs = Math.max(latestNs, previous == null ? 0 : previous.latestNs());
-    latestNs = Math.max(latestNs, cause == null ? 0 : of(cause).latestNs());
+    for (TrueEvent earlier : Arrays.asList(previous, cause == null ? null : of(cause))) {
+      if (earlier != null) {
+        latestNs = Math.max(latestNs, earlier.latestNs());
+        liftedNs = Math.max(liftedNs, liftedToNs[earlier.emission().serial()]);
+      }
+    }
+    liftedToNs[emission.serial()] = liftedNs;
+    tooUncertain.set(emission.serial(), liftedNs > atNs && latestNs - atNs > MOST_ERROR_NS);
     return new TrueEvent(emission, atNs, atNs - reachNs, latestNs, stampsNs[emission.serial()]);
   }
 

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One process with its own disk and clocks: a node, or an application with emitters. */
 public final class Host {
+  private static final long AWAKE = -1;
+
   private final World world;
   private final int id;
   private final String endpoint;
@@ -25,6 +27,8 @@ public final class Host {
   private final Map<Address, FakeContext> actors = new LinkedHashMap<>();
   private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
   private long wallErrorNs;
+  private long sleptNs;
+  private long suspendedAtNs = AWAKE;
   private long life;
   private boolean running = true;
   private boolean paused;
@@ -59,7 +63,7 @@ public final class Host {
   }
 
   public long monotonicNs() {
-    return monotonicOriginNs + world.elapsedNs() + world.elapsedNs() * driftPpm / 1_000_000;
+    return monotonicOriginNs + awakeNs() + awakeNs() * driftPpm / 1_000_000;
   }
 
   /** Makes the monotonic clock run fast or slow from now on. Timers keep to true time. */
@@ -81,7 +85,26 @@ public final class Host {
   /** Runs a task later in this process: not if it has died, and not while it is paused. */
   public void schedule(long delayNs, Runnable task) {
     long scheduledIn = life;
-    world.schedule(delayNs, () -> run(scheduledIn, task));
+    long dueNs = awakeNs() + delayNs;
+    world.schedule(delayNs, () -> run(scheduledIn, () -> runWhenDue(dueNs, task)));
+  }
+
+  /** A timer does not count the time for which its host was suspended. */
+  private void runWhenDue(long dueNs, Runnable task) {
+    if (awakeNs() < dueNs) {
+      schedule(dueNs - awakeNs(), task);
+    } else {
+      task.run();
+    }
+  }
+
+  private long awakeNs() {
+    return (suspendedAtNs == AWAKE ? world.elapsedNs() : suspendedAtNs) - sleptNs;
+  }
+
+  private void restartClock() {
+    sleptNs = world.elapsedNs() - awakeNs();
+    suspendedAtNs = AWAKE;
   }
 
   /** Starts an actor, and returns its context so that a test can send from it. */
@@ -133,8 +156,17 @@ public final class Host {
     paused = running;
   }
 
+  /** Pauses the process and stops the monotonic clock. The wall clock is right again on waking. */
+  public void suspend() {
+    pause();
+    if (paused && suspendedAtNs == AWAKE) {
+      suspendedAtNs = world.elapsedNs();
+    }
+  }
+
   /** Wakes the process. Overdue work runs in its original order. */
   public void resume() {
+    restartClock();
     paused = false;
     while (!paused && !heldByPause.isEmpty()) {
       heldByPause.remove().run();
@@ -168,6 +200,7 @@ public final class Host {
   }
 
   private void end(boolean closesSockets) {
+    restartClock();
     running = false;
     paused = false;
     heldByPause.clear();

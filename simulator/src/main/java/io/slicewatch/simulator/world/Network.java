@@ -41,6 +41,7 @@ public final class Network {
   private static final class Link {
     final List<Runnable> waiting = new ArrayList<>();
     long lastArrivalNs;
+    long extraDelayNs;
     boolean cut;
     boolean keepsMessages;
   }
@@ -73,6 +74,16 @@ public final class Network {
   public void setDelay(Duration least, Duration most) {
     minDelayNs = least.toNanos();
     maxDelayNs = most.toNanos();
+  }
+
+  /** Delays what a host sends, or else what it is sent, until the returned task is run. */
+  public Runnable delayOneWay(int id, boolean outward, Duration delay) {
+    List<Link> slowed =
+        world.hosts().stream()
+            .map(other -> outward ? link(id, other.id()) : link(other.id(), id))
+            .toList();
+    slowed.forEach(link -> link.extraDelayNs = delay.toNanos());
+    return () -> slowed.forEach(link -> link.extraDelayNs = 0);
   }
 
   /** Cuts one direction between two hosts. */
@@ -169,7 +180,7 @@ public final class Network {
       return;
     }
     long nowNs = world.elapsedNs();
-    long delayNs = random.nextLong(minDelayNs, maxDelayNs + 1);
+    long delayNs = link.extraDelayNs + random.nextLong(minDelayNs, maxDelayNs + 1);
     link.lastArrivalNs = Math.max(link.lastArrivalNs, nowNs + delayNs);
     world.schedule(link.lastArrivalNs - nowNs, arrival);
   }

@@ -1,0 +1,83 @@
+package io.slicewatch.simulator.faults;
+
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Faults of clocks, and of the delays through which hosts compare them. */
+final class ClockFaults {
+  /** The most network delays that can add up in a stamp's bound. */
+  static final int HOPS = 4;
+
+  /** The drift that docs/faults.md says is survived. */
+  private static final int MOST_DRIFT_PPM = 500;
+
+  private static final Duration LONGEST = Duration.ofSeconds(6);
+
+  private final SimulatedCluster cluster;
+  private final Schedule schedule;
+  private final RandomGenerator random;
+
+  ClockFaults(SimulatedCluster cluster, Schedule schedule) {
+    this.cluster = cluster;
+    this.schedule = schedule;
+    this.random = schedule.random();
+  }
+
+  void drift() {
+    Host host = anyHost();
+    int partsPerMillion = random.nextInt(-MOST_DRIFT_PPM, MOST_DRIFT_PPM + 1);
+    schedule.note("CLOCK_DRIFT of host " + host.id() + " by " + partsPerMillion + " ppm");
+    host.setDrift(partsPerMillion);
+  }
+
+  void jump(Host host) {
+    Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
+    host.setWallError(error);
+    schedule.undoWithin(
+        LONGEST,
+        "CLOCK_JUMP of node " + host.id() + " by " + error,
+        () -> host.setWallError(Duration.ZERO));
+  }
+
+  /** Makes every node's wall clock wrong by the same amount, until another fault sets it. */
+  void jumpAll() {
+    Duration error = Duration.ofSeconds(schedule.pick(List.of(-60, -5, 5, 60)));
+    schedule.note("every node's wall clock jumps by " + error);
+    cluster.hosts().forEach(host -> host.setWallError(error));
+  }
+
+  /** Suspends a host, and runs a task when it wakes. */
+  void suspend(String what, Host host, Duration longest, Runnable awake) {
+    Duration length = schedule.lengthWithin(longest);
+    host.suspend();
+    schedule.undoAfter(
+        length,
+        what,
+        length,
+        () -> {
+          host.resume();
+          awake.run();
+        });
+  }
+
+  /** Delays what a host sends, or what it is sent, so that half a round trip misleads. */
+  void delayOneWay() {
+    Network network = cluster.world().network();
+    int host = anyHost().id();
+    boolean outward = random.nextBoolean();
+    Duration delay = Duration.ofMillis(random.nextInt(1, random.nextBoolean() ? 10 : 150));
+    schedule.undoAfter(
+        schedule.lengthWithin(LONGEST.multipliedBy(4)),
+        "ONE_WAY_DELAY of %s %s host %d".formatted(delay, outward ? "from" : "to", host),
+        delay.multipliedBy(HOPS),
+        network.delayOneWay(host, outward, delay));
+  }
+
+  private Host anyHost() {
+    return schedule.pick(List.copyOf(cluster.world().hosts()));
+  }
+}
