@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.load;
 
+import io.slicewatch.simulator.load.History.Cause;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
@@ -97,7 +98,7 @@ public final class EmitterClient implements Client {
     } else {
       history.allowLoss(emission);
       if (droppedBefore == application.knownDrops()) {
-        allowGap(false);
+        allowGap(Cause.LOSS);
       }
     }
     if (silences > 0 || recovering) {
@@ -128,8 +129,7 @@ public final class EmitterClient implements Client {
 
   @Override
   public Runnable beginSilence() {
-    allowGap(true);
-    allowLossOfUnanswered();
+    allowGap(Cause.SILENCE); allowLossOfUnanswered();
     silences++;
     return () -> {
       silences--;
@@ -140,20 +140,20 @@ public final class EmitterClient implements Client {
 
   /** Notes that its clock may be found wrong, until the returned task is run. */
   public Runnable beginWrongClock() {
-    allowGap(false);
+    allowGap(Cause.LOSS);
     return beginSilence();
   }
 
   /** Takes the host's power away, and with it whatever the cluster has not answered for. */
   public void loseHost(boolean keepsSpools) {
-    allowGap(false);
+    allowGap(Cause.LOSS);
     allowLossOfUnanswered();
     application.losePower(keepsSpools);
   }
 
   /** Takes the host's power away when all is accepted. An operator will dismiss the gap. */
   public void vanish(boolean keepsSpools) {
-    allowGap(true);
+    allowGap(Cause.EMPTY_DEATH);
     application.losePower(keepsSpools);
   }
 
@@ -171,13 +171,13 @@ public final class EmitterClient implements Client {
     return last != null && last.source().equals(application.incarnation()) ? last : null;
   }
 
-  private void allowGap(boolean provesEmpty) {
+  private void allowGap(Cause cause) {
     history.allowGap(
         new History.PossibleGap(
             schemas().stream().map(EventSchema::name).collect(Collectors.toSet()),
             answered == 0 ? null : kept.get(answered - 1),
             bornNs,
-            provesEmpty));
+            cause));
   }
 
   private void allowLossOfUnanswered() {

@@ -15,11 +15,19 @@ public final class History {
    *
    * @param after an event of that client that was answered for before the fault, if there is one
    * @param bornNs the true time at which the client started
-   * @param provesEmpty whether the source returns or an operator dismisses the gap, so that it may
-   *     hold violations back for a while only
    */
   public record PossibleGap(
-      Set<String> types, @Nullable Emission after, long bornNs, boolean provesEmpty) {}
+      Set<String> types, @Nullable Emission after, long bornNs, Cause cause) {}
+
+  /** Why there may be a gap. */
+  public enum Cause {
+    /** The source returns, so violations are held back for a while only. */
+    SILENCE,
+    /** The source dies with nothing unsent, and an operator dismisses the gap. */
+    EMPTY_DEATH,
+    /** What the gap held stays unknown. */
+    LOSS
+  }
 
   private final List<Emission> emissions = new ArrayList<>();
   private final List<PossibleGap> gaps = new ArrayList<>();

@@ -27,10 +27,11 @@ final class BindingJudge {
    *
    * @param anyFromNs the first gap of any kind, a new text's past included
    * @param lastingFromNs the first that never proves empty
+   * @param toldLateFromNs the first that the cluster may hear of after it has judged that time
    * @param massLossFromNs the first whose suspects may be sampled
    */
-  record Gaps(long anyFromNs, long lastingFromNs, long massLossFromNs) {
-    static final Gaps NONE = new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+  record Gaps(long anyFromNs, long lastingFromNs, long toldLateFromNs, long massLossFromNs) {
+    static final Gaps NONE = new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   private final Map<String, String> binding;
@@ -125,7 +126,7 @@ final class BindingJudge {
     for (Verdict verdict : verdicts) {
       Invariant.NO_NEEDLESS_DOUBT.require(
           verdict.withdraws() == null
-              || (verdict.timeNs() >= noLaterThan(Math.min(lossNs, gaps.lastingFromNs()))
+              || (verdict.timeNs() >= noLaterThan(Math.min(lossNs, gaps.toldLateFromNs()))
                   && verdicts.stream()
                       .anyMatch(
                           other -> other.isViolation() && other.id().equals(verdict.withdraws()))),
@@ -151,7 +152,8 @@ final class BindingJudge {
         window -> window.untilNs() >= touchedFromNs && window.fromNs() < untilNs - STILL_HELD_NS);
     certain.sort(Comparator.comparingLong(Window::untilNs));
     demanded = certain.size();
-    List<Verdict> left = new ArrayList<>(violations);
+    List<Verdict> left = new ArrayList<>(verdicts.stream().filter(Verdict::isViolation).toList());
+    left.sort(Comparator.comparingLong(Verdict::timeNs));
     for (Window window : certain) {
       boolean held = window.untilNs() >= touchedFromNs;
       (held ? Invariant.HELD_BACK_IS_RELEASED : Invariant.NO_NEEDLESS_DOUBT)

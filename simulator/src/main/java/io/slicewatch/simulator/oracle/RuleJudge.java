@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import io.slicewatch.simulator.load.History.Cause;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -132,7 +133,8 @@ final class RuleJudge {
     long massLossNs = lost > MASS_LOSS ? lossNs : Long.MAX_VALUE;
     return new BindingJudge.Gaps(
         Math.min(Math.min(pastNs, massLossNs), firstGapNs(_ -> true)),
-        Math.min(massLossNs, firstGapNs(gap -> !gap.provesEmpty())),
+        Math.min(massLossNs, firstGapNs(gap -> gap.cause() == Cause.LOSS)),
+ firstGapNs(gap -> gap.cause() != Cause.SILENCE),
         massLossNs);
   }
 

@@ -1,0 +1,182 @@
+package io.slicewatch.simulator.planted;
+
+import static io.slicewatch.simulator.faults.Fault.CLUSTER_POWER_LOSS;
+import static io.slicewatch.simulator.faults.Fault.DISMISSAL;
+import static io.slicewatch.simulator.faults.Fault.MOVE_SHARD;
+import static io.slicewatch.simulator.faults.Fault.SOURCE_HOST_LOSS;
+import static io.slicewatch.simulator.faults.Fault.SOURCE_OVERFLOW;
+import static io.slicewatch.simulator.faults.Fault.SOURCE_STRAGGLES;
+import static io.slicewatch.simulator.faults.Fault.SOURCE_VANISHES;
+import static io.slicewatch.simulator.faults.Fault.SPLIT_SHARD;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.simulator.Outcome;
+import io.slicewatch.simulator.Recipe;
+import io.slicewatch.simulator.Simulation;
+import io.slicewatch.simulator.faults.Fault;
+import java.lang.reflect.Field;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Bugs that the simulator must catch. Each spoils one value at one place in the product. */
+public enum PlantedBug {
+  DISCARDS_KEYED_VERDICTS_AFTER_A_DROP(Place.VERDICTS, SOURCE_OVERFLOW) {
+    @Override
+    Object spoiled(Object sink) {
+      Set<String> rulesWithDrops = new HashSet<>();
+      return filtered(sink, (verdict, out) -> {
+        if (verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("dropped"))) {
+          rulesWithDrops.add(verdict.rule().name());
+        }
+        if (verdict.binding().isEmpty() || !rulesWithDrops.contains(verdict.rule().name())) {
+          out.accept(verdict);
+        }
+      });
+    }
+  },
+
+  CALLS_EVERY_FAILURE_A_SUSPECT(Place.VERDICTS) {
+    @Override
+    Object spoiled(Object sink) {
+      return filtered(sink, (verdict, out) ->
+          out.accept(verdict.isViolation() ? Verdicts.suspect(verdict, "race", List.of()) : verdict));
+    }
+  },
+
+  ACCUSES_WHAT_A_GAP_COULD_HAVE_SAVED(Place.VERDICTS, SOURCE_HOST_LOSS, SOURCE_OVERFLOW) {
+    @Override
+    Object spoiled(Object sink) {
+      return filtered(sink, (verdict, out) ->
+          out.accept(verdict.suspect() && !verdict.gaps().isEmpty() ? accusing(verdict) : verdict));
+    }
+  },
+
+  NEVER_RELEASES_WHAT_A_GAP_HELD_BACK(Place.VERDICTS, SOURCE_VANISHES, DISMISSAL) {
+    @Override
+    Object spoiled(Object sink) {
+      return filtered(sink, (verdict, out) -> {
+        if (!verdict.isViolation() || verdict.decidedNs() == verdict.timeNs()) {
+          out.accept(verdict);
+        }
+      });
+    }
+  },
+
+  KEEPS_QUIET_ABOUT_GAPS(Place.VERDICTS, SOURCE_OVERFLOW) {
+    @Override
+    Object spoiled(Object sink) {
+      return filtered(sink, (verdict, out) -> {
+        if (!verdict.binding().isEmpty()) {
+          out.accept(verdict);
+        }
+      });
+    }
+  },
+
+  RUNS_THE_FRONTIER_AHEAD(new Place("wire.DataFrame", "promiseNs", null), SOURCE_STRAGGLES) {
+    @Override
+    Object spoiled(Object promiseNs) {
+      return (long) promiseNs > 0 ? (long) promiseNs + 400_000_000 : promiseNs;
+    }
+  },
+
+  LOSES_TIMERS_ON_RESTORE(
+      new Place("engine.rows.Table", "append", "Row"), MOVE_SHARD, SPLIT_SHARD, CLUSTER_POWER_LOSS) {
+    @Override
+    Object spoiled(Object row) throws ReflectiveOperationException {
+      if (StackWalker.getInstance()
+          .walk(frames -> frames.limit(6).anyMatch(f -> f.getClassName().endsWith("SnapshotReader")))) {
+        Field deadline = row.getClass().getDeclaredField("deadlineNs");
+        deadline.setAccessible(true);
+        deadline.setLong(row, Math.max(deadline.getLong(row), Long.MAX_VALUE / 2));
+      }
+      return row;
+    }
+  };
+
+  /**
+   * Where a bug is planted.
+   *
+   * @param methods a pattern for their names
+   * @param argumentType the simple name of the argument's type that is spoiled, or null for the result
+   */
+  record Place(String inProject, String methods, @Nullable String argumentType) {
+    static final Place VERDICTS = new Place("engine.gaps.Doubts", "<init>", "VerdictSink");
+
+    String className() {
+      return "io.slicewatch." + inProject;
+    }
+  }
+
+  private static final ThreadLocal<@Nullable PlantedBug> ACTIVE = new ThreadLocal<>();
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final Place place;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final Set<Fault> faults;
+
+  /**
+   * @param faults those that bring it out, so that few seeds are needed
+   */
+  PlantedBug(Place place, Fault... faults) {
+    this.place = place;
+    this.faults = Set.of(faults);
+  }
+
+  Place place() {
+    return place;
+  }
+
+  abstract Object spoiled(Object value) throws ReflectiveOperationException;
+
+  /** Runs a seed with a bug's faults, and returns its report. Only a patched copy has the bug. */
+  public static String run(String bugName, long seed, boolean planted) {
+    PlantedBug bug = valueOf(bugName);
+    ACTIVE.set(planted ? bug : null);
+    Outcome outcome = new Simulation(new Recipe(seed, bug.faults, 3), _ -> {}).run();
+    return outcome.report();
+  }
+
+  /** Patched code calls this with the value at a bug's place. */
+  public static Object spoil(Object value, int bug) throws ReflectiveOperationException {
+    PlantedBug active = ACTIVE.get();
+    return active != null && active.equals(values()[bug]) ? active.spoiled(value) : value;
+  }
+
+  /** The same for a number. */
+  public static long spoil(long value, int bug) throws ReflectiveOperationException {
+    return (long) spoil((Object) value, bug);
+  }
+
+  /** The witness rule is spared, since the oracle would notice any harm to it far too easily. */
+  private static VerdictSink filtered(Object sink, BiConsumer<Verdict, VerdictSink> filter) {
+    VerdictSink out = (VerdictSink) sink;
+    return verdict -> {
+      if (verdict.rule().name().endsWith("_witness")) {
+        out.accept(verdict);
+      } else {
+        filter.accept(verdict, out);
+      }
+    };
+  }
+
+  private static Verdict accusing(Verdict suspect) {
+    return new Verdict(
+        suspect.id(),
+        Verdict.Kind.VIOLATION,
+        suspect.rule(),
+        suspect.binding(),
+        suspect.timeNs(),
+        suspect.decidedNs(),
+        suspect.message(),
+        suspect.evidence(),
+        "",
+        List.of());
+  }
+}

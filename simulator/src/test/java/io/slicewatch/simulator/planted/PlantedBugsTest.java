@@ -1,0 +1,40 @@
+package io.slicewatch.simulator.planted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.simulator.invariants.Invariant;
+import java.lang.reflect.Method;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shows that the simulator can fail: each planted bug breaks the invariant that guards against it. */
+class PlantedBugsTest {
+  private static final int MOST_SEEDS = 60;
+  private static final ClassLoader PATCHED = new PatchingLoader();
+
+  @ParameterizedTest
+  @CsvSource({
+    "DISCARDS_KEYED_VERDICTS_AFTER_A_DROP, NO_SILENT_MISS",
+    "CALLS_EVERY_FAILURE_A_SUSPECT, NO_NEEDLESS_DOUBT",
+    "ACCUSES_WHAT_A_GAP_COULD_HAVE_SAVED, NO_FALSE_VIOLATION",
+    "NEVER_RELEASES_WHAT_A_GAP_HELD_BACK, HELD_BACK_IS_RELEASED",
+    "KEEPS_QUIET_ABOUT_GAPS, NO_SILENT_MISS",
+    "RUNS_THE_FRONTIER_AHEAD, EXACTLY_ONCE",
+    "LOSES_TIMERS_ON_RESTORE, TRACE_ORDER",
+  })
+  void aSeedThatPassesFailsWithTheBug(PlantedBug bug, Invariant guard) throws Exception {
+    Method run =
+        PATCHED
+            .loadClass(PlantedBug.class.getName())
+            .getMethod("run", String.class, long.class, boolean.class);
+    long seed = 0;
+    String report = (String) run.invoke(null, bug.name(), seed, true);
+    while (!report.contains(" broke " + guard) && ++seed < MOST_SEEDS) {
+      report = (String) run.invoke(null, bug.name(), seed, true);
+    }
+    System.out.println(bug + ": " + report.lines().findFirst().orElseThrow());
+
+    assertThat(report).contains(" broke " + guard);
+    assertThat((String) run.invoke(null, bug.name(), seed, false)).contains(" passed ");
+  }
+}
