@@ -69,6 +69,8 @@ public enum Fault {
   /** A host dies with its spool, and an operator retires its source. */
   SOURCE_HOST_LOSS,
   SOURCE_OVERFLOW,
+  /** An emitter drops a few events, and reports their keys. */
+  SOURCE_DROPS,
   /** A host dies with nothing unsent, so that its gap is empty. */
   SOURCE_VANISHES,
   /** An operator dismisses such gaps. */

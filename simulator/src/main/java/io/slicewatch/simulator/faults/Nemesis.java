@@ -193,7 +193,8 @@ public final class Nemesis {
           SOURCE_STRAGGLES,
           SOURCE_CUT_OFF,
           SOURCE_HOST_LOSS,
-          SOURCE_OVERFLOW ->
+          SOURCE_OVERFLOW,
+          SOURCE_DROPS ->
           sources.strike(fault);
       case SOURCE_VANISHES -> sources.vanish();
       case DISMISSAL -> dismissals.dismissWaiting();

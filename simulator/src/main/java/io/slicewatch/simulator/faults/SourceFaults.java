@@ -22,7 +22,7 @@ final class SourceFaults {
   private static final Duration BRIEF = Duration.ofMillis(1_500);
 
   private static final Duration LONG = Duration.ofSeconds(12);
-  private static final int BURST_EVENTS = 1_500;
+  private static final int BURST_EVENTS = 2_500;
 
   /** More gaps than this might be merged, and then dismissing each would not dismiss them all. */
   private static final int MOST_VANISHED = 8;
@@ -75,9 +75,14 @@ final class SourceFaults {
         dead.add(application.name());
         schedule.undoWithin(LONG, what, application::boot);
       }
+      case SOURCE_DROPS -> {
+        schedule.note(what);
+        client.dropNext(schedule.random().nextInt(1, 4));
+      }
       case SOURCE_OVERFLOW -> {
         schedule.note(what);
-        lossy.send(client, overflowed ? BURST_EVENTS / 10 : BURST_EVENTS);
+        lossy.send(
+            client, schedule.random().nextInt(overflowed ? BURST_EVENTS / 10 : BURST_EVENTS));
         overflowed = true;
       }
       default -> throw new IllegalArgumentException(fault + " is not a fault of sources");

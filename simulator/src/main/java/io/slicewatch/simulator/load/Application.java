@@ -141,12 +141,22 @@ public final class Application {
 
   /** Emits an event after a causal tag, or after none if that is 0. */
   public void emit(String type, Map<String, Object> fields, long tag) {
+    if (event(type, fields, tag).emit() != EmitStatus.BUFFERED) {
+      dropped++;
+    }
+  }
+
+  /** Has the emitter treat an event as one that found its buffer full. */
+  void emitAsLost(String type, Map<String, Object> fields, long tag) {
+    var _ = event(type, fields, tag).emitAsLost();
+    dropped++;
+  }
+
+  private Event event(String type, Map<String, Object> fields, long tag) {
     EventType declared = Objects.requireNonNull(types.get(type), type);
     byte[] values = TraceEvent.of(type, name, 0, fields).encode(declared.schema(), false);
     Event event = emitter.event(declared).values(values, 0, values.length).after(tag);
-    if ((lag == null ? event : event.at(ownTimeNs(lag))).emit() != EmitStatus.BUFFERED) {
-      dropped++;
-    }
+    return lag == null ? event : event.at(ownTimeNs(lag));
   }
 
   /** Promises what it can, if it brings its own times. */

@@ -24,6 +24,7 @@ public final class EmitterClient implements Client {
   private boolean newcomer;
   private int keptBeforeSource;
   private int answered;
+  private int dropsDue;
   private int silences;
   private boolean recovering;
   private long silenceEndedNs;
@@ -92,7 +93,12 @@ public final class EmitterClient implements Client {
     history.add(emission);
     last = emission;
     int droppedBefore = application.dropped();
-    application.emit(type, fields, tag.timeNs());
+    if (dropsDue > 0) {
+      dropsDue--;
+      application.emitAsLost(type, fields, tag.timeNs());
+    } else {
+      application.emit(type, fields, tag.timeNs());
+    }
     if (application.dropped() == droppedBefore) {
       kept.add(emission);
     } else {
@@ -129,13 +135,19 @@ public final class EmitterClient implements Client {
 
   @Override
   public Runnable beginSilence() {
-    allowGap(Cause.SILENCE); allowLossOfUnanswered();
+    allowGap(Cause.SILENCE);
+    allowLossOfUnanswered();
     silences++;
     return () -> {
       silences--;
       recovering = true;
       silenceEndedNs = world.trueTimeNs();
     };
+  }
+
+  /** Drops its next events, whose keys the cluster is then told. */
+  public void dropNext(int count) {
+    dropsDue = count;
   }
 
   /** Notes that its clock may be found wrong, until the returned task is run. */

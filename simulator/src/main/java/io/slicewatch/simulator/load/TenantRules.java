@@ -42,7 +42,7 @@ public final class TenantRules {
       rule @_sums per account {
         var total: int = 0
         state start {
-          on @_tick if total + n > 8 and n > 1 set total = total + n fail "over the limit"
+          on @_tick if total + n > ~ and n > 1 set total = total + n fail "over the limit"
           on @_tick set total = total + n
         }
       }
@@ -96,6 +96,7 @@ public final class TenantRules {
   private final RandomGenerator random;
   private final @Nullable RandomRules generator;
   private final Map<String, String> rules = new TreeMap<>();
+  private int limit = 8;
   private int named;
 
   TenantRules(String tenant, RandomGenerator random) {
@@ -109,7 +110,11 @@ public final class TenantRules {
 
   public String text() {
     String events = generator == null ? PAYMENT_EVENTS : generator.declarations();
-    String text = COUNTING + SUMMING + events + String.join("", rules.values());
+    String text =
+        COUNTING
+            + SUMMING.replace("~", Integer.toString(limit))
+            + events
+            + String.join("", rules.values());
     String types =
         DECLARATION.matcher(text).results().map(found -> found.group(1)).collect(joining(" or "));
     String extra = "event $1($2, %s: key, %s: bool)".formatted(SERIAL, SENT);
@@ -133,13 +138,16 @@ public final class TenantRules {
         : MILLISECONDS.toNanos(Long.parseLong(found.get(chooser.nextInt(found.size())).group(1)));
   }
 
-  /** Adds a rule, rewrites one or removes one. */
+  /** Adds a rule, rewrites or removes one, or changes only messages and limits. */
   public void edit() {
     List<String> names = List.copyOf(rules.keySet());
-    int choice = names.isEmpty() ? 0 : random.nextInt(3);
+    int choice = names.isEmpty() ? 0 : random.nextInt(4);
     String name = choice == 0 ? newName() : names.get(random.nextInt(names.size()));
     if (choice == 2) {
       rules.remove(name);
+    } else if (choice == 3) {
+      rules.computeIfPresent(name, (_, text) -> text.replace("fail \"", "fail \"now "));
+      limit = random.nextInt(4, 40);
     } else {
       write(name);
     }

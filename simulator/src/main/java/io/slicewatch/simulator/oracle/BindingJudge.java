@@ -31,7 +31,8 @@ final class BindingJudge {
    * @param massLossFromNs the first whose suspects may be sampled
    */
   record Gaps(long anyFromNs, long lastingFromNs, long toldLateFromNs, long massLossFromNs) {
-    static final Gaps NONE = new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    static final Gaps NONE =
+        new Gaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   private final Map<String, String> binding;
@@ -142,8 +143,7 @@ final class BindingJudge {
         long beforeNs = Math.min(Math.min(lossNs, gaps.lastingFromNs()), version.replacedNs);
         List<TrueEvent> seen =
             slice.events().stream().filter(event -> event.timeNs() >= version.fromNs).toList();
-        Races.certainFailures(
-                version.rule, binding, seen, Math.min(beforeNs, scale.toTrueTime(untilNs)))
+        Races.certainFailures(version, binding, seen, Math.min(beforeNs, scale.toTrueTime(untilNs)))
             .forEach(timeNs -> certain.add(around(timeNs)));
       }
     }

@@ -2,7 +2,7 @@ package io.slicewatch.simulator.oracle;
 
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
-import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.simulator.oracle.RuleHistory.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -61,17 +61,23 @@ final class Races {
   private boolean timerRaced;
   private boolean tooCloseToCall;
 
-  private Races(Rule rule, Map<String, String> binding) {
+  private Races(Version version, Map<String, String> binding) {
     this.binding = binding;
-    this.worlds = List.of(new World(new BitSet(), Interpreter.ofSlice(rule, binding), Set.of(), 0));
+    this.worlds =
+        List.of(
+            new World(
+                new BitSet(),
+                version.withEdits(Interpreter.ofSlice(version.rule, binding)),
+                Set.of(),
+                0));
   }
 
   /**
    * The times of the binding's failures that must be violations, of those certainly before a time.
    */
   static List<Long> certainFailures(
-      Rule rule, Map<String, String> binding, List<TrueEvent> slice, long beforeNs) {
-    Races races = new Races(rule, binding);
+      Version version, Map<String, String> binding, List<TrueEvent> slice, long beforeNs) {
+    Races races = new Races(version, binding);
     for (List<TrueEvent> group : groups(slice)) {
       races.fireTimersBefore(Math.min(beforeNs, earliestNs(group)));
       if (latestNs(group) >= beforeNs || !races.tryOrders(group)) {

@@ -38,6 +38,13 @@ final class RuleHistory {
       this.knowsItsPast = knowsItsPast;
       texts.put(fromNs, rule);
     }
+
+    /** Tells an interpreter of this version what becomes of it. */
+    Interpreter withEdits(Interpreter interpreter) {
+      texts.forEach(interpreter::adjustFrom);
+      interpreter.replaceFrom(replacedNs);
+      return interpreter;
+    }
   }
 
   private final List<Version> versions = new ArrayList<>();
@@ -69,9 +76,7 @@ final class RuleHistory {
   List<Finding> interpret(List<TraceEvent> trace, long untilNs, boolean withThePast) {
     List<Finding> findings = new ArrayList<>();
     for (Version version : versions) {
-      Interpreter interpreter = new Interpreter(version.rule);
-      version.texts.forEach(interpreter::adjustFrom);
-      interpreter.replaceFrom(version.replacedNs);
+      Interpreter interpreter = version.withEdits(new Interpreter(version.rule));
       for (TraceEvent event : trace) {
         if (event.timeNs() >= version.fromNs || (withThePast && !version.knowsItsPast)) {
           interpreter.apply(event);

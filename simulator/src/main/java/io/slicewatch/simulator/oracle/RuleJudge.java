@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.oracle;
 
-import io.slicewatch.simulator.load.History.Cause;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -11,6 +10,7 @@ import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
 import io.slicewatch.simulator.load.History;
+import io.slicewatch.simulator.load.History.Cause;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.oracle.RuleHistory.Version;
 import java.util.ArrayList;
@@ -134,7 +134,7 @@ final class RuleJudge {
     return new BindingJudge.Gaps(
         Math.min(Math.min(pastNs, massLossNs), firstGapNs(_ -> true)),
         Math.min(massLossNs, firstGapNs(gap -> gap.cause() == Cause.LOSS)),
- firstGapNs(gap -> gap.cause() != Cause.SILENCE),
+        firstGapNs(gap -> gap.cause() != Cause.SILENCE),
         massLossNs);
   }
 

@@ -3,8 +3,8 @@ package io.slicewatch.simulator.planted;
 import static io.slicewatch.simulator.faults.Fault.CLUSTER_POWER_LOSS;
 import static io.slicewatch.simulator.faults.Fault.DISMISSAL;
 import static io.slicewatch.simulator.faults.Fault.MOVE_SHARD;
+import static io.slicewatch.simulator.faults.Fault.SOURCE_DROPS;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_HOST_LOSS;
-import static io.slicewatch.simulator.faults.Fault.SOURCE_OVERFLOW;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_STRAGGLES;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_VANISHES;
 import static io.slicewatch.simulator.faults.Fault.SPLIT_SHARD;
@@ -25,56 +25,68 @@ import org.jspecify.annotations.Nullable;
 
 /** Bugs that the simulator must catch. Each spoils one value at one place in the product. */
 public enum PlantedBug {
-  DISCARDS_KEYED_VERDICTS_AFTER_A_DROP(Place.VERDICTS, SOURCE_OVERFLOW) {
+  DISCARDS_KEYED_VERDICTS_AFTER_A_DROP(Place.VERDICTS, SOURCE_DROPS) {
     @Override
     Object spoiled(Object sink) {
       Set<String> rulesWithDrops = new HashSet<>();
-      return filtered(sink, (verdict, out) -> {
-        if (verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("dropped"))) {
-          rulesWithDrops.add(verdict.rule().name());
-        }
-        if (verdict.binding().isEmpty() || !rulesWithDrops.contains(verdict.rule().name())) {
-          out.accept(verdict);
-        }
-      });
+      return filtered(
+          sink,
+          (verdict, out) -> {
+            if (verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("dropped"))) {
+              rulesWithDrops.add(verdict.rule().name());
+            }
+            if (verdict.binding().isEmpty() || !rulesWithDrops.contains(verdict.rule().name())) {
+              out.accept(verdict);
+            }
+          });
     }
   },
 
   CALLS_EVERY_FAILURE_A_SUSPECT(Place.VERDICTS) {
     @Override
     Object spoiled(Object sink) {
-      return filtered(sink, (verdict, out) ->
-          out.accept(verdict.isViolation() ? Verdicts.suspect(verdict, "race", List.of()) : verdict));
+      return filtered(
+          sink,
+          (verdict, out) ->
+              out.accept(
+                  verdict.isViolation() ? Verdicts.suspect(verdict, "race", List.of()) : verdict));
     }
   },
 
-  ACCUSES_WHAT_A_GAP_COULD_HAVE_SAVED(Place.VERDICTS, SOURCE_HOST_LOSS, SOURCE_OVERFLOW) {
+  ACCUSES_WHAT_A_GAP_COULD_HAVE_SAVED(Place.VERDICTS, SOURCE_HOST_LOSS, SOURCE_DROPS) {
     @Override
     Object spoiled(Object sink) {
-      return filtered(sink, (verdict, out) ->
-          out.accept(verdict.suspect() && !verdict.gaps().isEmpty() ? accusing(verdict) : verdict));
+      return filtered(
+          sink,
+          (verdict, out) ->
+              out.accept(
+                  verdict.suspect() && !verdict.gaps().isEmpty() ? accusing(verdict) : verdict));
     }
   },
 
   NEVER_RELEASES_WHAT_A_GAP_HELD_BACK(Place.VERDICTS, SOURCE_VANISHES, DISMISSAL) {
     @Override
     Object spoiled(Object sink) {
-      return filtered(sink, (verdict, out) -> {
-        if (!verdict.isViolation() || verdict.decidedNs() == verdict.timeNs()) {
-          out.accept(verdict);
-        }
-      });
+      return filtered(
+          sink,
+          (verdict, out) -> {
+            if (!verdict.isViolation() || verdict.decidedNs() == verdict.timeNs()) {
+              out.accept(verdict);
+            }
+          });
     }
   },
 
-  KEEPS_QUIET_ABOUT_GAPS(Place.VERDICTS, SOURCE_OVERFLOW) {
+  KEEPS_QUIET_ABOUT_GAPS(Place.VERDICTS, SOURCE_DROPS) {
     @Override
     Object spoiled(Object sink) {
-      return filtered(sink, (verdict, out) -> {
-        if (!verdict.binding().isEmpty()) {
-          out.accept(verdict);
-        }
-      });
+      return filtered(
+          sink,
+          (verdict, out) -> {
+            if (!verdict.binding().isEmpty()) {
+              out.accept(verdict);
+            }
+          });
     }
   },
 
@@ -86,11 +98,15 @@ public enum PlantedBug {
   },
 
   LOSES_TIMERS_ON_RESTORE(
-      new Place("engine.rows.Table", "append", "Row"), MOVE_SHARD, SPLIT_SHARD, CLUSTER_POWER_LOSS) {
+      new Place("engine.rows.Table", "append", "Row"),
+      MOVE_SHARD,
+      SPLIT_SHARD,
+      CLUSTER_POWER_LOSS) {
     @Override
     Object spoiled(Object row) throws ReflectiveOperationException {
       if (StackWalker.getInstance()
-          .walk(frames -> frames.limit(6).anyMatch(f -> f.getClassName().endsWith("SnapshotReader")))) {
+          .walk(frames ->
+              frames.limit(6).anyMatch(f -> f.getClassName().endsWith("SnapshotReader")))) {
         Field deadline = row.getClass().getDeclaredField("deadlineNs");
         deadline.setAccessible(true);
         deadline.setLong(row, Math.max(deadline.getLong(row), Long.MAX_VALUE / 2));
@@ -103,10 +119,11 @@ public enum PlantedBug {
    * Where a bug is planted.
    *
    * @param methods a pattern for their names
-   * @param argumentType the simple name of the argument's type that is spoiled, or null for the result
+   * @param argumentType the simple name of the argument's type that is spoiled, or null for the
+   *     result
    */
   record Place(String inProject, String methods, @Nullable String argumentType) {
-    static final Place VERDICTS = new Place("engine.gaps.Doubts", "<init>", "VerdictSink");
+    static final Place VERDICTS = new Place("engine.Engine", "create", "VerdictSink");
 
     String className() {
       return "io.slicewatch." + inProject;

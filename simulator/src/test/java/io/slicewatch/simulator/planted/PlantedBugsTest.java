@@ -7,7 +7,9 @@ import java.lang.reflect.Method;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Shows that the simulator can fail: each planted bug breaks the invariant that guards against it. */
+/**
+ * Shows that the simulator can fail: each planted bug breaks the invariant that guards against it.
+ */
 class PlantedBugsTest {
   private static final int MOST_SEEDS = 60;
   private static final ClassLoader PATCHED = new PatchingLoader();
