@@ -1,5 +1,7 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.simulator.faults.Fault;
+import io.slicewatch.simulator.faults.Overload;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -53,6 +55,9 @@ public final class Simulation {
   /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
   private static final int TRIM_ONE_IN = 10;
 
+  /** An overload takes many events, so few runs have one, unless there are few other faults. */
+  private static final int OVERLOAD_ONE_IN = 20;
+
   private final Recipe recipe;
   private final World world;
   private final RandomGenerator random;
@@ -65,7 +70,8 @@ public final class Simulation {
   private final Dismissals dismissals;
   private final SameVerdictEverywhere sameVerdicts;
   private final ClockLimits limits;
-  private long fingerprint;
+  private Duration greatestLag = Duration.ZERO;
+ private long fingerprint;
   private Tally tally = Tally.NONE;
 
   /**
@@ -112,6 +118,11 @@ public final class Simulation {
     return subscriber;
   }
 
+  /** How far behind the cluster fell in this run's overload, if it had one. */
+  public Duration greatestLag() {
+    return greatestLag;
+  }
+
   /** Runs the seed to its end. Call it once. */
   public Outcome run() {
     try {
@@ -135,6 +146,10 @@ public final class Simulation {
     Invariant.PROGRESS.require(
         world.runUntil(cluster::isReady, READY_WITHIN), () -> "not ready: " + cluster.map().logs());
     tenants.forEach(tenant -> tenant.start(cluster, nemesis.habits()));
+    int overloadOneIn = Math.min(OVERLOAD_ONE_IN, recipe.faults().size());
+    if (recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0) {
+      greatestLag = new Overload(world, tenants, subscriber, limits, history).run();
+    }
     world.runFor(Duration.ofMillis(random.nextInt(2_000)));
     nemesis.start();
     world.runFor(Duration.ofSeconds(random.nextInt(8) == 0 ? 45 : random.nextInt(5, 20)));

@@ -75,6 +75,8 @@ public enum Fault {
   SOURCE_VANISHES,
   /** An operator dismisses such gaps. */
   DISMISSAL,
+  /** Before any other fault, CPU and network get a cost, and the load is far above capacity. */
+  OVERLOAD,
   /** All through the run, one source's event is followed within microseconds by another's. */
   HAND_OFFS,
   /** All through the run, events come just before and just after deadlines. */
@@ -91,8 +93,8 @@ public enum Fault {
           NEWCOMER_CUT_OFF,
           NEWCOMERS_IN_OUTAGE);
 
-  /** Whether this is something that clients do all through a run, and not one that strikes. */
-  boolean isHabit() {
-    return compareTo(HAND_OFFS) >= 0;
+  /** Whether this strikes at random times. The others shape the run. */
+  boolean strikes() {
+return compareTo(OVERLOAD) < 0;
   }
 }

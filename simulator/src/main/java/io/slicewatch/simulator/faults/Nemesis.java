@@ -84,7 +84,7 @@ public final class Nemesis {
     this.faults =
         allowed.stream()
             .sorted()
-            .filter(fault -> !fault.isHabit())
+            .filter(Fault::strikes)
             .filter(_ -> random.nextDouble() < share)
             .toList();
     this.meanPauseNs =
@@ -166,6 +166,7 @@ public final class Nemesis {
 
   private void strike(Fault fault) {
     struck.merge(fault, 1, Integer::sum);
+ tenants.forEach(Tenant::noteFaultOfCluster);
     switch (fault) {
       case NODE_LOSS -> loseNode();
       case JOIN -> join();

@@ -2,7 +2,7 @@ package io.slicewatch.simulator.invariants;
 
 import java.util.function.Supplier;
 
-/** What every run is checked for. The first six are the design's invariants, in its order. */
+/** What every run is checked for. The first seven are the design's invariants, in its order. */
 public enum Invariant {
   /** An entry is synced on two machines before it is committed, and again after any damage. */
   SYNCED_ON_TWO_DISKS,
@@ -18,6 +18,10 @@ public enum Invariant {
   RESTARTED_NODE_VOUCHES_FOR_NOTHING,
   /** Once the faults are over, logs are trimmed and what is no longer needed is deleted. */
   BOUNDED,
+  /** During an overload and the recovery from it, an event takes little more work than on time. */
+  BEING_BEHIND_MAKES_NO_WORK,
+  /** After an overload, the cluster catches up under its usual load. */
+  RECOVERS_FROM_OVERLOAD,
   /** No event is applied twice, and none is lost unless a fault of its source excuses that. */
   EXACTLY_ONCE,
   /** Each violation has a failure of its own in the true trace, at its step or one that races. */

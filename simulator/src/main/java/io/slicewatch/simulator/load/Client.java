@@ -34,6 +34,9 @@ public interface Client {
   /** Notes that it may go unheard for longer than the cluster waits, until the task is run. */
   Runnable beginSilence();
 
+  /** Notes what a fault of the cluster may cost it, which for an emitter is nothing. */
+  default void noteFaultOfCluster() {}
+
   /** Sends no new events, and ends its source. */
   void close();
 

@@ -58,7 +58,8 @@ public final class Tenant {
   private final History history = new History();
   private final List<Client> clients = new ArrayList<>();
   private Set<Habit> habits = Set.of();
-  private int newcomers;
+  private int pace = 1;
+ private int newcomers;
   private boolean stopped;
 
   public Tenant(Fate fate, RandomGenerator random) {
@@ -149,6 +150,16 @@ public final class Tenant {
     return Optional.of(client);
   }
 
+  /** Sends this many times as many events as usual. */
+  public void setPace(int times) {
+    pace = times;
+  }
+
+  /** Tells the clients that the cluster may be in trouble from now on. */
+  public void noteFaultOfCluster() {
+    clients.forEach(Client::noteFaultOfCluster);
+  }
+
   /** Sends nothing more. */
   public void stop() {
     stopped = true;
@@ -188,7 +199,7 @@ public final class Tenant {
 
   private void keepSending(World world, Client client) {
     if (!stopped) {
-      send(client, random.nextInt(1, 4));
+      send(client, pace * random.nextInt(1, 4));
       client.tick();
       if (client.canSend()) {
         habits.forEach(habit -> indulge(habit, world, client));

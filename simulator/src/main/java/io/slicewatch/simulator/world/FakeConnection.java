@@ -38,7 +38,7 @@ public final class FakeConnection {
   /** Sends one frame, without its length. The array must not change afterwards. */
   public void send(byte[] payload) {
     if (server != null && !clientClosed) {
-      network.stream(client, server, () -> unlessHeld(() -> arrive(payload)));
+      network.stream(client, server, payload.length, () -> unlessHeld(() -> arrive(payload)));
     }
   }
 
@@ -137,8 +137,12 @@ public final class FakeConnection {
   }
 
   private void arrive(byte[] payload) {
-    if (accepted != null && !serverClosed) {
-      accepted.frame(payload, 0, payload.length);
+    if (owner != null) {
+      owner.takeTurn(payload.length, () -> {
+        if (accepted != null && !serverClosed) {
+          accepted.frame(payload, 0, payload.length);
+        }
+      });
     }
   }
 

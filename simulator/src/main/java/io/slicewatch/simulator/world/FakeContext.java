@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.world;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
@@ -29,6 +31,13 @@ final class FakeContext implements Context {
   private @Nullable Actor actor;
   private boolean ended;
 
+  /** Turns that wait for the actor to finish the work of an earlier one. */
+  private final Queue<Runnable> backlog = new ArrayDeque<>();
+
+  private boolean busy;
+  private long cpuNs;
+  private long turnCpuNs;
+
   FakeContext(
       World world,
       Host host,
@@ -52,7 +61,36 @@ final class FakeContext implements Context {
 
   void deliver(Address from, Message message) {
     start();
-    Objects.requireNonNull(actor).receive(from, message);
+    Actor receiver = Objects.requireNonNull(actor);
+    takeTurn(world.costs().bytesOf(message), () -> receiver.receive(from, message));
+  }
+
+  /** Runs a task once the actor is free, and keeps it busy for the bytes that the task brings. */
+  void takeTurn(long bytes, Runnable task) {
+    if (busy || !backlog.isEmpty()) {
+      backlog.add(() -> work(bytes, task));
+    } else {
+      work(bytes, task);
+    }
+  }
+
+  private void work(long bytes, Runnable task) {
+    long costNs = world.costs().receiveNs(self, bytes);
+    turnCpuNs = costNs;
+    busy = costNs > 0;
+    task.run();
+    cpuNs += turnCpuNs;
+    turnCpuNs = 0;
+    if (costNs > 0) {
+      host.schedule(costNs, this::catchUp);
+    }
+  }
+
+  private void catchUp() {
+    busy = false;
+    while (!busy && !ended && !backlog.isEmpty()) {
+      backlog.remove().run();
+    }
   }
 
   void end() {
@@ -100,7 +138,11 @@ final class FakeContext implements Context {
 
   @Override
   public long cpuNs() {
-    return 0;
+    // A turn's work falls between its first two readings, so that an actor can time it.
+    long beforeNs = cpuNs;
+    cpuNs += turnCpuNs;
+    turnCpuNs = 0;
+    return beforeNs;
   }
 
   @Override
@@ -124,7 +166,7 @@ final class FakeContext implements Context {
   @Override
   public Timer schedule(long delayNs, Runnable task) {
     CancellableTask cancellable = new CancellableTask(task);
-    host.schedule(delayNs, cancellable);
+    host.schedule(delayNs, () -> takeTurn(0, cancellable));
     return cancellable;
   }
 

@@ -51,7 +51,8 @@ public final class Network {
   private final Map<Long, Link> links = new LinkedHashMap<>();
   private final Map<String, Host> endpoints = new HashMap<>();
   private final Map<Class<?>, Integer> sentByType = new HashMap<>();
-  private final Set<FakeConnection> connections = new LinkedHashSet<>();
+  private final Map<Integer, Long> sentUntilNs = new HashMap<>();
+ private final Set<FakeConnection> connections = new LinkedHashSet<>();
   private final List<Observer> observers = new ArrayList<>();
   private Filter filter = (_, _, _) -> false;
   private long minDelayNs = 100_000;
@@ -91,6 +92,10 @@ public final class Network {
     Link link = link(from, to);
     link.cut = true;
     link.keepsMessages = random.nextInt(3) == 0;
+  }
+
+  public boolean isCut(int from, int to) {
+    return link(from, to).cut;
   }
 
   /** Cuts a host off from every other, both ways. */
@@ -165,29 +170,43 @@ public final class Network {
       return;
     }
     Message arriving = throughCodec(message);
-    carry(link, () -> target.run(target.life(), () -> target.deliver(from, to, arriving)));
+    carry(link, sendingNs(from.node(), world.costs().bytesOf(message)), () -> target.run(target.life(), () -> target.deliver(from, to, arriving)));
   }
 
   /** Runs a task in the present process of a host once the link allows, and never loses it. */
-  void stream(Host from, Host to, Runnable arrival) {
-    long life = to.life();
-    carry(link(from.id(), to.id()), () -> to.run(life, arrival));
+  public void stream(Host from, Host to, Runnable arrival) {
+    stream(from, to, 0, arrival);
   }
 
-  private void carry(Link link, Runnable arrival) {
+  void stream(Host from, Host to, long bytes, Runnable arrival) {
+    long life = to.life();
+    carry(link(from.id(), to.id()), sendingNs(from.id(), bytes), () -> to.run(life, arrival));
+  }
+
+  /** How long until a host has sent some bytes, after those that it is sending already. */
+  private long sendingNs(int host, long bytes) {
+    long costNs = world.costs().sendNs(host, bytes);
+    if (costNs == 0) {
+      return 0;
+    }
+    long nowNs = world.elapsedNs();
+    return sentUntilNs.merge(host, nowNs + costNs, (old, alone) -> Math.max(old + costNs, alone)) - nowNs;
+  }
+
+  private void carry(Link link, long sendingNs, Runnable arrival) {
     if (link.cut) {
       link.waiting.add(arrival);
       return;
     }
     long nowNs = world.elapsedNs();
-    long delayNs = link.extraDelayNs + random.nextLong(minDelayNs, maxDelayNs + 1);
+    long delayNs = sendingNs + link.extraDelayNs + random.nextLong(minDelayNs, maxDelayNs + 1);
     link.lastArrivalNs = Math.max(link.lastArrivalNs, nowNs + delayNs);
     world.schedule(link.lastArrivalNs - nowNs, arrival);
   }
 
   private void heal(Link link) {
     link.cut = false;
-    link.waiting.forEach(arrival -> carry(link, arrival));
+    link.waiting.forEach(arrival -> carry(link, 0, arrival));
     link.waiting.clear();
   }
 

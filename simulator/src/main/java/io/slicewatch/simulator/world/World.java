@@ -26,6 +26,7 @@ public final class World {
   private final PriorityQueue<Due> agenda = new PriorityQueue<>();
   private final Map<Integer, Host> hosts = new TreeMap<>();
   private final Network network;
+ private final Costs costs = new Costs();
   private long elapsedNs;
   private long scheduled;
 
@@ -49,7 +50,11 @@ public final class World {
     return random.split();
   }
 
-  public Network network() {
+  public Costs costs() {
+ return costs;
+ }
+
+ public Network network() {
     return network;
   }
 
