@@ -69,6 +69,7 @@ public final class VerdictRelay implements Actor {
   public void receive(Address from, Message message) {
     switch (message) {
       case Relay request -> queue(new Errand(from, request, Run.of(request.batch()).verdicts()));
+      case Published published when published.number() < 0 -> probeAnswered(~published.number());
       case Published published -> confirm(published.number());
       case MapUpdate update -> follow(update.map());
       default -> {}
@@ -133,9 +134,23 @@ public final class VerdictRelay implements Actor {
     send(nextNumber++, errand);
   }
 
+  /**
+   * A log that is only slow must not be sent the window again, which would slow it further. So only
+   * the oldest batch goes again, as a probe, under the complement of its number.
+   */
   private void retryIfStuck(long oldest) {
     retry = null;
-    if (sent.containsKey(oldest)) {
+    Errand stuck = sent.get(oldest);
+    if (stuck != null) {
+      send(~oldest, stuck);
+    }
+    fillWindow();
+  }
+
+  /** A probe that is answered before its original shows that batches were lost. */
+  private void probeAnswered(long original) {
+    if (sent.containsKey(original)) {
+      confirm(original);
       long bytes = 0;
       for (Map.Entry<Long, Errand> each : sent.entrySet()) {
         if (bytes < RETRY_BYTES || each.getValue().isSmall()) {
@@ -144,7 +159,6 @@ public final class VerdictRelay implements Actor {
         }
       }
     }
-    fillWindow();
   }
 
   private void send(long number, Errand errand) {
