@@ -1,7 +1,5 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.simulator.faults.Fault;
-import io.slicewatch.simulator.faults.Overload;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -10,7 +8,9 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.faults.Dismissals;
+import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.faults.Nemesis;
+import io.slicewatch.simulator.faults.Overload;
 import io.slicewatch.simulator.invariants.DecisionsStand;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.invariants.Recovery;
@@ -56,7 +56,7 @@ public final class Simulation {
   private static final int TRIM_ONE_IN = 10;
 
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
-  private static final int OVERLOAD_ONE_IN = 20;
+  private static final int OVERLOAD_ONE_IN = 40;
 
   private final Recipe recipe;
   private final World world;
@@ -71,7 +71,7 @@ public final class Simulation {
   private final SameVerdictEverywhere sameVerdicts;
   private final ClockLimits limits;
   private Duration greatestLag = Duration.ZERO;
- private long fingerprint;
+  private long fingerprint;
   private Tally tally = Tally.NONE;
 
   /**

@@ -32,6 +32,7 @@ public final class VerdictRelay implements Actor {
   private static final int WINDOW_VERDICTS = 1 << 16;
   private static final int WINDOW_BATCHES = 256;
   private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long LONGEST_RETRY_NS = TimeUnit.SECONDS.toNanos(4);
 
   /** The network may be only slow, so not all of a storm's window is sent again at once. */
   private static final int RETRY_BYTES = 2 << 20;
@@ -47,6 +48,7 @@ public final class VerdictRelay implements Actor {
   private final TreeMap<Long, Errand> sent = new TreeMap<>();
   private ClusterMap map;
   private long nextNumber;
+  private long retryNs = RETRY_NS;
   private long sentBytes;
   private int sentVerdicts;
   private Context.@Nullable Timer retry;
@@ -123,7 +125,7 @@ public final class VerdictRelay implements Actor {
     }
     if (retry == null && !sent.isEmpty()) {
       long oldest = sent.firstKey();
-      retry = context.schedule(RETRY_NS, () -> retryIfStuck(oldest));
+      retry = context.schedule(retryNs, () -> retryIfStuck(oldest));
     }
   }
 
@@ -136,7 +138,7 @@ public final class VerdictRelay implements Actor {
 
   /**
    * A log that is only slow must not be sent the window again, which would slow it further. So only
-   * the oldest batch goes again, as a probe, under the complement of its number.
+   * the oldest batch goes again, ever more rarely, as a probe under the complement of its number.
    */
   private void retryIfStuck(long oldest) {
     retry = null;
@@ -144,6 +146,7 @@ public final class VerdictRelay implements Actor {
     if (stuck != null) {
       send(~oldest, stuck);
     }
+    retryNs = stuck == null ? RETRY_NS : Math.min(2 * retryNs, LONGEST_RETRY_NS);
     fillWindow();
   }
 

@@ -95,6 +95,6 @@ public enum Fault {
 
   /** Whether this strikes at random times. The others shape the run. */
   boolean strikes() {
-return compareTo(OVERLOAD) < 0;
+    return compareTo(OVERLOAD) < 0;
   }
 }

@@ -166,7 +166,7 @@ public final class Nemesis {
 
   private void strike(Fault fault) {
     struck.merge(fault, 1, Integer::sum);
- tenants.forEach(Tenant::noteFaultOfCluster);
+    tenants.forEach(Tenant::noteFaultOfCluster);
     switch (fault) {
       case NODE_LOSS -> loseNode();
       case JOIN -> join();

@@ -28,7 +28,9 @@ public final class Overload {
   /** A cluster has caught up when the newest event that it has judged is no older than this. */
   private static final Duration CAUGHT_UP = Duration.ofSeconds(3);
 
-  /** How many times more work an event may take than it did on time. Resending has no such limit. */
+  /**
+   * How many times more work an event may take than it did on time. Resending has no such limit.
+   */
   private static final double MOST_EXTRA_WORK = 2;
 
   private final World world;
@@ -39,7 +41,11 @@ public final class Overload {
   private final Consumer<String> history;
 
   public Overload(
-      World world, List<Tenant> tenants, Subscriber subscriber, ClockLimits limits, Consumer<String> history) {
+      World world,
+      List<Tenant> tenants,
+      Subscriber subscriber,
+      ClockLimits limits,
+      Consumer<String> history) {
     this.world = world;
     this.random = world.newRandom();
     this.tenants = tenants;
@@ -73,7 +79,9 @@ public final class Overload {
     // Spare capacity alone would clear the backlog in surge * times / (CPU_HEADROOM - 1).
     Duration greatestLag = awaitRecovery(surge.multipliedBy(2L * times).plusSeconds(20));
     double extraWork = costs.work() / usualWork / (events() - eventsBefore);
-    history.accept("  over: OVERLOAD, with a lag of %s and %.2f times the work for an event".formatted(greatestLag, extraWork));
+    history.accept(
+        "  over: OVERLOAD, with a lag of %s and %.2f times the work for an event"
+            .formatted(greatestLag, extraWork));
     Invariant.BEING_BEHIND_MAKES_NO_WORK.require(
         extraWork <= MOST_EXTRA_WORK,
         () -> "an event took %.1f times the work that it takes on time".formatted(extraWork));
@@ -91,7 +99,8 @@ public final class Overload {
       greatest = lag.compareTo(greatest) > 0 ? lag : greatest;
       calmLooks = lag.compareTo(CAUGHT_UP) <= 0 ? calmLooks + 1 : 0;
       Invariant.RECOVERS_FROM_OVERLOAD.require(
-          world.elapsedNs() < deadlineNs, () -> "still %s behind, %s after the overload".formatted(lag, limit));
+          world.elapsedNs() < deadlineNs,
+          () -> "still %s behind, %s after the overload".formatted(lag, limit));
     }
     return greatest;
   }

@@ -59,7 +59,7 @@ public final class Tenant {
   private final List<Client> clients = new ArrayList<>();
   private Set<Habit> habits = Set.of();
   private int pace = 1;
- private int newcomers;
+  private int newcomers;
   private boolean stopped;
 
   public Tenant(Fate fate, RandomGenerator random) {

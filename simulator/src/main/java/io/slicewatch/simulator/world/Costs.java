@@ -1,12 +1,12 @@
 package io.slicewatch.simulator.world;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What CPU and network cost in virtual time. Both are free until they are given prices.
@@ -44,10 +44,14 @@ public final class Costs {
     sentByHost.clear();
   }
 
-  /** Sets prices at which the busiest actor and the busiest host would have been busy for these times. */
+  /**
+   * Sets prices at which the busiest actor and the busiest host would have been busy for these
+   * times.
+   */
   public void setPrices(long actorBusyNs, long networkBusyNs) {
     cpuNsPerUnit = actorBusyNs / workByActor.values().stream().max(Long::compare).orElseThrow();
-    networkNsPerByte = networkBusyNs / sentByHost.values().stream().max(Long::compare).orElseThrow();
+    networkNsPerByte =
+        networkBusyNs / sentByHost.values().stream().max(Long::compare).orElseThrow();
   }
 
   /** Makes everything free again. */
@@ -66,7 +70,7 @@ public final class Costs {
 
   /** Counts what an actor receives, and returns for how long that keeps it busy. */
   long receiveNs(Address actor, long bytes) {
-    if (!counting || bytes == 0) {
+    if (!counting || bytes == 0 || actor.kind() == Address.Kind.CALLER) {
       return 0;
     }
     long units = actor.kind() == Address.Kind.SHARD ? SHARD_WEIGHT * bytes : bytes;

@@ -138,11 +138,13 @@ public final class FakeConnection {
 
   private void arrive(byte[] payload) {
     if (owner != null) {
-      owner.takeTurn(payload.length, () -> {
-        if (accepted != null && !serverClosed) {
-          accepted.frame(payload, 0, payload.length);
-        }
-      });
+      owner.takeTurn(
+          payload.length,
+          () -> {
+            if (accepted != null && !serverClosed) {
+              accepted.frame(payload, 0, payload.length);
+            }
+          });
     }
   }
 

@@ -52,7 +52,7 @@ public final class Network {
   private final Map<String, Host> endpoints = new HashMap<>();
   private final Map<Class<?>, Integer> sentByType = new HashMap<>();
   private final Map<Integer, Long> sentUntilNs = new HashMap<>();
- private final Set<FakeConnection> connections = new LinkedHashSet<>();
+  private final Set<FakeConnection> connections = new LinkedHashSet<>();
   private final List<Observer> observers = new ArrayList<>();
   private Filter filter = (_, _, _) -> false;
   private long minDelayNs = 100_000;
@@ -170,7 +170,12 @@ public final class Network {
       return;
     }
     Message arriving = throughCodec(message);
-    carry(link, sendingNs(from.node(), world.costs().bytesOf(message)), () -> target.run(target.life(), () -> target.deliver(from, to, arriving)));
+    // Only what the cluster sends to itself has a cost, whatever a subscriber asks for.
+    long bytes = to.kind() == Address.Kind.CALLER ? 0 : world.costs().bytesOf(message);
+    carry(
+        link,
+        sendingNs(from.node(), bytes),
+        () -> target.run(target.life(), () -> target.deliver(from, to, arriving)));
   }
 
   /** Runs a task in the present process of a host once the link allows, and never loses it. */
@@ -190,7 +195,8 @@ public final class Network {
       return 0;
     }
     long nowNs = world.elapsedNs();
-    return sentUntilNs.merge(host, nowNs + costNs, (old, alone) -> Math.max(old + costNs, alone)) - nowNs;
+    return sentUntilNs.merge(host, nowNs + costNs, (old, alone) -> Math.max(old + costNs, alone))
+        - nowNs;
   }
 
   private void carry(Link link, long sendingNs, Runnable arrival) {

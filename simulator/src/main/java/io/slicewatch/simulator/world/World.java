@@ -26,7 +26,7 @@ public final class World {
   private final PriorityQueue<Due> agenda = new PriorityQueue<>();
   private final Map<Integer, Host> hosts = new TreeMap<>();
   private final Network network;
- private final Costs costs = new Costs();
+  private final Costs costs = new Costs();
   private long elapsedNs;
   private long scheduled;
 
@@ -51,10 +51,10 @@ public final class World {
   }
 
   public Costs costs() {
- return costs;
- }
+    return costs;
+  }
 
- public Network network() {
+  public Network network() {
     return network;
   }
 
