@@ -1,13 +1,12 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.server.delivery.Destination;
+import io.slicewatch.server.delivery.SigningKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -33,14 +32,15 @@ final class DestinationsCommand {
     TextTable table =
         new TextTable().add("NAME", "KIND", "TOPIC", "HOSTS", "OWNERS", "SEVERITIES", "STATE");
     for (JsonNode row : answer.path("destinations")) {
+      String missed = row.has("undelivered") ? "; but " + row.get("undelivered").asString() : "";
       table.add(
           row.path("name").asString(),
           row.path("kind").asString(),
-          row.path("topic").asString(),
+          row.path("topic").asString() + (row.path("violations_only").asBoolean() ? " only" : ""),
           joined(row.path("hosts")),
           joined(row.path("owners")),
           joined(row.path("severities")),
-          Terminal.safe(row.path("problem").asString("ok")));
+          Terminal.safe(row.path("problem").asString("ok") + missed));
     }
     System.out.print(json ? answer + "\n" : table.render(""));
   }
@@ -87,6 +87,11 @@ final class DestinationsCommand {
     Destination.Topic topic = Destination.Topic.VIOLATIONS;
 
     @Option(
+        names = "--violations-only",
+        description = "Do not tell it of suspects and mass loss beside the violations.")
+    boolean violationsOnly;
+
+    @Option(
         names = "--owner",
         paramLabel = "OWNER",
         split = ",",
@@ -122,6 +127,7 @@ final class DestinationsCommand {
       Map<String, Object> body =
           new HashMap<>(
               Map.of("name", name, "topic", topic, "owners", owners, "severities", severities));
+      body.put("violations_only", violationsOnly);
       if (authorizationFile != null) {
         body.put("authorization", read(authorizationFile));
       }
@@ -136,7 +142,7 @@ final class DestinationsCommand {
                 "urls",
                 List.of(url),
                 "secret",
-                secretFile == null ? newSecret() : read(secretFile)));
+                secretFile == null ? SigningKeys.newSecret() : read(secretFile)));
       }
       cluster.client().order("/v1/destinations/add", body);
       if (webhook != null && secretFile == null) {
@@ -147,12 +153,6 @@ final class DestinationsCommand {
 
     private static String read(Path file) throws IOException {
       return Files.readString(file).strip();
-    }
-
-    private static String newSecret() {
-      byte[] bytes = new byte[32];
-      new SecureRandom().nextBytes(bytes);
-      return HexFormat.of().formatHex(bytes);
     }
   }
 }

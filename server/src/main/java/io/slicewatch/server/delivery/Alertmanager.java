@@ -4,109 +4,109 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.Answer;
-import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps alerts firing in every replica of an Alertmanager.
  *
- * <p>Alertmanager's success means only that it has the alert in memory. It notifies later, forgets
- * in a restart, and ignores an alert that has ended. So an alert is sent again and again for ten
- * minutes in which Alertmanager answers, each time ending a little after the present, however old
- * its verdict is. Only then does the cursor pass it, so that a new courier goes on with it too.
+ * <p>Alertmanager's success means only that it has the alert in memory. It notifies later, and
+ * forgets in a restart. So an alert is sent again and again for ten minutes in which Alertmanager
+ * answers. Only then does the cursor pass it, so that a new courier goes on with it too.
+ *
+ * <p>A firing alert carries no times. Alertmanager then counts by its own clock, whereas an end
+ * from a slow clock of ours would make the alert arrive resolved.
  */
 final class Alertmanager implements Receiver {
-  private static final Duration REMIND_EVERY = Duration.ofSeconds(10);
   private static final int REMINDERS = 60;
-
-  /** Long enough for a failover, and for clocks that disagree. */
-  private static final Duration ENDS_AFTER = Duration.ofMinutes(3);
-
   private static final int SINGLE_ALERTS_FOR_A_RULE = 10;
 
   /** Beyond this many firing alerts, a rule's new verdicts only add to its one grouped alert. */
   private static final int MAX_SINGLE_ALERTS = 1000;
 
-  private static final class Firing {
-    final Map<String, String> labels;
+  private static final class Alert {
+    final Map<String, String> labels = new TreeMap<>();
     final Map<String, String> annotations = new TreeMap<>();
+    final String id;
     final long from;
-    long verdicts;
     int remindersLeft = REMINDERS;
 
-    Firing(Map<String, String> labels, long from) {
-      this.labels = labels;
+    /** For an alert that stands for many verdicts: their subject and rule, and their number. */
+    @Nullable String group;
+
+    long verdicts;
+
+    Alert(String id, long from) {
+      this.id = id;
       this.from = from;
     }
   }
 
-  private final Destination destination;
   private final String cluster;
-  private final List<URI> urls;
-  private final Map<String, Firing> firing = new LinkedHashMap<>();
-  private final Map<String, Firing> openGroups = new HashMap<>();
-  private Map<String, Firing> troubles = Map.of();
-  private long takenUpTo = -1;
-  private List<Firing> unsent = List.of();
-  private long remindedNanos = System.nanoTime();
+  private final Poster poster;
+  private final Map<String, Alert> firing = new LinkedHashMap<>();
+  private final Map<String, Alert> openGroups = new HashMap<>();
+  private Map<String, Alert> troubles = Map.of();
 
   Alertmanager(Destination destination, String cluster) {
-    this.destination = destination;
     this.cluster = cluster;
-    this.urls =
+    List<URI> urls =
         destination.urls().stream()
             .map(url ->
                 URI.create(url.toString().replaceFirst("/*(/api/v2/alerts)?$", "/api/v2/alerts")))
             .toList();
+    this.poster = new Poster(urls, destination.authorization());
   }
 
   @Override
-  public void send(Digest digest) throws IOException, InterruptedException {
-    if (digest.next() > takenUpTo) {
-      takenUpTo = digest.next();
-      unsent =
-          digest.groups().stream().flatMap(group -> take(group, digest.from()).stream()).toList();
+  public void send(Notification notification) throws PostFailure, InterruptedException {
+    List<Alert> alerts = new ArrayList<>();
+    notification.groups().forEach(group -> addAlerts(notification, group, alerts));
+    notification.losses().forEach(loss -> alerts.add(alertFor(loss)));
+    List<Alert> withdrawn =
+        notification.groups().stream()
+            .flatMap(group -> group.verdicts().stream())
+            .map(verdict -> firing.get(String.valueOf(verdict.withdraws())))
+            .filter(Objects::nonNull)
+            .toList();
+    post(alerts, withdrawn);
+    withdrawn.forEach(alert -> firing.remove(alert.id));
+    for (Alert alert : alerts) {
+      firing.put(alert.id, alert);
+      if (alert.group != null) {
+        openGroups.put(alert.group, alert);
+      }
     }
-    post(unsent, ENDS_AFTER);
   }
 
   @Override
-  public void send(List<Trouble> present) throws IOException, InterruptedException {
-    Map<String, Firing> now = new TreeMap<>();
+  public void send(List<Trouble> present) throws PostFailure, InterruptedException {
+    Map<String, Alert> now = new TreeMap<>();
     for (Trouble trouble : present) {
-      Firing alert =
-          new Firing(
-              Map.of("alertname", "SlicewatchTrouble", "cluster", cluster, "id", trouble.id()), 0);
+      Alert alert = newAlert("SlicewatchTrouble", trouble.id(), 0);
       alert.annotations.put("summary", trouble.summary());
-      Optional.ofNullable(trouble.command())
-          .ifPresent(command -> alert.annotations.put("command", command));
+      alert.annotations.put("command", Objects.requireNonNullElse(trouble.command(), ""));
       now.put(trouble.id(), alert);
     }
-    post(now.values(), ENDS_AFTER);
-    post(
-        troubles.entrySet().stream()
-            .filter(old -> !now.containsKey(old.getKey()))
-            .map(Map.Entry::getValue)
-            .toList(),
-        Duration.ZERO);
+    List<Alert> over = troubles.values().stream().filter(old -> !now.containsKey(old.id)).toList();
+    if (!now.isEmpty() || !over.isEmpty()) {
+      post(now.values(), over);
+    }
     troubles = now;
   }
 
   @Override
-  public void remind() throws IOException, InterruptedException {
-    if (System.nanoTime() - remindedNanos >= REMIND_EVERY.toNanos()) {
-      post(firing.values(), ENDS_AFTER);
-      remindedNanos = System.nanoTime();
+  public void remind() throws PostFailure, InterruptedException {
+    if (!firing.isEmpty()) {
+      repeat(List.copyOf(firing.values()));
       firing.values().removeIf(alert -> --alert.remindersLeft == 0);
       openGroups.values().removeIf(alert -> alert.remindersLeft <= REMINDERS / 2);
     }
@@ -114,82 +114,135 @@ final class Alertmanager implements Receiver {
 
   @Override
   public long settledUpTo(long sent) {
-    return firing.isEmpty() ? sent : firing.values().iterator().next().from;
+    return firing.values().stream().mapToLong(alert -> alert.from).reduce(sent, Math::min);
+  }
+
+  /** Each of these was accepted before, so a refusal is most likely about their size together. */
+  private void repeat(List<Alert> alerts) throws PostFailure, InterruptedException {
+    try {
+      post(alerts, List.of());
+    } catch (PostFailure failure) {
+      if (alerts.size() == 1 || !failure.isRefusal()) {
+        throw failure;
+      }
+      repeat(alerts.subList(0, alerts.size() / 2));
+      repeat(alerts.subList(alerts.size() / 2, alerts.size()));
+    }
   }
 
   /** Turns a rule's verdicts into a few single alerts and at most one for all the rest. */
-  private List<Firing> take(Digest.Group group, long from) {
-    List<Firing> alerts = new ArrayList<>();
+  private void addAlerts(Notification notification, Notification.Group group, List<Alert> alerts) {
+    Subject subject = notification.subject();
+    boolean isDoubt = subject == Subject.SUSPECTS || subject == Subject.MASS_LOSS;
     int singles =
         Math.clamp(
-            MAX_SINGLE_ALERTS - (long) firing.size(),
+            (long) MAX_SINGLE_ALERTS - firing.size() - alerts.size(),
             0,
-            Math.min(SINGLE_ALERTS_FOR_A_RULE, group.kept.size()));
-    for (Verdict verdict : group.kept.subList(0, singles)) {
-      Firing alert = fire(verdict.id().toString(), verdict, from);
+            isDoubt ? 0 : Math.min(SINGLE_ALERTS_FOR_A_RULE, group.verdicts().size()));
+    for (Verdict verdict : group.verdicts().subList(0, singles)) {
+      Alert alert = alertFor(subject, verdict.id().toString(), verdict, notification.from());
+      String summary = verdict.message().isEmpty() ? verdict.reason() : verdict.message();
       alert.annotations.put(
-          "summary", verdict.message().isEmpty() ? verdict.reason() : verdict.message());
-      alert.annotations.put("binding", Answer.JSON.writeValueAsString(verdict.binding()));
-      alert.annotations.put("time", VerdictJson.time(verdict.timeNs()));
-      alert.annotations.put("reason", verdict.reason());
+          "summary", verdict.withdraws() == null ? summary : "Withdrawn: " + summary);
+      describe(verdict, alert);
       alerts.add(alert);
     }
-    if (group.count > singles) {
-      Verdict first = group.kept.getFirst();
-      Firing rest =
-          openGroups.computeIfAbsent(
-              group.rule().name(), _ -> fire("more-after-" + first.id(), first, from));
-      rest.verdicts += group.count - singles;
+    if (group.count() > singles) {
+      Verdict first = group.verdicts().getFirst();
+      Alert rest = groupFor(subject, first, notification.from());
+      rest.verdicts += group.count() - singles;
       rest.annotations.put("count", Long.toString(rest.verdicts));
-      rest.annotations.put("summary", rest.verdicts + " more verdicts of " + group.rule().name());
       rest.annotations.put("cursor", Long.toString(rest.from));
+      rest.annotations.put(
+          "summary", rest.verdicts + " " + plural(subject) + " of " + group.rule().name());
+      if (isDoubt) {
+        describe(first, rest);
+      }
       alerts.add(rest);
     }
-    return alerts;
   }
 
-  private Firing fire(String id, Verdict verdict, long from) {
+  /** A copy of the rule's grouped alert, so that a failed post leaves its count alone. */
+  private Alert groupFor(Subject subject, Verdict first, long from) {
+    String key = subject + " " + first.rule().name();
+    Alert open = openGroups.get(key);
+    Alert alert =
+        open == null
+            ? alertFor(subject, "more-after-" + first.id(), first, from)
+            : alertFor(subject, open.id, first, Math.min(from, open.from));
+    alert.group = key;
+    if (open != null) {
+      alert.labels.putAll(open.labels);
+      alert.verdicts = open.verdicts;
+      alert.remindersLeft = open.remindersLeft;
+    }
+    return alert;
+  }
+
+  private static String plural(Subject subject) {
+    return switch (subject) {
+      case SUSPECTS -> "suspects";
+      case MASS_LOSS -> "reports of mass loss";
+      case WITHDRAWALS -> "more withdrawals";
+      case VIOLATIONS, INCONCLUSIVE, UNDELIVERED -> "more verdicts";
+    };
+  }
+
+  private static void describe(Verdict verdict, Alert alert) {
+    alert.annotations.put("binding", Answer.JSON.writeValueAsString(verdict.binding()));
+    alert.annotations.put("time", VerdictJson.time(verdict.timeNs()));
+    alert.annotations.put("reason", verdict.reason());
+    alert.annotations.put("withdraws", Objects.toString(verdict.withdraws(), ""));
+  }
+
+  private Alert alertFor(Subject subject, String id, Verdict verdict, long from) {
     Verdict.Rule rule = verdict.rule();
-    String kind = verdict.isViolation() ? "violation" : "inconclusive";
-    Map<String, String> labels =
-        Map.of(
-            "alertname",
-            rule.name(),
-            "id",
-            id,
-            "cluster",
-            cluster,
-            "verdict",
-            kind,
-            "owner",
-            rule.owner(),
-            "severity",
-            rule.severity());
-    Firing alert = firing.computeIfAbsent(id, _ -> new Firing(labels, from));
+    String name =
+        switch (subject) {
+          case SUSPECTS -> "SlicewatchSuspects";
+          case MASS_LOSS -> "SlicewatchMassLoss";
+          case WITHDRAWALS -> "SlicewatchWithdrawal";
+          case VIOLATIONS, INCONCLUSIVE, UNDELIVERED -> rule.name();
+        };
+    Alert alert = newAlert(name, id, from);
+    alert.labels.put("rule", name.equals(rule.name()) ? "" : rule.name());
+    alert.labels.put("verdict", verdict.isViolation() ? "violation" : "inconclusive");
+    alert.labels.put("owner", rule.owner());
+    alert.labels.put("severity", rule.severity());
     alert.annotations.put("runbook_url", rule.runbook());
     return alert;
   }
 
-  private void post(Collection<Firing> alerts, Duration endsAfter)
-      throws IOException, InterruptedException {
-    if (alerts.isEmpty()) {
-      return;
+  /** It holds the cursor at its end, or a new courier would meet the same loss again. */
+  private Alert alertFor(Notification.Loss loss) {
+    String id = Objects.requireNonNullElse(loss.id(), "from-" + loss.from());
+    Alert alert = newAlert("SlicewatchUndelivered", loss.cause() + "-" + id, loss.next());
+    alert.annotations.put("summary", loss.summary());
+    alert.annotations.put("cursor", Long.toString(loss.from()));
+    return alert;
+  }
+
+  private Alert newAlert(String name, String id, long from) {
+    Alert alert = new Alert(id, from);
+    alert.labels.putAll(Map.of("alertname", name, "id", id, "cluster", cluster));
+    return alert;
+  }
+
+  private void post(Collection<Alert> fired, Collection<Alert> resolved)
+      throws PostFailure, InterruptedException {
+    List<Map<String, Object>> body = new ArrayList<>();
+    fired.forEach(alert -> body.add(json(alert)));
+    for (Alert alert : resolved) {
+      Map<String, Object> ended = json(alert);
+      ended.put("endsAt", poster.receiversTime().toString());
+      body.add(ended);
     }
-    Instant now = Instant.now();
-    List<Map<String, Object>> body =
-        alerts.stream()
-            .map(alert ->
-                Map.<String, Object>of(
-                    "labels",
-                    given(alert.labels),
-                    "annotations",
-                    given(alert.annotations),
-                    "startsAt",
-                    now.toString(),
-                    "endsAt",
-                    now.plus(endsAfter).toString()))
-            .toList();
-    Poster.post(destination, urls, Map.of(), Answer.JSON.writeValueAsBytes(body));
+    poster.post(Map.of(), Answer.JSON.writeValueAsBytes(body));
+  }
+
+  private static Map<String, Object> json(Alert alert) {
+    return new TreeMap<>(
+        Map.of("labels", given(alert.labels), "annotations", given(alert.annotations)));
   }
 
   private static Map<String, String> given(Map<String, String> texts) {

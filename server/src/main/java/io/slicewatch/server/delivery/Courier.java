@@ -1,15 +1,18 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
-import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.api.Trouble;
+import io.slicewatch.server.api.VerdictLog;
+import io.slicewatch.server.delivery.Notification.Loss;
 import io.slicewatch.server.http.HttpFailure;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +23,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Courier implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
-  private static final int PAGE_BYTES = 1 << 20;
+
+  /** For a page, and again for the backlog. The most destinations then take under half the heap. */
+  private static final int SHARE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 64 << 10, 1 << 20);
+
   private static final Duration READ_WAIT = Duration.ofSeconds(1);
   private static final Duration MAX_GATHERING = Duration.ofSeconds(2);
 
@@ -29,136 +36,247 @@ final class Courier implements Runnable {
 
   private static final Duration FIRST_RETRY = Duration.ofMillis(500);
   private static final Duration LONGEST_RETRY = Duration.ofSeconds(15);
+  private static final Duration REMIND_EVERY = Duration.ofSeconds(10);
   private static final Duration SURVEY_EVERY = Duration.ofSeconds(5);
 
-  private interface Attempt {
-    void run() throws IOException, InterruptedException;
-  }
+  /** After this many failures in a row, the notification may be what the receiver fails on. */
+  private static final int FAILURES_TO_DIVIDE = 4;
 
-  private final ClusterAccess cluster;
+  /** Enough to halve a notification down to one verdict and test the receiver, before slowing. */
+  private static final int PROMPT_REFUSALS = 12;
+
+  private final VerdictLog log;
   private final Destination destination;
-  private final Receiver receiver;
-  private Progress saved = new Progress(0, null);
+  private final Supplier<Receiver> receivers;
+  private final Supplier<@Nullable List<Trouble>> troubles;
+  private @Nullable DeliveryProgress saved;
+  private long settled;
+  private @Nullable String problem;
+  private @Nullable String reminderProblem;
+  private @Nullable String undelivered;
+  private int failuresInARow;
 
-  Courier(ClusterAccess cluster, Destination destination, String clusterId) {
-    this.cluster = cluster;
+  /**
+   * @param troubles gives the present ones, or null while another node reports them
+   */
+  Courier(
+      VerdictLog log,
+      Destination destination,
+      Supplier<Receiver> receivers,
+      Supplier<@Nullable List<Trouble>> troubles) {
+    this.log = log;
     this.destination = destination;
-    this.receiver = Receiver.of(destination, clusterId);
+    this.receivers = receivers;
+    this.troubles = troubles;
   }
 
   @Override
   public void run() {
     try {
-      if (destination.topic() == Destination.Topic.TROUBLES) {
-        carryTroubles();
-      } else {
-        carryVerdicts();
+      while (true) {
+        serve();
+        Thread.sleep(retryPause(failuresInARow));
       }
     } catch (InterruptedException stopped) {
       LOG.debug("Delivery to {} has moved or ended", destination);
     }
   }
 
-  private void carryVerdicts() throws InterruptedException {
-    persist(() -> saved = Progress.load(cluster, destination));
-    long sent = saved.cursor();
-    for (long cursor = sent; ; ) {
-      Digest digest = new Digest(cursor);
-      boolean anyVerdict = gather(digest);
-      long notBeforeNanos = System.nanoTime();
-      if (!digest.groups().isEmpty()) {
-        persist(() -> receiver.send(digest));
-
-        notBeforeNanos = System.nanoTime() + BETWEEN_NOTIFICATIONS.toNanos();
+  /** Returns only after a fault. The next call starts afresh, from the saved cursor. */
+  private void serve() throws InterruptedException {
+    try {
+      if (destination.topic() == Destination.Topic.TROUBLES) {
+        carryTroubles(receivers.get());
+      } else {
+        carryVerdicts(receivers.get());
       }
-      persist(receiver::remind);
-      cursor = digest.next();
+    } catch (HttpFailure unavailable) {
+      LOG.debug("Delivery to {} waits for the cluster: {}", destination, unavailable.getMessage());
+    } catch (RuntimeException | Error bug) {
+      LOG.error("Delivery to {} met a bug, and starts again", destination, bug);
+      failed("a bug in Slicewatch; see the node's log");
+    }
+  }
+
+  private void carryVerdicts(Receiver receiver) throws InterruptedException {
+    saved = destination.progress(log);
+    settled = saved.cursor();
+    undelivered = saved.revision() == destination.revision() ? saved.undelivered() : null;
+    problem = null;
+    Backlog backlog = new Backlog(destination.subject(), settled, SHARE_BYTES, this::lost);
+    long remindedNanos = System.nanoTime();
+    for (long sent = settled; ; ) {
       // Saving is itself an entry of the log, which must not lead to saving again.
-      sent = anyVerdict ? cursor : sent;
-      save(new Progress(receiver.settledUpTo(sent), saved.problem()));
-      Thread.sleep(Duration.ofNanos(notBeforeNanos - System.nanoTime()));
+      sent = gather(backlog) ? backlog.cursor() : sent;
+      Notification notification = backlog.next(System.nanoTime());
+      Duration pause =
+          notification == null ? Duration.ZERO : deliver(notification, receiver, backlog);
+      long notBeforeNanos = System.nanoTime() + pause.toNanos();
+      if (System.nanoTime() - remindedNanos >= REMIND_EVERY.toNanos()) {
+        remind(receiver);
+        remindedNanos = System.nanoTime();
+      }
+      settled = receiver.settledUpTo(Math.min(sent, backlog.settledUpTo()));
+      save();
+      Thread.sleep(Duration.ofNanos(Math.max(0, notBeforeNanos - System.nanoTime())));
     }
   }
 
   /** Reads up to the end of the log, and tells whether it passed any verdict, taken or not. */
-  private boolean gather(Digest digest) throws InterruptedException {
+  private boolean gather(Backlog backlog) throws InterruptedException {
     long untilNanos = System.nanoTime() + MAX_GATHERING.toNanos();
     boolean anyVerdict = false;
     for (boolean more = true; more && System.nanoTime() - untilNanos < 0; ) {
-      long waitNs = digest.groups().isEmpty() ? READ_WAIT.toNanos() : 0;
+      long cursor = backlog.cursor();
+      long waitNs = backlog.isDue(System.nanoTime()) ? 0 : READ_WAIT.toNanos();
       VerdictMessage.Page page;
       try {
-        page =
-            cluster.askPrimary(
-                LogChain.VERDICTS,
-                VerdictMessage.Read.inOrder(digest.next(), PAGE_BYTES, waitNs),
-                waitNs,
-                VerdictMessage.Page.class);
+        page = log.read(VerdictMessage.Read.inOrder(cursor, SHARE_BYTES, waitNs));
       } catch (HttpFailure unavailable) {
         Thread.sleep(FIRST_RETRY);
         break;
       }
-      for (byte[] bytes : page.batches()) {
-        for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
-          anyVerdict = true;
-          if (destination.takes(batch.model())) {
-            digest.add(batch);
-          }
-        }
+      if (page.skipsVerdictsFrom(cursor)) {
+        String summary =
+            "the verdicts from cursor %d to %d left the log before they could be delivered"
+                .formatted(cursor, page.from());
+        backlog.lose(new Loss("expired", cursor, page.from(), null, summary));
+        backlog.reach(page.from());
+        anyVerdict = true;
       }
-      digest.reach(page.next());
-      more = page.next() < page.end() || digest.groups().isEmpty();
+      for (byte[] batch : page.batches()) {
+        take(batch, page, backlog);
+        anyVerdict = true;
+      }
+      backlog.reach(page.next());
+      more = page.next() < page.end() || !backlog.isDue(System.nanoTime());
     }
     return anyVerdict;
   }
 
-  private void carryTroubles() throws InterruptedException {
-    TroubleWatch watch = new TroubleWatch(cluster);
-    while (true) {
-      persist(() -> {
-        List<Trouble> troubles = watch.look();
-        if (troubles != null) {
-          receiver.send(troubles);
+  private void take(byte[] bytes, VerdictMessage.Page page, Backlog backlog) {
+    try {
+      for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
+        Verdict model = batch.model();
+        Subject subject = destination.subjectOf(model);
+        if (subject != null) {
+          backlog.add(subject, model.rule().name(), batch::verdict);
         }
-      });
-      Thread.sleep(SURVEY_EVERY);
+      }
+    } catch (RuntimeException malformed) {
+      LOG.error("A batch of verdicts after cursor {} cannot be read", page.from(), malformed);
+      String summary = "some verdicts after cursor " + page.from() + " cannot be read";
+      backlog.lose(new Loss("unreadable", page.from(), page.next(), null, summary));
     }
   }
 
-  /** Tries until it works, and records why it does not meanwhile. */
-  private void persist(Attempt attempt) throws InterruptedException {
-    for (Duration pause = FIRST_RETRY;
-        ;
-        pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_RETRY))) {
+  /** Tries one notification until it is accepted or refused, and returns how long to rest. */
+  private Duration deliver(Notification notification, Receiver receiver, Backlog backlog)
+      throws InterruptedException {
+    while (true) {
       try {
-        attempt.run();
-        save(new Progress(saved.cursor(), null));
-        return;
-      } catch (HttpFailure unavailable) {
-        LOG.debug(
-            "Delivery to {} waits for the cluster: {}", destination, unavailable.getMessage());
-      } catch (IOException failed) {
-        if (saved.problem() == null) {
-          LOG.warn(
-              "Delivery to {} is failing, and will be tried for ever: {}",
-              destination,
-              failed.getMessage());
+        receiver.send(notification);
+        backlog.accepted();
+        failuresInARow = 0;
+        problem = backlog.holdsRefused() ? problem : null;
+        return BETWEEN_NOTIFICATIONS;
+      } catch (PostFailure failure) {
+        String why = String.valueOf(failure.getMessage());
+        failed(why);
+        if (failure.isRefusal()) {
+          backlog.refused(why, true);
+          return retryPause(failuresInARow - PROMPT_REFUSALS);
         }
-        save(new Progress(saved.cursor(), failed.getMessage()));
+        if (failure.status != PostFailure.UNREACHABLE && failuresInARow >= FAILURES_TO_DIVIDE) {
+          backlog.refused(why, false);
+          return retryPause(failuresInARow);
+        }
+        Thread.sleep(retryPause(failuresInARow));
       }
-      Thread.sleep(pause);
     }
+  }
+
+  private void remind(Receiver receiver) throws InterruptedException {
+    try {
+      receiver.remind();
+      reminderProblem = null;
+    } catch (PostFailure failure) {
+      reminderProblem = failure.getMessage();
+    }
+  }
+
+  /** It needs nothing from the verdict log, which may be the very trouble. */
+  private void carryTroubles(Receiver receiver) throws InterruptedException {
+    while (true) {
+      List<Trouble> present = troubles.get();
+      try {
+        if (present != null) {
+          sendAsManyAsFit(present, receiver);
+          failuresInARow = 0;
+          problem = null;
+          save();
+        }
+        Thread.sleep(SURVEY_EVERY);
+      } catch (PostFailure failure) {
+        failed(String.valueOf(failure.getMessage()));
+        Thread.sleep(retryPause(failuresInARow));
+      }
+    }
+  }
+
+  private static void sendAsManyAsFit(List<Trouble> all, Receiver receiver)
+      throws PostFailure, InterruptedException {
+    for (int count = all.size(); ; count /= 2) {
+      List<Trouble> some = new ArrayList<>(all.subList(0, count));
+      if (count < all.size()) {
+        some.add(Trouble.of((all.size() - count) + " more troubles", "slicewatch status"));
+      }
+      try {
+        receiver.send(some);
+        return;
+      } catch (PostFailure failure) {
+        if (count == 0 || !failure.isRefusal()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static Duration retryPause(int failures) {
+    Duration pause = FIRST_RETRY.multipliedBy(1L << Math.clamp(failures - 1L, 0, 10));
+    return pause.compareTo(LONGEST_RETRY) < 0 ? pause : LONGEST_RETRY;
+  }
+
+  private void failed(String why) {
+    if (problem == null) {
+      LOG.warn("Delivery to {} is failing, and will be tried again: {}", destination, why);
+    }
+    failuresInARow++;
+    problem = why;
+    save();
+  }
+
+  private void lost(Loss loss) {
+    LOG.warn("The destination {} has missed verdicts: {}", destination, loss.summary());
+    undelivered = loss.summary();
   }
 
   /** A save that fails costs only repeats after a failover. */
-  private void save(Progress progress) {
+  private void save() {
+    DeliveryProgress progress =
+        new DeliveryProgress(
+            settled,
+            problem == null ? reminderProblem : problem,
+            undelivered,
+            destination.revision());
     try {
-      if (!progress.equals(saved) && !Thread.currentThread().isInterrupted()) {
-        progress.save(cluster, destination);
+      boolean knowsCursor = saved != null || destination.topic() == Destination.Topic.TROUBLES;
+      if (knowsCursor && !progress.equals(saved) && !Thread.currentThread().isInterrupted()) {
+        log.put(Destination.key(destination.name()), progress.toBytes());
         saved = progress;
       }
-    } catch (HttpFailure unavailable) {
-      LOG.debug("Could not save the progress of {}: {}", destination, unavailable.getMessage());
+    } catch (RuntimeException failure) {
+      LOG.debug("Could not save the progress of {}: {}", destination, failure.getMessage());
     }
   }
 }

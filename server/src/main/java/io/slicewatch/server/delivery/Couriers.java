@@ -3,6 +3,7 @@ package io.slicewatch.server.delivery;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.api.VerdictLog;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,7 +49,8 @@ public final class Couriers {
           _ ->
               Thread.ofVirtual()
                   .name("courier-" + destination)
-                  .start(new Courier(cluster, destination, clusterId)));
+                  .start(new Courier(
+ VerdictLog.of(cluster), destination, () -> Receiver.of(destination, clusterId), new TroubleWatch(cluster)::look)));
     }
   }
 }

@@ -3,6 +3,8 @@ package io.slicewatch.server.delivery;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.server.api.DeliveryProgress;
+import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
 import java.net.URI;
 import java.util.Comparator;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param secret signs a webhook's requests
  * @param authorization the value of that header, if the receiver needs one
  * @param from the cursor of the first verdict that it gets
+ * @param violationsOnly whether it has opted out of suspects and mass loss
+ * @param revision how often it has been replaced
  */
 public record Destination(
     String name,
@@ -28,8 +32,10 @@ public record Destination(
     List<String> severities,
     @Nullable String secret,
     @Nullable String authorization,
-    long from) {
-  private static final String PREFIX = "destination/";
+    long from,
+    boolean violationsOnly,
+    int revision) {
+  private static final String PREFIX = DeliveryProgress.KEY_PREFIX;
 
   /** What is at the other end. */
   public enum Kind {
@@ -62,12 +68,37 @@ public record Destination(
         .toList();
   }
 
-  boolean takes(Verdict verdict) {
+  /** The subject that it was added for. */
+  Subject subject() {
+    return topic == Topic.INCONCLUSIVE ? Subject.INCONCLUSIVE : Subject.VIOLATIONS;
+  }
+
+  /** Under which subject it hears of a verdict, or null if it does not. */
+  @Nullable Subject subjectOf(Verdict verdict) {
     Verdict.Rule rule = verdict.rule();
-    return !rule.shadow()
-        && topic == (verdict.isViolation() ? Topic.VIOLATIONS : Topic.INCONCLUSIVE)
-        && (owners.isEmpty() || owners.contains(rule.owner()))
-        && (severities.isEmpty() || severities.contains(rule.severity()));
+    if (rule.shadow()
+        || (!owners.isEmpty() && !owners.contains(rule.owner()))
+        || (!severities.isEmpty() && !severities.contains(rule.severity()))) {
+      return null;
+    } else if (topic == Topic.INCONCLUSIVE) {
+      return verdict.isViolation() ? null : Subject.INCONCLUSIVE;
+    } else if (verdict.isViolation()) {
+      return Subject.VIOLATIONS;
+    } else if (verdict.withdraws() != null) {
+      return Subject.WITHDRAWALS;
+    } else if (violationsOnly) {
+      return null;
+    } else if (verdict.lostEvents() > 0) {
+      return Subject.MASS_LOSS;
+    }
+    return verdict.suspect() ? Subject.SUSPECTS : null;
+  }
+
+  /** Reads how far its delivery has got. */
+  DeliveryProgress progress(VerdictLog log) {
+    DeliveryProgress found = DeliveryProgress.fromBytes(log.get(key(name)));
+    return new DeliveryProgress(
+        Math.max(found.cursor(), from), found.problem(), found.undelivered(), found.revision());
   }
 
   /** A URL without its path and query, which may be secret. */

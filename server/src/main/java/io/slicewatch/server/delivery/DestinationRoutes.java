@@ -2,8 +2,8 @@ package io.slicewatch.server.delivery;
 
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.server.api.DeliveryProgress;
+import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
@@ -28,7 +28,8 @@ public final class DestinationRoutes {
       @Nullable List<String> owners,
       @Nullable List<String> severities,
       @Nullable String secret,
-      @Nullable String authorization) {}
+      @Nullable String authorization,
+ boolean violationsOnly) {}
 
   record Remove(@Nullable String name) {}
 
@@ -39,17 +40,21 @@ public final class DestinationRoutes {
       List<String> hosts,
       List<String> owners,
       List<String> severities,
+      boolean violationsOnly,
       long cursor,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      @Nullable String undelivered) {}
 
   private static final int MAX_DESTINATIONS = 200;
   private static final int MAX_URLS = 8;
   private static final int MIN_SECRET_LENGTH = 16;
 
   private final ClusterAccess cluster;
+  private final VerdictLog log;
 
   public DestinationRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
+    this.log = VerdictLog.of(cluster);
   }
 
   public List<Route> routes() {
@@ -62,7 +67,7 @@ public final class DestinationRoutes {
   private Answer list() {
     List<Row> rows = new ArrayList<>();
     for (Destination to : all()) {
-      Progress progress = Progress.load(cluster, to);
+      DeliveryProgress progress = to.progress(log);
       List<String> hosts = to.urls().stream().map(Destination::shown).toList();
       rows.add(
           new Row(
@@ -72,8 +77,7 @@ public final class DestinationRoutes {
               hosts,
               to.owners(),
               to.severities(),
-              progress.cursor(),
-              progress.problem()));
+              to.violationsOnly(), progress.cursor(), progress.problem(), progress.undelivered()));
     }
     return Answer.json(Map.of("destinations", rows));
   }
@@ -101,8 +105,11 @@ public final class DestinationRoutes {
     require(
         old.isPresent() || all().size() < MAX_DESTINATIONS,
         "a cluster has at most " + MAX_DESTINATIONS + " destinations");
-    long from = old.map(Destination::from).orElseGet(this::verdictsEnd);
+    long from = old.map(Destination::from).orElseGet(log::end);
     Destination.Topic topic = Objects.requireNonNullElse(add.topic(), Destination.Topic.VIOLATIONS);
+    require(
+        !add.violationsOnly() || topic == Destination.Topic.VIOLATIONS,
+        "only a destination for violations can opt out of suspects and mass loss");
     Destination destination =
         new Destination(
             name,
@@ -113,7 +120,7 @@ public final class DestinationRoutes {
             orNone(add.severities()),
             add.secret(),
             add.authorization(),
-            from);
+            from, add.violationsOnly(), old.map(replaced -> replaced.revision() + 1).orElse(0));
     cluster.control(
         new Request.SetValue(Destination.key(name), Answer.JSON.writeValueAsString(destination)),
         Reply.Done.class);
@@ -127,7 +134,7 @@ public final class DestinationRoutes {
     String name = Call.required(remove.name(), "name");
     require(find(name).isPresent(), "there is no destination named " + name);
     cluster.control(new Request.SetValue(Destination.key(name), null), Reply.Done.class);
-    Progress.remove(cluster, name);
+    log.put(Destination.key(name), null);
     return Answer.json(Map.of("message", "Removed the destination " + name + "."));
   }
 
@@ -137,12 +144,6 @@ public final class DestinationRoutes {
 
   private Optional<Destination> find(String name) {
     return all().stream().filter(destination -> destination.name().equals(name)).findFirst();
-  }
-
-  private long verdictsEnd() {
-    return cluster
-        .askPrimary(LogChain.VERDICTS, new VerdictMessage.FindEnd(), 0, VerdictMessage.End.class)
-        .end();
   }
 
   private static List<String> orNone(@Nullable List<String> names) {

@@ -1,19 +1,28 @@
 package io.slicewatch.server.delivery;
 
-import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
 /** Posts JSON to every URL of a destination at once. It follows no redirect. */
 final class Poster {
@@ -24,20 +33,31 @@ final class Poster {
           .connectTimeout(Duration.ofSeconds(3))
           .build();
 
-  private Poster() {}
+  private final List<URI> urls;
+  private final @Nullable String authorization;
+  private volatile Duration receiverIsAhead = Duration.ZERO;
+
+  Poster(List<URI> urls, @Nullable String authorization) {
+    this.urls = urls;
+    this.authorization = authorization;
+  }
+
+  /**
+   * The time on the receiver's clock, going by the {@code Date} of its last answer. It may be a
+   * second or two early. Until there is one, this is the node's own wall clock.
+   */
+  Instant receiversTime() {
+    return Instant.now().plus(receiverIsAhead);
+  }
 
   /** Returns once one URL has answered with success. The other requests go on. */
-  static void post(
-      Destination destination, List<URI> urls, Map<String, String> headers, byte[] body)
-      throws IOException, InterruptedException {
-    CompletableFuture<String> outcome = new CompletableFuture<>();
-    List<String> failures = new CopyOnWriteArrayList<>();
+  void post(Map<String, String> headers, byte[] body) throws PostFailure, InterruptedException {
+    BlockingQueue<Optional<PostFailure>> outcomes = new LinkedBlockingQueue<>();
     for (URI url : urls) {
       HttpRequest.Builder request =
           HttpRequest.newBuilder(url).header("Content-Type", "application/json");
       headers.forEach(request::header);
-      Optional.ofNullable(destination.authorization())
-          .ifPresent(value -> request.header("Authorization", value));
+      Optional.ofNullable(authorization).ifPresent(value -> request.header("Authorization", value));
       CompletableFuture<HttpResponse<Void>> call =
           HTTP.sendAsync(
               request.POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(),
@@ -47,31 +67,53 @@ final class Poster {
               .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
               .whenComplete((response, error) -> {
                 call.cancel(true);
-                if (error == null && response.statusCode() / 100 == 2) {
-                  outcome.complete("");
-                  return;
-                }
-                failures.add(
-                    Destination.shown(url)
-                        + (error == null
-                            ? " answered " + response.statusCode()
-                            : " failed: " + nameOf(error)));
-                if (failures.size() == urls.size()) {
-                  outcome.complete(String.join("; ", failures));
-                }
+                outcomes.add(
+                    error == null ? outcomeOf(url, response) : Optional.of(failure(url, error)));
               });
     }
-    try {
-      if (!outcome.get().isEmpty()) {
-        throw new IOException(outcome.get());
+    List<PostFailure> failures = new ArrayList<>();
+    while (failures.size() < urls.size()) {
+      Optional<PostFailure> failure = outcomes.take();
+      if (failure.isEmpty()) {
+        return;
       }
-    } catch (ExecutionException impossible) {
-      throw new IllegalStateException(impossible);
+      failures.add(failure.get());
+    }
+    throw new PostFailure(
+        failures.stream().map(PostFailure::getMessage).sorted().collect(Collectors.joining("; ")),
+        failures.stream()
+            .max(Comparator.comparing(PostFailure::isRefusal).thenComparingInt(one -> one.status))
+            .orElseThrow()
+            .status);
+  }
+
+  private Optional<PostFailure> outcomeOf(URI url, HttpResponse<Void> response) {
+    response.headers().firstValue("Date").ifPresent(this::learnTime);
+    int status = response.statusCode();
+    return status / 100 == 2
+        ? Optional.empty()
+        : Optional.of(new PostFailure(Destination.shown(url) + " answered " + status, status));
+  }
+
+  private void learnTime(String date) {
+    try {
+      receiverIsAhead =
+          Duration.between(
+              Instant.now(), DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from));
+    } catch (DateTimeParseException malformed) {
+      receiverIsAhead = Duration.ZERO;
     }
   }
 
   /** An exception's message could repeat the URL, which may be secret. */
-  private static String nameOf(Throwable error) {
-    return Objects.requireNonNullElse(error.getCause(), error).getClass().getSimpleName();
+  private static PostFailure failure(URI url, Throwable error) {
+    Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
+    boolean unreachable =
+        cause instanceof ConnectException
+            || cause instanceof HttpConnectTimeoutException
+            || cause instanceof SSLHandshakeException;
+    return new PostFailure(
+        Destination.shown(url) + " failed: " + cause.getClass().getSimpleName(),
+        unreachable ? PostFailure.UNREACHABLE : PostFailure.NO_ANSWER);
   }
 }

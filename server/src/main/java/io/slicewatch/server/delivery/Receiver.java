@@ -1,10 +1,9 @@
 package io.slicewatch.server.delivery;
 
 import io.slicewatch.server.api.Trouble;
-import java.io.IOException;
 import java.util.List;
 
-/** Speaks one kind of destination's protocol. A call that throws is made again. */
+/** Speaks one kind of destination's protocol. A call that throws has changed nothing here. */
 interface Receiver {
   static Receiver of(Destination destination, String cluster) {
     return switch (destination.kind()) {
@@ -13,13 +12,13 @@ interface Receiver {
     };
   }
 
-  void send(Digest digest) throws IOException, InterruptedException;
+  void send(Notification notification) throws PostFailure, InterruptedException;
 
   /** Tells it all the present troubles, every few seconds, whether or not they have changed. */
-  void send(List<Trouble> troubles) throws IOException, InterruptedException;
+  void send(List<Trouble> troubles) throws PostFailure, InterruptedException;
 
-  /** Is called about once a second, to send again what the other end may have forgotten. */
-  default void remind() throws IOException, InterruptedException {}
+  /** Sends again what the other end may have forgotten. Is called every ten seconds. */
+  default void remind() throws PostFailure, InterruptedException {}
 
   /** The cursor before which nothing needs to be sent again, given that up to {@code sent} was. */
   default long settledUpTo(long sent) {

@@ -3,7 +3,6 @@ package io.slicewatch.server.delivery;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.Findings;
 import io.slicewatch.server.api.Trouble;
-import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +27,6 @@ final class TroubleWatch {
     Findings findings = Findings.of(cluster);
     Map<String, Trouble> present = new TreeMap<>();
     findings.troubles().forEach(trouble -> present.put(trouble.id(), trouble));
-    failingDestinations().forEach(trouble -> present.put(trouble.id(), trouble));
     long nowNanos = System.nanoTime();
     firstSeenNanos.keySet().retainAll(present.keySet());
     present
@@ -38,19 +36,5 @@ final class TroubleWatch {
     boolean reports =
         findings.leader() == null ? !present.isEmpty() : findings.leader() == cluster.node();
     return reports ? List.copyOf(present.values()) : null;
-  }
-
-  private List<Trouble> failingDestinations() {
-    try {
-      return Destination.allIn(cluster.map().settings()).stream()
-          .filter(destination -> Progress.load(cluster, destination).problem() != null)
-          .map(destination ->
-              Trouble.of(
-                  "notifications cannot reach the destination " + destination,
-                  "slicewatch destinations list"))
-          .toList();
-    } catch (HttpFailure unavailable) {
-      return List.of(Trouble.of("the verdict log is not answering", "slicewatch status"));
-    }
   }
 }

@@ -4,101 +4,121 @@ import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.Answer;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Posts notifications, each signed with HMAC-SHA256 over its ID, its time and its body. */
+/** Posts notifications, each signed as Standard Webhooks specifies. */
 final class Webhook implements Receiver {
-  private static final String HMAC = "HmacSHA256";
+  /** Verifiers allow five minutes. Below this, the node's own clock is the finer one. */
+  private static final Duration CLOCKS_DISAGREE = Duration.ofSeconds(30);
+
+  private static final Set<Integer> ANSWERS_TO_A_BAD_SIGNATURE = Set.of(400, 401, 403);
 
   private final Destination destination;
   private final String cluster;
+  private final Poster poster;
+  private SigningKeys keys;
+
+  /** What to try if the receiver refuses, until it has accepted one or the other. */
+  private @Nullable SigningKeys otherKeys;
+
   private @Nullable List<String> toldTroubles;
 
   Webhook(Destination destination, String cluster) {
     this.destination = destination;
     this.cluster = cluster;
+    this.poster = new Poster(destination.urls(), destination.authorization());
+    String secret = Objects.requireNonNull(destination.secret());
+    this.keys = SigningKeys.of(secret);
+    this.otherKeys = SigningKeys.bothReadingsOf(secret).orElse(null);
   }
 
   @Override
-  public void send(Digest digest) throws IOException, InterruptedException {
-    post(
-        digest.from() + "-" + digest.next(),
-        json -> {
-          json.writeNumberProperty("from", digest.from());
-          json.writeNumberProperty("next", digest.next());
-          json.writeArrayPropertyStart("groups");
-          for (Digest.Group group : digest.groups()) {
-            json.writeStartObject();
-            json.writeStringProperty("rule", group.rule().name());
-            json.writeNumberProperty("count", group.count);
-            json.writeArrayPropertyStart("verdicts");
-            group.kept.forEach(verdict -> VerdictJson.write(json, verdict));
-            json.writeEndArray();
-            json.writeEndObject();
-          }
-          json.writeEndArray();
-        });
+  public void send(Notification notification) throws PostFailure, InterruptedException {
+    byte[] body = body(notification.subject().word(), json -> write(notification, json));
+    post(UUID.nameUUIDFromBytes(body).toString(), body);
   }
 
   /** A courier that has just taken over says so even if all is well, since it may not have been. */
   @Override
-  public void send(List<Trouble> troubles) throws IOException, InterruptedException {
+  public void send(List<Trouble> troubles) throws PostFailure, InterruptedException {
     List<String> ids = troubles.stream().map(Trouble::id).toList();
     if (!ids.equals(toldTroubles)) {
       post(
-          "troubles-" + Instant.now().toEpochMilli(),
-          json -> json.writePOJOProperty("troubles", troubles));
+          "troubles-" + UUID.randomUUID(),
+          body("troubles", json -> json.writePOJOProperty("troubles", troubles)));
       toldTroubles = ids;
     }
   }
 
-  private void post(String what, Consumer<JsonGenerator> members)
-      throws IOException, InterruptedException {
+  private static void write(Notification notification, JsonGenerator json) {
+    json.writeNumberProperty("from", notification.from());
+    json.writeNumberProperty("next", notification.next());
+    json.writeArrayPropertyStart("groups");
+    for (Notification.Group group : notification.groups()) {
+      json.writeStartObject();
+      json.writeStringProperty("rule", group.rule().name());
+      json.writeNumberProperty("count", group.count());
+      json.writeArrayPropertyStart("verdicts");
+      group.verdicts().forEach(verdict -> VerdictJson.write(json, verdict));
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    if (!notification.losses().isEmpty()) {
+      json.writePOJOProperty("undelivered", notification.losses());
+    }
+  }
+
+  private byte[] body(String topic, Consumer<JsonGenerator> members) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try (JsonGenerator json = Answer.JSON.createGenerator(body)) {
       json.writeStartObject();
       json.writeStringProperty("cluster", cluster);
       json.writeStringProperty("destination", destination.name());
-      json.writePOJOProperty("topic", destination.topic());
+      json.writeStringProperty("topic", topic);
       members.accept(json);
       json.writeEndObject();
     }
+    return body.toByteArray();
+  }
+
+  private void post(String what, byte[] body) throws PostFailure, InterruptedException {
     String id = cluster + "-" + destination.name() + "-" + what;
-    String seconds = Long.toString(Instant.now().getEpochSecond());
-    byte[] bytes = body.toByteArray();
-    Map<String, String> headers =
+    try {
+      post(id, body, keys);
+    } catch (PostFailure failure) {
+      if (otherKeys == null || !ANSWERS_TO_A_BAD_SIGNATURE.contains(failure.status)) {
+        throw failure;
+      }
+      post(id, body, otherKeys);
+      keys = otherKeys;
+    }
+    otherKeys = null;
+  }
+
+  private void post(String id, byte[] body, SigningKeys signer)
+      throws PostFailure, InterruptedException {
+    Instant ours = Instant.now();
+    Instant theirs = poster.receiversTime();
+    boolean disagree = Duration.between(ours, theirs).abs().compareTo(CLOCKS_DISAGREE) > 0;
+    long seconds = (disagree ? theirs : ours).getEpochSecond();
+    poster.post(
         Map.of(
             "Webhook-Id",
             id,
             "Webhook-Timestamp",
-            seconds,
+            Long.toString(seconds),
             "Webhook-Signature",
-            "v1," + sign(id + "." + seconds + ".", bytes));
-    Poster.post(destination, destination.urls(), headers, bytes);
-  }
-
-  private String sign(String prefix, byte[] body) {
-    try {
-      Mac mac = Mac.getInstance(HMAC);
-      mac.init(
-          new SecretKeySpec(
-              Objects.requireNonNull(destination.secret()).getBytes(StandardCharsets.UTF_8), HMAC));
-      mac.update(prefix.getBytes(StandardCharsets.UTF_8));
-      return Base64.getEncoder().encodeToString(mac.doFinal(body));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has " + HMAC, e);
-    }
+            signer.sign(id, seconds, body)),
+        body);
   }
 }

@@ -1,0 +1,48 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
+import org.jspecify.annotations.Nullable;
+
+/** The verdict log, wherever its primary is. Each call blocks, and may fail with a 503. */
+public interface VerdictLog {
+  static VerdictLog of(ClusterAccess cluster) {
+    return new VerdictLog() {
+      @Override
+      public VerdictMessage.Page read(VerdictMessage.Read read) {
+        return ask(read, read.waitNs(), VerdictMessage.Page.class);
+      }
+
+      @Override
+      public long end() {
+        return ask(new VerdictMessage.FindEnd(), 0, VerdictMessage.End.class).end();
+      }
+
+      @Override
+      public byte @Nullable [] get(String key) {
+        return ask(new VerdictMessage.Get(key), 0, VerdictMessage.Value.class).value();
+      }
+
+      @Override
+      public void put(String key, byte @Nullable [] value) {
+        ask(new VerdictMessage.Put(key, value), 0, VerdictMessage.Value.class);
+      }
+
+      private <T extends Message> T ask(Message message, long holdNs, Class<T> replyType) {
+        return cluster.askPrimary(LogChain.VERDICTS, message, holdNs, replyType);
+      }
+    };
+  }
+
+  VerdictMessage.Page read(VerdictMessage.Read read);
+
+  /** A cursor past every verdict that was stored before the call. */
+  long end();
+
+  /** Reads one of the small values that are kept beside the verdicts. */
+  byte @Nullable [] get(String key);
+
+  /** Stores such a value on two disks, or removes it. */
+  void put(String key, byte @Nullable [] value);
+}
