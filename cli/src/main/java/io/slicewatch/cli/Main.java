@@ -49,6 +49,7 @@ public final class Main {
           SourcesCommand.class,
           GapsCommand.class,
           DestinationsCommand.class,
+          RetentionCommand.class,
           RulesCommand.class);
 
   @Option(

@@ -26,12 +26,11 @@ final class StatusText {
   }
 
   String render() {
-    boolean ready = status.path("ready").asBoolean();
     out.append(
         "Cluster %s is %s.%n"
             .formatted(
                 text(status.path("cluster")),
-                ready ? styled("bold,green", "ready") : styled("bold,red", "not ready")));
+                state()));
     out.append(
         "Sources %s, events accepted %s, live instances %s, lag %s.%n"
             .formatted(
@@ -64,6 +63,18 @@ final class StatusText {
             ? moves
             : moves.subList(Math.max(0, moves.size() - USUAL_MOVES), moves.size()));
     return out.toString();
+  }
+
+  private String state() {
+    JsonNode blind = status.path("blind_rules");
+    if (!status.path("ready").asBoolean()) {
+      return styled("bold,red", "not ready");
+    } else if (blind.isEmpty()) {
+      return styled("bold,green", "ready");
+    }
+    return styled("bold,yellow", "partly blind")
+        + ": it accepts events, but a silent source can hide violations of "
+        + text(blind);
   }
 
   static String describeWait(JsonNode wait) {

@@ -13,17 +13,21 @@ final class Units {
 
   private Units() {}
 
+  /** Reads a size such as {@code 512m} or {@code 16g}, or gives 0 if the text is none. */
+  static long bytesIn(String text) {
+    Matcher size = SIZE.matcher(text);
+    return size.matches()
+        ? Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20)
+        : 0;
+  }
+
   /** A memory size such as {@code 512m} or {@code 16g}, in bytes. */
   static final class Memory implements CommandLine.ITypeConverter<Long> {
     private static final long LEAST_BYTES = 256L << 20;
 
     @Override
     public Long convert(String text) {
-      Matcher size = SIZE.matcher(text);
-      long bytes =
-          size.matches()
-              ? Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20)
-              : 0;
+      long bytes = bytesIn(text);
       if (bytes < LEAST_BYTES) {
         throw new CommandLine.TypeConversionException("give a size of at least 256m, such as 16g");
       }

@@ -5,6 +5,11 @@ import java.util.function.Consumer;
 
 /** What a {@link LogOwner} can do while it leads. No callback runs after it has resigned. */
 public interface Log {
+  /** Where a log's owner may keep files that it needs no longer than its term. */
+  static String scratchFolder(int log) {
+    return "log/" + log + "/scratch";
+  }
+
   /**
    * Starts to write an entry to both copies, and returns its offset. {@link LogOwner#apply} gets it
    * once it is committed. The array must not change.
@@ -16,6 +21,9 @@ public interface Log {
 
   /** The least free space on the two disks. */
   long freeBytes();
+
+  /** Whether the backup still follows this primary, as of half a second ago. */
+  boolean isInTouch();
 
   /** The offset after the last committed entry. */
   long committedEnd();

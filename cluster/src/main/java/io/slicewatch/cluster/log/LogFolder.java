@@ -26,6 +26,8 @@ final class LogFolder {
     for (String name : disk.list("log/" + log)) {
       if (name.matches("[0-9a-f]{16}")) {
         segment(HexFormat.fromHexDigitsToLong(name));
+      } else if (path(name).equals(Log.scratchFolder(log))) {
+        disk.delete(path(name));
       }
     }
   }

@@ -104,6 +104,11 @@ final class Primary extends Replica implements Log {
   }
 
   @Override
+  public boolean isInTouch() {
+    return !fenced && watch.hearsPeer();
+  }
+
+  @Override
   public long committedEnd() {
     return tail.committed();
   }

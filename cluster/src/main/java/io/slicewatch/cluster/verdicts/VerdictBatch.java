@@ -32,6 +32,7 @@ public final class VerdictBatch {
   private static final int ONLY_MODEL = 1 << 29;
 
   private static final byte FORMAT_WITHOUT_MODELS = 1;
+  private static final int SMALL_BYTES = 4 << 10;
   private static final int PLACE_SHIFT = 26;
   private static final int WORD_OFFSET = 24;
   private static final VarHandle LONG =
@@ -56,6 +57,31 @@ public final class VerdictBatch {
   /** Tells a batch from the other entries of the verdict log. */
   static boolean isBatch(byte[] entry) {
     return entry[0] == FORMAT || entry[0] == FORMAT_WITHOUT_MODELS;
+  }
+
+  /** Such a batch is no part of a storm. It passes those that wait, and has room apart. */
+  static boolean isSmall(byte[] batch) {
+    return batch.length <= SMALL_BYTES;
+  }
+
+  /** The number of verdicts in a batch. */
+  public static int count(byte[] batch) {
+    int count = 0;
+    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+      count++;
+    }
+    return count;
+  }
+
+  /** About the size that a batch would have if each of its verdicts were stored whole. */
+  public static long wholeBytes(byte[] batch) {
+    long bytes = batch.length;
+    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+      if (!verdict.isWhole()) {
+        bytes += lengthIn(verdict.wordAt(verdict.modelStarts[verdict.place()]));
+      }
+    }
+    return bytes;
   }
 
   /** The name of the rule that a batch's verdicts are of. */

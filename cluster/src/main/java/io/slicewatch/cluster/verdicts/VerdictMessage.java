@@ -2,6 +2,7 @@ package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,8 @@ public interface VerdictMessage extends Message {
 
   /**
    * Asks for a {@link Page} of about {@code maxBytes}. A cursor older than what is kept reads from
-   * the oldest. At the end of the log the reply waits up to {@code waitNs} for a new verdict.
+   * the oldest. At the end of the log the reply waits up to {@code waitNs} for a new verdict, and
+   * none comes from a primary that has lost touch with its backup, since it may have been deposed.
    *
    * @param ahead null to read in log order. Otherwise small batches may pass a storm, and this is
    *     the last {@link Page#ahead}, or at first 0: the reader has had all small ones before it
@@ -40,6 +42,11 @@ public interface VerdictMessage extends Message {
       implements VerdictMessage {
     public static Read inOrder(long cursor, int maxBytes, long waitNs) {
       return new Read(cursor, maxBytes, waitNs, null);
+    }
+
+    /** Asks for a page with no verdicts, only to learn whether the log goes beyond a cursor. */
+    public static Read peek(long cursor, long waitNs) {
+      return inOrder(cursor, 0, waitNs);
     }
   }
 
@@ -50,9 +57,30 @@ public interface VerdictMessage extends Message {
    * @param next the cursor to go on from
    * @param end the end of the log as this primary knows it. Only {@link End} is never stale
    * @param batches each to be read with {@link VerdictBatch}
+   * @param offsets of each batch
    * @param ahead for the next {@link Read#ahead}
+   * @param expiredEnd the cursor after the last verdict that has left the log, or 0
    */
-  record Page(long from, long next, long end, List<byte[]> batches, long ahead)
+  record Page(long from, long next, long end, List<byte[]> batches, List<Long> offsets, long ahead, long expiredEnd)
+      implements VerdictMessage {
+    /** Whether a reader that asked for this cursor has missed verdicts. */
+    public boolean skipsVerdictsFrom(long cursor) {
+      return cursor < Math.min(from, expiredEnd);
+    }
+  }
+
+  /** Answered with {@link Summary} at once, so perhaps by a primary that has been deposed. */
+  record Query() implements VerdictMessage {}
+
+  /**
+   * What the log holds.
+   *
+   * @param diskLimitBytes the most that it may take of its disks
+   * @param cutByDiskNs when it last dropped verdicts for want of disk, or 0
+   * @param values all that {@link Put} has stored
+   */
+  record Summary(
+      long verdicts, long bytes, long diskLimitBytes, long cutByDiskNs, Map<String, byte[]> values)
       implements VerdictMessage {}
 
   /** Stores a small value, or removes it. Answered with {@link Value} once it is on two disks. */
@@ -73,7 +101,7 @@ public interface VerdictMessage extends Message {
   /** From a {@link VerdictRelay}: a batch to store, less the IDs that are there already. */
   record Publish(long number, byte[] batch) implements VerdictMessage {
     public boolean isSmall() {
-      return VerdictStore.isSmall(batch);
+      return VerdictBatch.isSmall(batch);
     }
   }
 

@@ -7,13 +7,13 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +27,13 @@ final class VerdictReaders {
   /** Beyond this, a read at the end is answered at once with an empty page. */
   private static final int MAX_WAITING = 10_000;
 
-  /** Beyond this, a read is not answered, and its sender asks again. */
-  private static final int MAX_READING = 64;
-
   /** Every primary must agree on this, since it gives {@link Read#ahead} its meaning. */
   private static final int SMALL_BYTES = 16 << 10;
 
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final long MAX_WAIT_NS = SECONDS.toNanos(60);
 
-  private record Reader(Address caller, long cursor, @Nullable Long ahead) {
+  private record Reader(Address caller, long cursor, int maxBytes, @Nullable Long ahead) {
     boolean lacks(long offset, byte[] batch) {
       return ahead == null || offset >= ahead || batch.length > SMALL_BYTES;
     }
@@ -47,34 +44,36 @@ final class VerdictReaders {
   private final Map<Reader, Context.Timer> waiting = new LinkedHashMap<>();
   private final RecentBatches recent;
   private final RecentBatches small;
-  private int reading;
+  private final LongSupplier expiredEnd;
 
-  VerdictReaders(Context context, Log log, long maxRecentBytes) {
-    this.recent = new RecentBatches(log.committedEnd(), maxRecentBytes);
-    this.small = new RecentBatches(log.committedEnd(), maxRecentBytes / 4);
+  /** Beyond this, a read from the disk is not answered, and its sender asks again. */
+  private final long maxReadingBytes;
+
+  private long readingBytes;
+
+  VerdictReaders(Context context, Log log, long memoryBytes, LongSupplier expiredEnd) {
+    long recentBytes = Math.min(memoryBytes / 64, 64 << 20);
+    this.recent = new RecentBatches(log.committedEnd(), recentBytes);
+    this.small = new RecentBatches(log.committedEnd(), recentBytes / 4);
+    this.maxReadingBytes = memoryBytes / 128;
     this.context = context;
     this.log = log;
+    this.expiredEnd = expiredEnd;
   }
 
   void read(Address caller, Read read, long firstKept) {
     long cursor = Math.max(read.cursor(), firstKept);
-    Reader reader = new Reader(caller, cursor, read.ahead());
-    int maxBytes = Math.clamp(read.maxBytes(), 1, MAX_PAGE_BYTES);
-    if (!recent.reachBackTo(cursor)) {
-      readStored(reader, maxBytes);
-    } else if (cursor < log.committedEnd()) {
+    int maxBytes = Math.clamp(read.maxBytes(), 0, MAX_PAGE_BYTES);
+    Reader reader = new Reader(caller, cursor, maxBytes, read.ahead());
+    if (cursor >= log.committedEnd()) {
+      await(reader, read.waitNs());
+    } else if (maxBytes == 0) {
+      answer(reader, Map.of(), cursor);
+    } else if (recent.reachBackTo(cursor)) {
       NavigableMap<Long, byte[]> page = recent.page(cursor, maxBytes);
-      answer(reader, page, recent.nextAfter(page, log.committedEnd()), maxBytes);
-    } else if (read.waitNs() <= 0 || waiting.size() >= MAX_WAITING) {
-      answer(reader, Map.of(), cursor, maxBytes);
+      answer(reader, page, recent.nextAfter(page, log.committedEnd()));
     } else {
-      Runnable giveUp =
-          () -> {
-            waiting.remove(reader);
-            answer(reader, Map.of(), cursor, maxBytes);
-          };
-      waiting.computeIfAbsent(
-          reader, _ -> context.schedule(Math.min(read.waitNs(), MAX_WAIT_NS), giveUp));
+      readStored(reader);
     }
   }
 
@@ -90,7 +89,11 @@ final class VerdictReaders {
     for (Reader reader : List.copyOf(waiting.keySet())) {
       if (reader.cursor() <= offset) {
         Objects.requireNonNull(waiting.remove(reader)).cancel();
-        answer(reader, Map.of(offset, batch), offset + 1, MAX_PAGE_BYTES);
+        if (reader.maxBytes() == 0) {
+          answer(reader, Map.of(), reader.cursor());
+        } else {
+          answer(reader, Map.of(offset, batch), offset + 1);
+        }
       }
     }
   }
@@ -99,14 +102,34 @@ final class VerdictReaders {
     waiting.values().forEach(Context.Timer::cancel);
   }
 
-  private void readStored(Reader reader, int maxBytes) {
-    if (reading < MAX_READING) {
-      reading++;
+  private void await(Reader reader, long waitNs) {
+    if (waitNs <= 0 || waiting.size() >= MAX_WAITING) {
+      sayNothingIsNew(reader);
+    } else {
+      Runnable giveUp =
+          () -> {
+            waiting.remove(reader);
+            sayNothingIsNew(reader);
+          };
+      waiting.computeIfAbsent(reader, _ -> context.schedule(Math.min(waitNs, MAX_WAIT_NS), giveUp));
+    }
+  }
+
+  /** Out of touch, the log may be going on elsewhere. Silence sends the reader to look there. */
+  private void sayNothingIsNew(Reader reader) {
+    if (log.isInTouch()) {
+      answer(reader, Map.of(), reader.cursor());
+    }
+  }
+
+  private void readStored(Reader reader) {
+    if (readingBytes <= maxReadingBytes) {
+      readingBytes += reader.maxBytes();
       log.read(
           reader.cursor(),
-          maxBytes,
+          reader.maxBytes(),
           entries -> {
-            reading--;
+            readingBytes -= reader.maxBytes();
             Map<Long, byte[]> page = new TreeMap<>();
             for (int i = 0; i < entries.size(); i++) {
               if (VerdictBatch.isBatch(entries.get(i))) {
@@ -114,27 +137,31 @@ final class VerdictReaders {
               }
             }
             if (!entries.isEmpty()) {
-              answer(reader, page, reader.cursor() + entries.size(), maxBytes);
+              answer(reader, page, reader.cursor() + entries.size());
             }
           });
     }
   }
 
   /** Sends what a reader lacks of the batches before {@code next}, and small ones from beyond. */
-  private void answer(Reader reader, Map<Long, byte[]> page, long next, int maxBytes) {
-    List<byte[]> batches = new ArrayList<>();
-    page.forEach((offset, batch) -> {
-      if (reader.lacks(offset, batch)) {
-        batches.add(batch);
-      }
-    });
+  private void answer(Reader reader, Map<Long, byte[]> page, long next) {
+    Map<Long, byte[]> batches = new LinkedHashMap<>(page);
+    batches.entrySet().removeIf(batch -> !reader.lacks(batch.getKey(), batch.getValue()));
     long ahead = Math.max(next, Objects.requireNonNullElse(reader.ahead(), 0L));
     if (reader.ahead() != null && small.reachBackTo(ahead)) {
-      NavigableMap<Long, byte[]> early = small.page(ahead, maxBytes / 4);
-      batches.addAll(early.values());
+      NavigableMap<Long, byte[]> early = small.page(ahead, reader.maxBytes() / 4);
+      batches.putAll(early);
       ahead = early.isEmpty() ? ahead : early.lastKey() + 1;
     }
     context.send(
-        reader.caller(), new Page(reader.cursor(), next, log.committedEnd(), batches, ahead));
+        reader.caller(),
+        new Page(
+            reader.cursor(),
+            next,
+            log.committedEnd(),
+            List.copyOf(batches.values()),
+            List.copyOf(batches.keySet()),
+            ahead,
+            expiredEnd.getAsLong()));
   }
 }

@@ -39,7 +39,7 @@ public final class VerdictRelay implements Actor {
 
   private record Errand(Address shard, Relay request, int verdicts) {
     boolean isSmall() {
-      return VerdictStore.isSmall(request.batch());
+      return VerdictBatch.isSmall(request.batch());
     }
   }
 
@@ -70,7 +70,7 @@ public final class VerdictRelay implements Actor {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Relay request -> queue(new Errand(from, request, Run.of(request.batch()).verdicts()));
+      case Relay request -> queue(new Errand(from, request, VerdictBatch.count(request.batch())));
       case Published published when published.number() < 0 -> probeAnswered(~published.number());
       case Published published -> confirm(published.number());
       case MapUpdate update -> follow(update.map());

@@ -20,6 +20,7 @@ public final class Api {
             new RuleRoutes(cluster).routes(),
             new EventRoutes(cluster).routes(),
             new VerdictRoutes(cluster).routes(),
+            new RetentionRoutes(cluster).routes(),
             new InstanceRoutes(cluster).routes(),
             new MachineRoutes(cluster).routes(),
             new MetricRoutes(cluster).routes(),

@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 public record CompactPage(List<byte[]> batches) {
   public static final String MEDIA_TYPE = "application/vnd.slicewatch.verdicts.v1";
 
-  private static final int JSON_BYTES_A_BYTE = 9;
+  /** About how much larger a verdict is in JSON than stored whole. */
+  static final int JSON_BYTES_A_WHOLE_BYTE = 2;
+
   private static final int LARGE_BYTES = 128 << 10;
 
   /** Reads what {@link #toBytes} wrote. */
@@ -47,7 +49,7 @@ public record CompactPage(List<byte[]> batches) {
   public Stream<ByteWriter> linesByBatch() {
     return (sizeBytes() > LARGE_BYTES ? batches.parallelStream() : batches.stream())
         .map(batch -> {
-          ByteWriter lines = new ByteWriter(JSON_BYTES_A_BYTE * batch.length);
+          ByteWriter lines = new ByteWriter(Math.toIntExact(JSON_BYTES_A_WHOLE_BYTE * VerdictBatch.wholeBytes(batch)));
           VerdictBatch.writeJson(batch, lines);
           return lines;
         });

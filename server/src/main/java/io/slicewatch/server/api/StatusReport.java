@@ -19,12 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to {@code GET /v1/status}.
  *
  * @param ready whether every lane accepts events
+ * @param blindRules those that use the events of a source whose gap is open, and so report as
+ *     suspects what that source could have averted
  * @param lagMs how far checking is behind the cluster's time, in the range that is furthest behind
  * @param instances live instances, counting one copy of each
  * @param instanceCopies the same over all copies, which take {@code instanceBytes}
@@ -35,6 +38,7 @@ record StatusReport(
     String cluster,
     int node,
     boolean ready,
+    List<String> blindRules,
     @Nullable String time,
     @Nullable Integer leader,
     @Nullable Long lagMs,
@@ -104,6 +108,12 @@ record StatusReport(
         Words.hex(map.settings().clusterId()),
         node,
         survey.view().notReady() == null && survey.lanes().size() == map.lanes().size(),
+        rules.using(
+            sources.stream()
+                .filter(source -> source.gap() != null && !source.state().equals(Words.of(LaneStatus.State.DISMISSED)))
+                .flatMap(source -> source.types().stream())
+                .distinct()
+                .toList()),
         Words.time(survey.nowNs()),
         controller == null || controller.leader() == ControllerStatus.NO_LEADER
             ? null
@@ -119,7 +129,7 @@ record StatusReport(
         sum(survey.shards().values(), ShardStatus::rows),
         sum(survey.shards().values(), ShardStatus::bytes),
         Waits.of(survey, sources),
-        Waits.warnings(survey, rules, ruleViews),
+        Stream.concat(VerdictWarnings.of(survey).stream(), Waits.warnings(survey, rules, ruleViews).stream()).toList(),
         map.members().stream().map(member -> nodeRow(survey, member)).toList(),
         map.lanes().stream().map(lane -> logRow(survey, lane)).toList(),
         map.logs().isEmpty() ? null : logRow(survey, map.log(LogChain.VERDICTS)),

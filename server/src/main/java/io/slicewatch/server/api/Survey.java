@@ -18,6 +18,7 @@ import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,7 +42,8 @@ record Survey(
     Map<Integer, LaneStatus> lanes,
     List<FeedMessage.Status> feeds,
     List<LogStatus> logs,
-    Map<Long, ShardStatus> shards) {
+    Map<Long, ShardStatus> shards,
+ VerdictMessage.@Nullable Summary verdicts) {
   private static final Duration PATIENCE = Duration.ofMillis(1500);
 
   /** Asks the actors on the chosen nodes, all at once. */
@@ -66,6 +68,9 @@ record Survey(
     for (LogChain log : map.logs()) {
       log.nodes().forEach(node -> ask.accept(Address.log(node, log.id()), new LogStatus.Query()));
     }
+    if (!map.logs().isEmpty()) {
+      ask.accept(map.log(LogChain.VERDICTS).primary(), new VerdictMessage.Query());
+    }
     map.shards()
         .forEach(
             copy -> ask.accept(Address.shard(copy.node(), copy.id()), new ShardStatus.Query()));
@@ -76,6 +81,7 @@ record Survey(
 
   private static Survey collect(Reply.NodeView view, ClusterMap map, List<Question> questions) {
     ControllerStatus controller = null;
+    VerdictMessage.Summary verdicts = null;
     Map<Integer, ProcessStatus> processes = new TreeMap<>();
     Map<Integer, LaneStatus> lanes = new TreeMap<>();
     List<FeedMessage.Status> feeds = new ArrayList<>();
@@ -89,10 +95,11 @@ record Survey(
         case FeedMessage.Status status -> feeds.add(status);
         case LogStatus status -> logs.add(status);
         case ShardStatus status -> shards.put(status.copy(), status);
+        case VerdictMessage.Summary summary -> verdicts = summary;
         case null, default -> {}
       }
     }
-    return new Survey(view, map, controller, processes, lanes, feeds, logs, shards);
+    return new Survey(view, map, controller, processes, lanes, feeds, logs, shards, verdicts);
   }
 
   /** Cluster time, or 0 until this node has it. */

@@ -3,11 +3,10 @@ package io.slicewatch.server.api;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
-import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.Route;
@@ -15,14 +14,21 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Reads stored verdicts a page at a time, and waits at the end for new ones. */
+/**
+ * Reads stored verdicts a page at a time, and waits at the end for new ones. A reader that waits
+ * holds no memory. One that reads has reserved it, or has been refused.
+ */
 final class VerdictRoutes {
   /** Each page is a round trip through several threads, so a storm needs large ones. */
-  private static final int PAGE_BYTES = 4 << 20;
+  private static final int MAX_PAGE_BYTES = 4 << 20;
 
-  /** A storm's verdicts are eight times as large in JSON. */
-  private static final int JSON_PAGE_BYTES = 600 << 10;
+  /** A page is held as it came, as it is written, and as the answer. */
+  private static final int COPIES = 3;
+
+  /** How much smaller a storm's verdicts are in the log than each would be by itself. */
+  private static final int USUAL_COMPRESSION = 4;
 
   private static final long MAX_WAIT_MS = 30_000;
   private static final long MAX_HOLD_NS = 500_000_000;
@@ -35,6 +41,7 @@ final class VerdictRoutes {
   private static final long GATHER_NS = 40_000_000;
 
   private final ClusterAccess cluster;
+  private final VerdictLog log;
 
   // Where and when a reader last caught up.
   private volatile long endSeen;
@@ -42,10 +49,14 @@ final class VerdictRoutes {
 
   VerdictRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
+    this.log = VerdictLog.of(cluster);
   }
 
   List<Route> routes() {
-    return List.of(Route.read("/v1/verdicts", this::page).reservingItself());
+    return List.of(
+        Route.read("/v1/verdicts", this::page).reservingItself(),
+        Route.read("/v1/verdicts/search", call -> new VerdictSearch(log, call).run())
+            .reservingItself());
   }
 
   private Answer page(Call call) {
@@ -56,25 +67,21 @@ final class VerdictRoutes {
     long from = fromEnd ? 0 : call.number("from", 0, Long.MAX_VALUE);
     boolean inOrder = call.parameter("ahead") == null;
     long ahead = call.number("ahead", 0, Long.MAX_VALUE);
-    long end = 0;
-    if (fromEnd || waitNs == 0) {
-      end =
-          cluster
-              .askPrimary(
-                  LogChain.VERDICTS, new VerdictMessage.FindEnd(), 0, VerdictMessage.End.class)
-              .end();
-      from = fromEnd ? end : from;
-    }
+    long end = fromEnd || waitNs == 0 ? log.end() : 0;
+    from = fromEnd ? end : from;
     if (waitNs > GATHER_NS && from >= endSeen) {
       LockSupport.parkNanos(endSeenNs + GATHER_NS - startNs);
     }
     boolean compact = CompactPage.MEDIA_TYPE.equals(call.headers().get("Accept"));
-    int pageBytes = compact ? PAGE_BYTES : JSON_PAGE_BYTES;
-    VerdictMessage.Page page;
+    boolean hasSkipped = false;
+    Page page;
     do {
-      long holdNs = Math.clamp(untilNs - System.nanoTime(), 0, MAX_HOLD_NS);
-      Message read = new VerdictMessage.Read(from, pageBytes, holdNs, inOrder ? null : ahead);
-      page = cluster.askPrimary(LogChain.VERDICTS, read, holdNs, VerdictMessage.Page.class);
+      call.unreserve();
+      page = log.read(Read.peek(from, Math.clamp(untilNs - System.nanoTime(), 0, MAX_HOLD_NS)));
+      if (page.next() < page.end()) {
+        page = read(call, from, inOrder ? null : ahead, compact);
+      }
+      hasSkipped |= from > 0 && page.skipsVerdictsFrom(from);
       from = Math.max(from, page.next());
       ahead = Math.max(ahead, page.ahead());
     } while (page.batches().isEmpty() && untilNs - System.nanoTime() > 0);
@@ -83,13 +90,6 @@ final class VerdictRoutes {
       endSeen = page.next();
       endSeenNs = System.nanoTime();
     }
-    ClusterMap map = cluster.map();
-    String nodes =
-        map.members().stream()
-            .filter(Member::available)
-            .limit(MAX_NODES_NAMED)
-            .map(Member::endpoint)
-            .collect(Collectors.joining(","));
     String rule = call.parameter("rule");
     CompactPage verdicts =
         new CompactPage(
@@ -100,10 +100,40 @@ final class VerdictRoutes {
         compact
             ? Answer.ok(CompactPage.MEDIA_TYPE, verdicts.toBytes())
             : Answer.ok("application/x-ndjson", verdicts.toLines());
-    return answer
+    return withCluster(answer)
         .with("Slicewatch-Next", from)
         .with("Slicewatch-Ahead", ahead)
         .with("Slicewatch-End", Math.max(end, page.end()))
+        .with("Slicewatch-Skipped", hasSkipped);
+  }
+
+  /** Reads as much as fits in the memory that it reserves, and at least one batch. */
+  private Page read(Call call, long from, @Nullable Long ahead, boolean compact) {
+    long answerBytes = Math.min(call.maxReservableBytes() / 2 / COPIES, MAX_PAGE_BYTES);
+    call.reserve(answerBytes * COPIES);
+    if (compact) {
+      return log.read(new Read(from, (int) answerBytes, 0, ahead));
+    }
+    long wholeBytes = answerBytes / CompactPage.JSON_BYTES_A_WHOLE_BYTE;
+    for (long pageBytes = wholeBytes / USUAL_COMPRESSION; ; pageBytes /= USUAL_COMPRESSION) {
+      Page page = log.read(new Read(from, (int) Math.max(1, pageBytes), 0, ahead));
+      if (pageBytes <= 1
+          || page.batches().stream().skip(1).mapToLong(VerdictBatch::wholeBytes).sum()
+              <= wholeBytes) {
+        return page;
+      }
+    }
+  }
+
+  private Answer withCluster(Answer answer) {
+    ClusterMap map = cluster.map();
+    String nodes =
+        map.members().stream()
+            .filter(Member::available)
+            .limit(MAX_NODES_NAMED)
+            .map(Member::endpoint)
+            .collect(Collectors.joining(","));
+    return answer
         .with("Slicewatch-Cluster", HexFormat.of().toHexDigits(map.settings().clusterId()))
         .with("Slicewatch-Nodes", nodes);
   }

@@ -105,7 +105,8 @@ final class Courier implements Runnable {
     problem = null;
     Backlog backlog = new Backlog(destination.subject(), settled, SHARE_BYTES, this::lost);
     long remindedNanos = System.nanoTime();
-    for (long sent = settled; ; ) {
+    gather(backlog);
+    for (long sent = backlog.cursor(); ; ) {
       // Saving is itself an entry of the log, which must not lead to saving again.
       sent = gather(backlog) ? backlog.cursor() : sent;
       Notification notification = backlog.next(System.nanoTime());

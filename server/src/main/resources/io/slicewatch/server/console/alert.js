@@ -52,6 +52,7 @@ export async function showAlert(page, query) {
       h('span', {}, chips(verdict.binding)),
       verdict.owner && pill(verdict.owner), verdict.severity && pill(verdict.severity), verdict.shadow && pill('shadow'),
       h('span', { class: 'muted' }, verdict.time), h('code', { class: 'muted' }, verdict.id)),
+    verdict.withdraws ? h('p', {}, h('a', { href: route('alerts', { text: verdict.withdraws }) }, 'The violation that this withdraws')) : '',
     verdict.reason ? notice(verdict.reason, 'warn') : '',
     h('div', { class: 'pair' },
       card('What happened', verdict.evidence.length ? timeline(verdict.evidence, tone) : notice('No step is on record.')),

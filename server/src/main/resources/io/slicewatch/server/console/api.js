@@ -2,9 +2,10 @@
 
 let signingIn;
 
-function signIn() {
+function signIn(problem) {
   signingIn ??= new Promise((resolve) => {
     const dialog = document.querySelector('#sign-in');
+    Object.assign(dialog.querySelector('[role=alert]'), { textContent: problem ?? '', hidden: !problem });
     const input = dialog.querySelector('input');
     dialog.oncancel = (event) => event.preventDefault();
     dialog.querySelector('form').onsubmit = (event) => {
@@ -20,25 +21,34 @@ function signIn() {
   return signingIn;
 }
 
-async function request(path, query) {
+/** A node that hangs keeps its connections open, so only a time limit shows it. */
+const PATIENCE_MS = 4000;
+
+async function request(path, query, patienceMs = 3 * PATIENCE_MS) {
   for (;;) {
     const token = sessionStorage.getItem('token');
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
-    const response = await fetch(`${path}?${new URLSearchParams(query)}`, { headers });
+    const signal = AbortSignal.timeout(patienceMs);
+    const response = await fetch(`${path}?${new URLSearchParams(query)}`, { headers, signal }).catch(() => {
+      throw Object.assign(new Error('This node is not answering'), { passing: true });
+    });
     if (response.ok) return response;
-    if (response.status !== 401 && !(token && response.status === 403)) throw new Error((await response.json()).error);
-    if (token === sessionStorage.getItem('token')) await signIn();
+    const { error } = await response.json();
+    if (response.status !== 401 && !(token && response.status === 403)) {
+      throw Object.assign(new Error(error), { passing: [429, 503].includes(response.status) });
+    }
+    if (token === sessionStorage.getItem('token')) await signIn(token && error);
   }
 }
 
-export const get = async (path, query = {}) => (await request(path, query)).json();
+export const get = async (path, query = {}, patienceMs) => (await request(path, query, patienceMs)).json();
 
-/** A page of verdicts. Each gets the cursor from which it can be found again. */
+/** A page of verdicts, oldest first. */
 export async function verdicts(query) {
   const response = await request('/v1/verdicts', query);
   const lines = (await response.text()).split('\n').filter(Boolean);
   return {
-    found: lines.map((line) => ({ ...JSON.parse(line), cursor: query.from })),
+    found: lines.map((line) => JSON.parse(line)),
     next: Number(response.headers.get('Slicewatch-Next')),
     end: Number(response.headers.get('Slicewatch-End')),
   };
@@ -60,7 +70,7 @@ export async function pollStatus(onFailure) {
   for (; ; await sleep(2000)) {
     if (document.hidden) continue;
     try {
-      const status = { ...(await get('/v1/status')), readAt: performance.now() };
+      const status = { ...(await get('/v1/status', {}, PATIENCE_MS)), readAt: performance.now() };
       status.rate = latest && Math.max(0, ((status.accepted - latest.accepted) * 1000) / (status.readAt - latest.readAt));
       latest = status;
       watchers.forEach((watcher) => watcher(status));

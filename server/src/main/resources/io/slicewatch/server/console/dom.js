@@ -50,6 +50,12 @@ export function duration(ms) {
 
 export const clock = (time) => h('time', { datetime: time, title: time }, new Date(time).toISOString().slice(11, 23));
 
+export const dateAndClock = (time) => [h('time', { class: 'muted' }, `${time.slice(0, 10)} `), clock(time)];
+
 export const route = (page, query = {}) => `#/${page}?${new URLSearchParams(query)}`;
 
-export const verdictPill = (verdict) => pill(verdict.verdict, verdict.verdict === 'violation' ? 'bad' : 'warn');
+export function verdictPill(verdict) {
+  if (verdict.withdraws) return pill('withdrawal', 'info');
+  if (verdict.lost_events) return pill('mass loss', 'warn');
+  return pill(verdict.suspect ? 'suspect' : verdict.verdict, verdict.verdict === 'violation' ? 'bad' : 'warn');
+}

@@ -1,107 +1,151 @@
-// The live list of verdicts. It keeps the newest few thousand, and skips ahead in a storm.
+// The list of verdicts, newest first. The node searches its log, so a filter finds every stored one.
 
-import { sleep, verdicts, watchStatus } from './api.js';
-import { card, chips, clock, count, h, notice, pill, route, table, verdictPill } from './dom.js';
+import { get, sleep, watchStatus } from './api.js';
+import { card, chips, count, dateAndClock, h, notice, pill, route, table, verdictPill } from './dom.js';
 
-const KEPT = 5000;
 const SHOWN = 200;
-const PAGES_AT_ONCE = 8;
-const FIRST_STRETCH = 200;
+const POLL_MS = 700;
+const TYPING_MS = 250;
 
-/** What has been read, for one choice of rule. It outlives the page, so going back is instant. */
-let feed;
+const link = ({ cursor, verdict }) => route('alert', { from: cursor, id: verdict.id });
 
-async function readOlder(from) {
-  const start = Math.max(0, from.oldest - from.stretch);
-  const older = [];
-  let pages = 0;
-  for (let cursor = start; cursor < from.oldest && pages++ < PAGES_AT_ONCE; ) {
-    const page = await verdicts({ ...from.query, from: cursor });
-    older.push(...page.found);
-    cursor = page.next;
+const COLUMNS = [
+  ['Time (UTC)', ({ verdict }) => dateAndClock(verdict.time)],
+  ['Verdict', ({ verdict }) => [verdictPill(verdict), verdict.shadow && pill('shadow')]],
+  ['Rule', (row) => h('a', { href: link(row) }, row.verdict.rule)],
+  ['Keys', ({ verdict }) => chips(verdict.binding)],
+  ['Message', ({ verdict }) => h('bdi', {}, verdict.message || verdict.reason)],
+];
+
+/** One filter's matches in an unbroken stretch of the log, which reaches from `before` to `end`. */
+class Matches {
+  rows = [];
+  wanted = SHOWN;
+  before;
+  end;
+
+  constructor(filter) {
+    this.filter = filter;
   }
-  const known = new Set(from.kept.map((verdict) => verdict.id));
-  from.kept = [...from.kept, ...older.reverse().filter((verdict) => !known.has(verdict.id))].slice(0, KEPT);
-  from.skipped ||= pages > PAGES_AT_ONCE;
-  from.oldest = start;
-  from.stretch *= older.length < SHOWN ? 4 : 1;
+
+  get isSearching() {
+    return this.end === undefined || (this.before !== undefined && this.rows.length < this.wanted);
+  }
+
+  search(range) {
+    return get('/v1/verdicts/search', { ...this.filter, limit: SHOWN, ...range });
+  }
+
+  /** Searches one step further back. */
+  async addOlder() {
+    const step = await this.search(this.before ? { before: this.before } : {});
+    this.rows.push(...step.found);
+    this.before = step.before;
+    this.end ??= step.end;
+  }
+
+  /** Adds what has been stored since, and tells whether there was any. A storm replaces the rows. */
+  async addNewer(signal) {
+    const first = await this.search({ after: this.end });
+    let { found, before } = first;
+    while (before && found.length < this.wanted && !signal.aborted) {
+      const step = await this.search({ after: this.end, before });
+      found = [...found, ...step.found];
+      before = step.before;
+    }
+    this.end = first.end;
+    this.rows = before ? found : [...found, ...this.rows];
+    this.before = before ?? this.before;
+    this.dropBeyondWanted();
+    return found.length > 0;
+  }
+
+  /** Cuts between two entries of the log, where a search can go on. */
+  dropBeyondWanted() {
+    const last = this.rows[this.wanted - 1]?.cursor;
+    if (this.rows.at(-1)?.cursor < last) {
+      this.rows = this.rows.filter((row) => row.cursor >= last);
+      this.before = String(last);
+    }
+  }
 }
 
-async function follow(from, signal, changed) {
-  for (let behind = 0; !signal.aborted; await sleep(behind ? 0 : 300)) {
+function draw(list, matches) {
+  const { rows, wanted, before, isSearching } = matches;
+  const open = (row) => ({ class: 'link', click: () => (location.hash = link(row)) });
+  const older = () => {
+    matches.wanted += SHOWN;
+    draw(list, matches);
+  };
+  const none = Object.keys(matches.filter).length ? 'No stored verdict matches.' : 'No verdicts here.';
+  list.replaceChildren(
+    rows.length ? table(COLUMNS, rows.slice(0, wanted), open) : notice(isSearching ? 'Searching…' : `${none} New ones appear as they come.`),
+    rows.length ? h('footer', {},
+      `The newest ${count(Math.min(rows.length, wanted))}${isSearching ? ', and searching on…' : ''}`,
+      !isSearching && (before !== undefined || rows.length > wanted) && h('button', { click: older }, 'Older')) : '');
+}
+
+async function follow(matches, list, trouble, isLive, signal) {
+  draw(list, matches);
+  for (let polledAt = performance.now(); !signal.aborted; await sleep(matches.isSearching ? 0 : 100)) {
     try {
-      const page = await verdicts({ ...from.query, from: from.next, wait_ms: 5000 });
+      let changed = matches.isSearching;
+      if (changed) await matches.addOlder();
+      if (isLive() && performance.now() - polledAt > POLL_MS) {
+        changed = (await matches.addNewer(signal)) || changed;
+        polledAt = performance.now();
+      } else if (!changed) {
+        continue;
+      }
       if (signal.aborted) return;
-      const known = new Set(from.kept.map((verdict) => verdict.id));
-      from.kept = [...page.found.reverse().filter((verdict) => !known.has(verdict.id)), ...from.kept].slice(0, KEPT);
-      behind = page.next < page.end ? behind + 1 : 0;
-      from.skipped ||= behind > PAGES_AT_ONCE;
-      from.next = behind > PAGES_AT_ONCE ? page.end : page.next;
-      if (page.found.length) changed();
-    } catch {
+      trouble.replaceChildren();
+      if (changed) draw(list, matches);
+    } catch (error) {
+      if (signal.aborted) return;
+      trouble.replaceChildren(notice(`This list may be out of date: ${error.message}`, 'bad'));
       await sleep(1000);
     }
   }
 }
 
-const link = (verdict) => route('alert', { from: verdict.cursor, id: verdict.id });
+export function showFeed(page, query, signal) {
+  let searching = new AbortController();
+  let typing;
+  const list = h('div', { class: 'verdicts' });
+  const trouble = h('div');
+  const typed = () => {
+    clearTimeout(typing);
+    typing = setTimeout(search, TYPING_MS);
+  };
+  const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Key, message, owner or ID', input: typed });
+  const kind = h('select', { 'aria-label': 'Verdict', change: search },
+    new Option('All verdicts', ''), new Option('Violations', 'violation'), new Option('Suspects', 'suspect'), new Option('Inconclusive', 'inconclusive'));
+  const rules = h('select', { 'aria-label': 'Rule', change: search });
+  const live = h('input', { type: 'checkbox', checked: '' });
+  page.append(h('div', { class: 'bar' }, h('h1', {}, 'Alerts'), text, rules, kind, h('label', {}, live, 'Live')), trouble, card('', list));
 
-const COLUMNS = [
-  ['Time (UTC)', (verdict) => clock(verdict.time)],
-  ['Verdict', (verdict) => [verdictPill(verdict), verdict.shadow && pill('shadow')]],
-  ['Rule', (verdict) => h('a', { href: link(verdict) }, verdict.rule)],
-  ['Keys', (verdict) => chips(verdict.binding)],
-  ['Message', (verdict) => h('bdi', {}, verdict.message || verdict.reason)],
-];
-
-function matches(verdict, kind, text) {
-  const words = [verdict.id, verdict.message, verdict.owner, verdict.severity, ...Object.values(verdict.binding)];
-  return (!kind || verdict.verdict === kind) && words.join('\n').toLowerCase().includes(text.trim().toLowerCase());
-}
-
-export async function showFeed(page, query, signal) {
-  const rule = query.get('rule') ?? '';
-  const list = h('div', {}, notice('Reading verdicts…'));
-  let shown = SHOWN;
-  const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Key, message, owner or ID', input: draw });
-  const kind = h('select', { 'aria-label': 'Verdict', change: draw },
-    new Option('All verdicts', ''), new Option('Violations', 'violation'), new Option('Inconclusive', 'inconclusive'));
-  const rules = h('select', { 'aria-label': 'Rule', change: () => (location.hash = route('alerts', { rule: rules.value })) });
-  const live = h('input', { type: 'checkbox', checked: '', change: draw });
-  const bar = h('div', { class: 'bar' }, h('h1', {}, 'Alerts'), text, rules, kind, h('label', {}, live, 'Live'));
-  page.append(bar, card('', list));
-  watchStatus((status) => {
-    if (rules.length === status.rules.length + 1) return;
-    rules.replaceChildren(new Option('All rules', ''), ...status.rules.map((each) => new Option(each.name)));
-    rules.value = rule;
-  }, signal);
-
-  function draw() {
-    if (!feed) return;
-    const found = feed.kept.filter((verdict) => matches(verdict, kind.value, text.value));
-    const more = async () => {
-      shown += SHOWN;
-      if (found.length < shown) await readOlder(feed);
-      draw();
-    };
-    const open = (verdict) => ({ class: 'link', click: () => (location.hash = link(verdict)) });
-    const hasMore = found.length > shown || (feed.oldest > 0 && feed.kept.length < KEPT);
-    list.replaceChildren(
-      found.length ? table(COLUMNS, found.slice(0, shown), open) : notice('No verdicts here. New ones appear as they come.'),
-      h('footer', {},
-        `${count(found.length)} of the newest ${count(feed.kept.length)}`,
-        feed.skipped && '. Some of a storm are left out; "slicewatch alerts" lists them all',
-        hasMore && h('button', { click: more }, 'Older')));
+  /** The chosen rule stays on offer, since its verdicts outlive it. */
+  function offerRules(inForce, chosen) {
+    const names = [...new Set(['', ...inForce, chosen])];
+    if (names.join() === [...rules.options].map((option) => option.value).join()) return;
+    rules.replaceChildren(...names.map((name) => new Option(name || 'All rules', name)));
+    rules.value = chosen;
   }
 
-  if (feed?.rule !== rule) {
-    feed = undefined;
-    const { next } = await verdicts({ from: 'end' });
-    const fresh = { rule, query: rule ? { rule } : {}, kept: [], next, oldest: next, stretch: FIRST_STRETCH };
-    await readOlder(fresh);
+  /** The filter goes into the address, so that it can be shared and survives going back. */
+  function search() {
     if (signal.aborted) return;
-    feed = fresh;
+    const given = Object.entries({ rule: rules.value, verdict: kind.value, text: text.value.trim() });
+    const filter = Object.fromEntries(given.filter(([, value]) => value));
+    history.replaceState(null, '', route('alerts', filter));
+    searching.abort();
+    searching = new AbortController();
+    follow(new Matches(filter), list, trouble, () => live.checked && !document.hidden, AbortSignal.any([signal, searching.signal]));
   }
-  draw();
-  follow(feed, signal, () => live.checked && draw());
+
+  text.value = query.get('text') ?? '';
+  kind.value = query.get('verdict') ?? '';
+  offerRules([], query.get('rule') ?? '');
+  watchStatus((status) => offerRules(status.rules.map((rule) => rule.name), rules.value), signal);
+  search();
 }

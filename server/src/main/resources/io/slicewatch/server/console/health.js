@@ -67,6 +67,8 @@ export function showHealth(page, query, signal) {
       tile('Events a second', count(status.rate)), tile('Live instances', count(status.instances)),
       tile('Sources', count(status.open_sources)), tile('Lag', duration(status.lag_ms)),
       tile('Nodes up', `${status.nodes.filter((node) => node.up).length} of ${status.nodes.length}`)),
+    status.blind_rules.length > 0 && card('Blind rules', h('p', { class: 'notice bad' },
+      `A silent source can hide violations of ${status.blind_rules.join(', ')}. They show as suspects meanwhile.`)),
     status.waits.length > 0 && card('Waiting for', status.waits.map(wait)),
     status.warnings.length > 0 && card('Warnings', status.warnings.map((reason) => wait({ reason }))),
     listed('Nodes', nodeColumns(status.leader), status.nodes),

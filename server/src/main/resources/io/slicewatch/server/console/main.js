@@ -1,7 +1,7 @@
 // Shows the page that the address names, and the cluster's pulse in the header.
 
 import { showAlert } from './alert.js';
-import { pollStatus, watchStatus } from './api.js';
+import { pollStatus, sleep, watchStatus } from './api.js';
 import { duration, notice } from './dom.js';
 import { showFeed } from './feed.js';
 import { showHealth } from './health.js';
@@ -29,10 +29,12 @@ async function navigate() {
   for (const link of document.querySelectorAll('nav a')) {
     link.classList.toggle('current', link.hash.startsWith(`#/${name}`));
   }
+  const { signal } = leaving;
   try {
-    await PAGES.get(name)(page, new URLSearchParams(query), leaving.signal);
+    await PAGES.get(name)(page, new URLSearchParams(query), signal);
   } catch (error) {
     page.append(notice(error.message, 'bad'));
+    if (error.passing) await sleep(2000).then(() => signal.aborted || navigate());
   }
 }
 
@@ -42,6 +44,7 @@ function pulse(text, tone) {
 
 watchStatus((status) => {
   if (!status.ready) pulse('Not ready', 'bad');
+  else if (status.blind_rules.length) pulse(`Blind rules (${status.blind_rules.length})`, 'bad');
   else if (status.waits.length) pulse(`Waiting (${status.waits.length})`, 'warn');
   else pulse(status.lag_ms === undefined ? 'Healthy' : `Healthy, ${duration(status.lag_ms)} behind`, 'good');
 });

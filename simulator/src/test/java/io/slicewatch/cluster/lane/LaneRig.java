@@ -180,6 +180,11 @@ final class LaneRig implements Log {
   }
 
   @Override
+  public boolean isInTouch() {
+    return true;
+  }
+
+  @Override
   public long committedEnd() {
     return committed;
   }

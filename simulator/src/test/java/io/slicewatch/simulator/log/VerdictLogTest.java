@@ -132,7 +132,7 @@ class VerdictLogTest {
     awaitPublished();
     List<Long> ids = new ArrayList<>();
     long quiet = 300_000;
-    Page page = new Page(0, 0, 1, List.of(), 0);
+    Page page = new Page(0, 0, 1, List.of(), List.of(), 0, 0);
     while (page.next() < page.end()) {
       if (quiet == 300_005) {
         rig.primary().losePower();

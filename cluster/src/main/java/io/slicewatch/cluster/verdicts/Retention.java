@@ -1,0 +1,30 @@
+package io.slicewatch.cluster.verdicts;
+
+import io.slicewatch.cluster.map.Settings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much of the verdict log an operator wants kept. Whatever this says, the log also gives way
+ * before it fills a disk.
+ *
+ * @param maxBytes {@link Long#MAX_VALUE} if only the disk limits it
+ */
+public record Retention(long ageNs, long maxBytes) {
+  /** Keys among the values of the cluster's settings. The age overrides the one it began with. */
+  public static final String AGE_KEY = "verdicts/age-ns";
+
+  public static final String SIZE_KEY = "verdicts/max-bytes";
+
+  /** The log is never trimmed below this for its size. Its files are this large too. */
+  public static final long LEAST_BYTES = 32L << 20;
+
+  public static Retention of(Settings settings) {
+    return new Retention(
+        number(settings.values().get(AGE_KEY), settings.verdictRetentionNs()),
+        number(settings.values().get(SIZE_KEY), Long.MAX_VALUE));
+  }
+
+  private static long number(@Nullable String text, long ifAbsent) {
+    return text == null ? ifAbsent : Long.parseLong(text);
+  }
+}
