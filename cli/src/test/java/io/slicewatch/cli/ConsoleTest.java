@@ -1,6 +1,8 @@
 package io.slicewatch.cli;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static io.slicewatch.cli.Processes.eventually;
+import static io.slicewatch.cli.Processes.verdicts;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.microsoft.playwright.Browser;
@@ -17,6 +19,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +29,8 @@ import org.junit.jupiter.api.Test;
  */
 class ConsoleTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
+  private static final int STORM = 60_000;
+  private static final String POST = "/v1/events?on_arrival=true";
   private static final String EVENTS =
       """
       {"event":"hold","source":"auth-17","account":"acct_81","hold":"hold-3012","amount":1200}
@@ -70,6 +76,8 @@ class ConsoleTest {
       Assertions.assertThat(new Described(node).post("/v1/events", EVENTS).status()).isEqualTo(200);
       checkAlerts(page);
       checkRulesAndLookUp(page);
+      checkAStormAndAHungNode(page, scratch);
+
       scratch.cluster().processes().getLast().destroyForcibly();
       page.locator("nav").getByText("Cluster").click();
       assertThat(page.getByText("2 of 3")).isVisible();
@@ -104,6 +112,45 @@ class ConsoleTest {
     page.getByText("Find").click();
     assertThat(page.locator("main .pill")).hasText("closed");
     shoot(page, "lookup");
+  }
+
+  private static void checkAStormAndAHungNode(Page page, ScratchCluster scratch) {
+    String node = scratch.cluster().endpoints().getFirst();
+    ClusterClient client = new ClusterClient(List.of(node), null);
+    Described api = new Described(node);
+    for (int post = 0; post < STORM / 10_000; post++) {
+      String typos =
+          IntStream.range(post * 10_000, (post + 1) * 10_000)
+              .mapToObj("{\"event\":\"typo\",\"id\":\"storm-%d-\"}\n"::formatted)
+              .collect(Collectors.joining());
+      eventually(() -> api.post(POST, typos).status(), status -> status == 200);
+    }
+    eventually(() -> verdicts(client, "storm-").size(), stored -> stored == STORM);
+    api.post(POST, "{\"event\":\"typo\",\"id\":\"the-newest\"}");
+    eventually(() -> verdicts(client, "the-newest").size(), stored -> stored == 1);
+    // Each of these adds an entry that holds no verdict to the log, as a restart does.
+    IntStream.range(0, 250).forEach(_ -> client.verdicts(ClusterClient.END, 0));
+
+    page.navigate("http://" + node + "/#/alerts");
+    page.reload();
+    assertThat(page.locator("tbody tr").first()).containsText("the-newest");
+    page.getByText("Older").click();
+    assertThat(page.locator("tbody tr")).hasCount(400);
+    Assertions.assertThat(page.locator("tbody .chip").allTextContents()).doesNotHaveDuplicates();
+    for (String key : List.of("storm-31234-", "hold-3012")) {
+      page.getByLabel("Filter").fill(key);
+      assertThat(page.locator("tbody .chip")).containsText(new String[] {key});
+      assertThat(page.locator("tbody tr")).hasCount(1);
+    }
+    page.locator("tbody a").click();
+    assertThat(page.locator(".timeline b")).hasCount(3);
+    page.goBack();
+    assertThat(page.getByLabel("Filter")).hasValue("hold-3012");
+
+    page.route("**/v1/**", _ -> {});
+    assertThat(page.locator("#pulse")).hasText("This node is not answering");
+    page.unrouteAll();
+    assertThat(page.locator("#pulse")).not().hasText("This node is not answering");
   }
 
   private static void shoot(Page page, String name) {

@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
@@ -29,7 +27,6 @@ import tools.jackson.databind.JsonNode;
 @Timeout(180)
 class NotificationsTest {
   private static final String SECRET = "a secret of some length";
-  private static final Path ALERTMANAGER = Path.of("/usr/bin/prometheus-alertmanager");
   private static final EventType REFUND = EventType.named("refund").key("order");
   private static final EventType LOGIN = EventType.named("login").key("order");
   private static final String RULES =
@@ -83,7 +80,7 @@ class NotificationsTest {
 
   @Test
   void alertmanagerNotifiesThoughItWasDownAndThenRestarts() throws Exception {
-    assumeTrue(Files.isExecutable(ALERTMANAGER), "needs Debian's prometheus-alertmanager");
+    assumeTrue(RealAlertmanager.isInstalled(), "needs Debian's prometheus-alertmanager");
     int port = LocalCluster.freePorts(1);
     Map<String, Object> destination =
         Map.of(
@@ -92,7 +89,7 @@ class NotificationsTest {
     emit(REFUND, "order", 1);
     await(() -> listed().contains("ConnectException"));
 
-    Process forgetful = startAlertmanager(port, "1h");
+    Process forgetful = RealAlertmanager.start(scratch.folder(), port, "1h", inbox);
     try {
 
       await(() -> holdsAnAlert(port));
@@ -101,7 +98,7 @@ class NotificationsTest {
     }
     inbox.letters.clear();
 
-    Process restarted = startAlertmanager(port, "1s");
+    Process restarted = RealAlertmanager.start(scratch.folder(), port, "1s", inbox);
     try {
       await(() -> !inbox.letters.isEmpty());
     } finally {
@@ -114,27 +111,6 @@ class NotificationsTest {
         .isEqualTo("{\"order\":\"order-0\"}");
     assertThat(new String(client.verdicts(0, 0).lines(), StandardCharsets.UTF_8))
         .contains(alert.path("labels").path("id").asString());
-  }
-
-  private Process startAlertmanager(int port, String groupWait) throws IOException {
-    Path folder = Files.createTempDirectory(scratch.folder(), "alertmanager");
-    Path settings =
-        Files.writeString(
-            folder.resolve("settings.yml"),
-            """
-            route: {receiver: inbox, group_wait: %s}
-            receivers: [{name: inbox, webhook_configs: [{url: "%s"}]}]
-            """
-                .formatted(groupWait, inbox.url()));
-    return new ProcessBuilder(
-            ALERTMANAGER.toString(),
-            "--config.file=" + settings,
-            "--storage.path=" + folder,
-            "--web.listen-address=127.0.0.1:" + port,
-            "--cluster.listen-address=")
-        .redirectErrorStream(true)
-        .redirectOutput(folder.resolve("log").toFile())
-        .start();
   }
 
   private static boolean holdsAnAlert(int port) {

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,6 +24,10 @@ final class WebhookInbox implements AutoCloseable {
   final List<Letter> letters = new CopyOnWriteArrayList<>();
   final AtomicInteger refusals = new AtomicInteger();
   volatile boolean refusing;
+
+  /** Gives the status to answer with. */
+  volatile ToIntFunction<Letter> judge = _ -> 204;
+
   private final HttpServer server;
 
   WebhookInbox() throws IOException {
@@ -32,13 +37,14 @@ final class WebhookInbox implements AutoCloseable {
         exchange -> {
           String body =
               new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-          boolean refused = refusing;
-          if (refused) {
+          Letter letter = new Letter(exchange.getRequestHeaders(), body);
+          int status = refusing ? 500 : judge.applyAsInt(letter);
+          if (status >= 300) {
             refusals.incrementAndGet();
           } else {
-            letters.add(new Letter(exchange.getRequestHeaders(), body));
+            letters.add(letter);
           }
-          exchange.sendResponseHeaders(refused ? 500 : 204, -1);
+          exchange.sendResponseHeaders(status, -1);
           exchange.close();
         });
     server.start();
@@ -50,6 +56,16 @@ final class WebhookInbox implements AutoCloseable {
 
   boolean got(String text) {
     return letters.stream().anyMatch(letter -> letter.body.contains(text));
+  }
+
+  /** How many verdicts it has been told of under a topic. */
+  long count(String topic) {
+    return letters.stream()
+        .map(Letter::json)
+        .filter(json -> json.path("topic").asString("").equals(topic))
+        .flatMap(json -> json.path("groups").valueStream())
+        .mapToLong(group -> group.path("count").asLong())
+        .sum();
   }
 
   @Override

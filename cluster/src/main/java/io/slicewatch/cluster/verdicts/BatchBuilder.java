@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one rule's verdicts into a {@link VerdictBatch}. */
-final class BatchBuilder {
+public final class BatchBuilder {
   /** A larger verdict is no model. This bounds how much a page grows when it is read. */
   private static final int MAX_MODEL_BYTES = 1024;
 
@@ -17,7 +17,7 @@ final class BatchBuilder {
   private int lastUsed;
   private int nextFree;
 
-  void add(Verdict verdict) {
+  public void add(Verdict verdict) {
     if (isEmpty()) {
       batch.writeByte(VerdictBatch.FORMAT);
     }
@@ -48,7 +48,7 @@ final class BatchBuilder {
   }
 
   /** Returns the batch, and starts an empty one. */
-  byte[] take() {
+  public byte[] take() {
     byte[] bytes = batch.toArray();
     batch.clear();
     Arrays.fill(models, null);

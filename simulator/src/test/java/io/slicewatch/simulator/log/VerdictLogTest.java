@@ -190,6 +190,27 @@ class VerdictLogTest {
   }
 
   @Test
+  void aPrimaryThatIsCutOffDoesNotTellAFollowerThatNothingIsNew() {
+    long end = ask(new FindEnd(), End.class).end();
+    Address deposed = rig.chain().primary();
+    caller.send(deposed, Read.inOrder(end, 1_000, Duration.ofSeconds(2).toNanos()));
+    rig.world
+        .network()
+        .setFilter((from, to, _) ->
+            (from.node() == deposed.node() || to.node() == deposed.node())
+                && from.node() < 50
+                && to.node() < 50);
+    publish(shard, "r", 0, 1);
+    awaitPublished();
+
+    caller.send(deposed, Read.inOrder(end, 1_000, 0));
+    rig.run(5_000);
+
+    assertThat(replies).isEmpty();
+    assertThat(idsIn(ask(Read.inOrder(end, 1_000, 0), Page.class))).containsExactly(0L);
+  }
+
+  @Test
   void verdictsExpireAfterTheRetentionAndNotBefore() {
     publish(shard, "r", 0, 10);
     rig.world.runFor(RETENTION.minusSeconds(5));

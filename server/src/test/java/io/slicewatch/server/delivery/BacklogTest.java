@@ -1,0 +1,101 @@
+package io.slicewatch.server.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+  private final List<Notification.Loss> losses = new ArrayList<>();
+  private final Backlog backlog = new Backlog(Subject.VIOLATIONS, 0, 1 << 20, losses::add);
+  private final List<Integer> spelt = new ArrayList<>();
+  private long counted;
+
+  @Test
+  void aReceiverThatRefusesEverythingForLongLosesNothing() {
+    for (int number = 0; number < 150; number++) {
+      add(number, number + 1);
+      offer(20, _ -> false);
+    }
+    assertThat(backlog.settledUpTo()).isZero();
+
+    offer(20, _ -> true);
+
+    assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 150));
+    assertThat(losses).isEmpty();
+    assertThat(backlog.settledUpTo()).isEqualTo(backlog.cursor());
+  }
+
+  @Test
+  void oneBadReplicaOfTwoLosesNothing() {
+    int[] calls = {0};
+    add(0, 100);
+
+    offer(400, _ -> calls[0]++ % 2 == 1);
+
+    assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 100));
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void aLaterVerdictPassesAHundredThatAreRefusedAndEachOfThoseIsReported() {
+    Predicate<List<Integer>> takes = numbers -> numbers.stream().allMatch(number -> number >= 100);
+    add(0, 100);
+    offer(10, takes);
+    add(100, 101);
+
+    offer(2, takes);
+    assertThat(spelt).containsExactly(100);
+
+    offer(1000, takes);
+    assertThat(losses).hasSize(100);
+    assertThat(backlog.settledUpTo()).isEqualTo(backlog.cursor());
+  }
+
+  @Test
+  void aStormIsCountedOnceThoughItGoesInPartsAndOneVerdictIsRefused() {
+    add(0, 20_000);
+
+    offer(200, numbers -> numbers.size() <= 7 && !numbers.contains(50));
+
+    assertThat(counted).isEqualTo(19_999);
+    assertThat(spelt).hasSize(99).doesNotHaveDuplicates();
+    assertThat(losses).hasSize(1);
+  }
+
+  private void add(int from, int to) {
+    range(from, to)
+        .forEach(number -> backlog.add(Subject.VIOLATIONS, "rule", () -> CourierTest.violation(number)));
+    backlog.reach(backlog.cursor() + 1);
+  }
+
+  private void offer(int calls, Predicate<List<Integer>> takes) {
+    for (int call = 0; call < calls; call++) {
+      Notification next = backlog.next(0);
+      if (next == null) {
+        return;
+      }
+      List<Integer> numbers =
+          next.groups().stream()
+              .flatMap(group -> group.verdicts().stream())
+              .map(Verdict::id)
+              .map(id -> (int) id.low())
+              .toList();
+      if (takes.test(numbers)) {
+        backlog.accepted();
+        spelt.addAll(numbers);
+        counted += next.groups().stream().mapToLong(Notification.Group::count).sum();
+      } else {
+        backlog.refused("answered 400", true);
+      }
+    }
+  }
+
+  private static List<Integer> range(int from, int to) {
+    return IntStream.range(from, to).boxed().toList();
+  }
+}

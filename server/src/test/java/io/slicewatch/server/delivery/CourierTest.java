@@ -1,0 +1,205 @@
+package io.slicewatch.server.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.slicewatch.cluster.verdicts.BatchBuilder;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.server.api.DeliveryProgress;
+import io.slicewatch.server.api.VerdictLog;
+import io.slicewatch.server.http.Answer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+/** A courier between a log in memory and a receiver on loopback. */
+@Timeout(60)
+class CourierTest implements VerdictLog {
+  private final List<byte[]> batches = new CopyOnWriteArrayList<>();
+  private final BlockingQueue<JsonNode> bodies = new LinkedBlockingQueue<>();
+  private final AtomicInteger crashesLeft = new AtomicInteger();
+  private final List<Thread> couriers = new ArrayList<>();
+  private final HttpServer receiver =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private volatile byte @Nullable [] progress;
+  private volatile long firstKept;
+
+  CourierTest() throws IOException {
+    receiver.createContext(
+        "/",
+        exchange -> {
+          bodies.add(Answer.JSON.readTree(exchange.getRequestBody().readAllBytes()));
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    receiver.start();
+  }
+
+  @AfterEach
+  void stop() {
+    couriers.forEach(Thread::interrupt);
+    receiver.stop(0);
+  }
+
+  @Test
+  void aDestinationOfTheFirstReleaseHearsOfEachSubjectApart() throws InterruptedException {
+    storeOneOfEach();
+    start("webhook", "");
+
+    assertThat(topics(4)).containsExactly("violations", "suspects", "mass_loss", "withdrawals");
+  }
+
+  @Test
+  void oneThatOptsOutStillHearsOfWithdrawals() throws InterruptedException {
+    storeOneOfEach();
+    start("webhook", ",\"violations_only\":true");
+
+    assertThat(topics(2)).containsExactly("violations", "withdrawals");
+  }
+
+  @Test
+  void alertmanagerGetsSuspectsAsOneAlertAndAWithdrawalEndsItsViolation() throws Exception {
+    Verdict violation = violation(1);
+    store(violation);
+    store(suspect(2), suspect(3), suspect(4));
+    store(Verdicts.withdrawal(violation, "a late event", List.of()));
+    start("alertmanager", "");
+
+    JsonNode fired = bodies.take().get(0);
+    JsonNode suspects = bodies.take();
+    JsonNode withdrawal = bodies.take();
+
+    assertThat(fired.propertyNames()).containsExactlyInAnyOrder("labels", "annotations");
+    assertThat(suspects).hasSize(1);
+    assertThat(suspects.at("/0/labels/alertname").asString()).isEqualTo("SlicewatchSuspects");
+    assertThat(suspects.at("/0/annotations/count").asString()).isEqualTo("3");
+    assertThat(withdrawal.at("/0/annotations/withdraws")).isEqualTo(fired.at("/labels/id"));
+    assertThat(withdrawal.at("/1/labels")).isEqualTo(fired.path("labels"));
+    assertThat(withdrawal.get(1).has("endsAt")).isTrue();
+  }
+
+  @Test
+  void itGoesOnAfterAnErrorOnItsThread() throws InterruptedException {
+    crashesLeft.set(2);
+    store(violation(1));
+    start("webhook", "");
+
+    assertThat(bodies.take().at("/groups/0/count").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void whatHasExpiredOrCannotBeReadIsReportedAndPassed() throws InterruptedException {
+    store(violation(1));
+    batches.add(new byte[] {3, 1, 2, 3});
+    store(violation(2));
+    firstKept = 1;
+    start("webhook", "");
+
+    assertThat(bodies.take().at("/groups/0/verdicts/0/binding/order").asString()).isEqualTo("o-2");
+    assertThat(bodies.take().path("undelivered").findValuesAsString("cause"))
+        .containsExactly("expired", "unreadable");
+    while (DeliveryProgress.fromBytes(progress).cursor() < 3) {
+      Thread.sleep(20);
+    }
+    assertThat(DeliveryProgress.fromBytes(progress).undelivered()).contains("cannot be read");
+  }
+
+  @Override
+  public Page read(Read read) {
+    if (crashesLeft.getAndDecrement() > 0) {
+      throw new StackOverflowError();
+    }
+    long from = Math.max(read.cursor(), firstKept);
+    List<Long> offsets = LongStream.range(from, end()).boxed().toList();
+    LockSupport.parkNanos(offsets.isEmpty() ? read.waitNs() : 0);
+    List<byte[]> page = offsets.stream().map(offset -> batches.get(offset.intValue())).toList();
+    long next = from + offsets.size();
+    return new Page(from, next, next, page, offsets, next, firstKept);
+  }
+
+  @Override
+  public long end() {
+    return batches.size();
+  }
+
+  @Override
+  public byte @Nullable [] get(String key) {
+    return progress;
+  }
+
+  @Override
+  public void put(String key, byte @Nullable [] value) {
+    progress = value;
+  }
+
+  static Verdict violation(int number) {
+    return verdict(number, Verdict.Kind.VIOLATION, Map.of("order", "o-" + number), 0);
+  }
+
+  private static Verdict suspect(int number) {
+    return Verdicts.suspect(violation(number), "a gap", List.of());
+  }
+
+  private static Verdict verdict(
+      int number, Verdict.Kind kind, Map<String, String> binding, long lostEvents) {
+    Verdict.Rule rule = new Verdict.Rule("rule", 1, "", "", "", false);
+    return new Verdict(
+        new VerdictId(number, number), kind, rule, binding, 1, 1, "broken", List.of(), "", List.of(), false, null, lostEvents);
+  }
+
+  private void storeOneOfEach() {
+    store(
+        violation(1),
+        suspect(2),
+        verdict(3, Verdict.Kind.INCONCLUSIVE, Map.of(), 0),
+        verdict(4, Verdict.Kind.INCONCLUSIVE, Map.of(), 5000),
+        Verdicts.withdrawal(violation(1), "a late event", List.of()));
+  }
+
+  private void store(Verdict... verdicts) {
+    BatchBuilder batch = new BatchBuilder();
+    List.of(verdicts).forEach(batch::add);
+    batches.add(batch.take());
+  }
+
+  /** Starts from the settings as version 0.1.0 stored them, and perhaps more. */
+  private void start(String kind, String more) {
+    String stored =
+        """
+        {"name":"d","kind":"%s","topic":"violations","urls":["http://127.0.0.1:%d/"],
+         "owners":[],"severities":[],"secret":"a secret of some length","from":0%s}"""
+            .formatted(kind, receiver.getAddress().getPort(), more);
+    Destination to = Answer.JSON.readValue(stored, Destination.class);
+    couriers.add(
+        Thread.startVirtualThread(new Courier(this, to, () -> Receiver.of(to, "c"), () -> null)));
+  }
+
+  /** The topics of the next notifications, each of which must hold one verdict. */
+  private List<String> topics(int count) throws InterruptedException {
+    List<String> topics = new ArrayList<>();
+    while (topics.size() < count) {
+      JsonNode body = bodies.take();
+      assertThat(body.at("/groups/0/count").asInt()).isEqualTo(1);
+      topics.add(body.path("topic").asString());
+    }
+    return topics;
+  }
+}
