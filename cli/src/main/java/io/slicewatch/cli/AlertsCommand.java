@@ -53,6 +53,8 @@ final class AlertsCommand implements Callable<Integer> {
   private final OutputStream out =
       new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), WRITE_BYTES);
 
+  private boolean hasSkipped;
+
   @Override
   public Integer call() {
     if (!from.matches("end|[0-9]{1,18}")) {
@@ -65,10 +67,15 @@ final class AlertsCommand implements Callable<Integer> {
     } else {
       feed.readStored(this::print);
     }
-    return 0;
+    return hasSkipped ? CommandFailure.UNFINISHED : 0;
   }
 
   private void print(ClusterClient.VerdictPage page) {
+    if (page.hasSkipped()) {
+      hasSkipped = true;
+      System.err.println(
+          "slicewatch: some verdicts left the log before they could be read; see 'slicewatch retention'");
+    }
     page.verdicts()
         .linesByBatch()
         .map(lines -> json ? lines : toText(lines))

@@ -57,8 +57,9 @@ final class ClusterClient {
    * @param ahead what to give with that cursor, if other alerts may pass a storm
    * @param end the cursor after the newest verdict stored so far
    * @param cluster the ID of the cluster that these cursors belong to
+   * @param hasSkipped whether verdicts after the cursor that was asked for had left the log
    */
-  record VerdictPage(CompactPage verdicts, long next, long ahead, long end, String cluster) {
+  record VerdictPage(CompactPage verdicts, long next, long ahead, long end, String cluster, boolean hasSkipped) {
     /** The verdicts in JSON, one a line. */
     byte[] lines() {
       return verdicts.toLines();
@@ -149,7 +150,8 @@ final class ClusterClient {
         answer.headers().getHeaderFieldLong("Slicewatch-Next", 0),
         answer.headers().getHeaderFieldLong("Slicewatch-Ahead", ahead == null ? 0 : ahead),
         answer.headers().getHeaderFieldLong("Slicewatch-End", 0),
-        cluster);
+        cluster,
+        Boolean.parseBoolean(answer.headers().getHeaderField("Slicewatch-Skipped")));
   }
 
   /** Posts an operator's request, and prints the cluster's word on it. */
