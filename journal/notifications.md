@@ -5,6 +5,13 @@
 Every violation must reach a person at least once, through failovers and receivers' outages. A storm has 500,000
 verdicts, and a pager takes about two calls a second.
 
+Trials of 0.1.0 against real receivers found four ways in which alerts reached nobody:
+
+- A receiver that took 100 KiB refused a notification of 150 violations. It was sent again for ever, and nothing after it was.
+- With the nodes' clocks five minutes slow, Alertmanager took every alert as already resolved.
+- The headers were those of Standard Webhooks, but its verifiers decode the secret, and we did not.
+- After one process was killed, 131 real bugs were all inconclusive, and no default destination heard of any.
+
 ## Decisions
 
 **A courier is a reader of the verdict log with a cursor**, on a plain thread of the log's primary, and not an actor.
@@ -15,6 +22,27 @@ on paper: it would copy every storm once for each destination.
 **Grouping has no window to tune.** A notification takes whatever was stored since the last one, and the next waits a
 second. A lone verdict leaves at once. A storm, or the backlog after an outage, is counted by rule with the first
 hundred spelt out.
+
+**A status code does not say whose fault a refusal is.** A 400 may mean this verdict, this size or this token. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Keep bodies small | No size is small enough for every receiver, and it does nothing for one that dislikes a key |
+| Skip what gets a 4xx | An expired token would throw away every alert until someone noticed |
+| Halve in place, in log order | A hundred bad verdicts take 200 calls, and every later alert waits behind them |
+| Set refused verdicts aside, halve them in turn with new ones, and give one up only when others pass | Chosen |
+
+When there are no others, an empty notification asks the question. A verdict must then be refused three more times, because with
+one, a load balancer with one bad replica of two would lose every verdict: refused, test accepted, refused.
+
+**Suspects go to the same destinations, in notifications of their own.** Asking users to add a second destination is what had
+failed. In the same body, an existing receiver would count them as violations.
+
+**Alerts carry no times.** Using the cluster's time in place of the node's would not help, since it follows the nodes' wall clocks.
+Where a time cannot be left out, in a signature and in resolving an alert, it comes from the receiver's own `Date` header.
+
+**Old secrets keep their one signature.** The standard allows several in the header, which would serve both kinds of verifier. But
+the 0.1.0 manual described a single one, and a receiver written from it compares the whole header. So the second is added only after a refusal.
 
 **For Alertmanager the cursor trails by ten minutes.** Its 200 means only that it has the alert in memory. The first
 sketch advanced the cursor on success and resent from memory, which loses an alert if Alertmanager and the courier's node
@@ -28,7 +56,10 @@ case that matters most, when that log is what is stuck.
 ## Wrong guesses
 
 Saving a cursor is itself an entry of the log. It moves the end, which wakes the courier, which would save again for
-ever. The cursor is saved only after a page that held a verdict.
+ever. The cursor is saved only at the start, and after a page that held a verdict.
+
+The console kept the newest 5,000 verdicts in the browser, and found them by reading forwards from 200 entries before the end. But an
+entry may hold no verdict or thousands, and a page ends at every restart, so the newest were missed. The node now searches backwards.
 
 ## The console's diagram
 
