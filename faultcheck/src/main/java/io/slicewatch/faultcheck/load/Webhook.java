@@ -48,7 +48,7 @@ final class Webhook implements AutoCloseable {
     try (exchange) {
       JsonNode body = JsonMapper.shared().readTree(exchange.getRequestBody());
       boolean refuse = ++requests % 5 == 0;
-      if (!refuse) {
+      if (!refuse && body.path("topic").asString().equals("violations")) {
         List<String> got = body.path("groups").findValuesAsString("id");
         run.history.add(new Entry.Notified(got));
         ids.addAll(got);
