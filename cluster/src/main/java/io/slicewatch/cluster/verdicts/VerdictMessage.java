@@ -61,7 +61,14 @@ public interface VerdictMessage extends Message {
    * @param ahead for the next {@link Read#ahead}
    * @param expiredEnd the cursor after the last verdict that has left the log, or 0
    */
-  record Page(long from, long next, long end, List<byte[]> batches, List<Long> offsets, long ahead, long expiredEnd)
+  record Page(
+      long from,
+      long next,
+      long end,
+      List<byte[]> batches,
+      List<Long> offsets,
+      long ahead,
+      long expiredEnd)
       implements VerdictMessage {
     /** Whether a reader that asked for this cursor has missed verdicts. */
     public boolean skipsVerdictsFrom(long cursor) {
