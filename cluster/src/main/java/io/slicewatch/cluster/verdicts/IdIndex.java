@@ -4,7 +4,7 @@ import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.DiskFile;
-import io.slicewatch.cluster.verdicts.IdTable.Key;
+import io.slicewatch.cluster.verdicts.IdTable.IdKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -45,25 +45,25 @@ final class IdIndex {
     }
   }
 
-  private record Waiter(Lookup lookup, int number, Key key) {}
+  private record Waiter(Lookup lookup, int number, IdKey key) {}
 
   /** The keys from {@code first} up to {@code end}, which is the next page's first. */
   private static final class Page {
-    final Key first;
-    @Nullable Key end;
+    final IdKey first;
+    @Nullable IdKey end;
     @Nullable IdTable table;
     List<Waiter> waiters = List.of();
     boolean isChanged = true;
     int placeInFile = -1;
     int storedBytes;
 
-    Page(Key first, @Nullable Key end, IdTable table) {
+    Page(IdKey first, @Nullable IdKey end, IdTable table) {
       this.first = first;
       this.end = end;
       this.table = table;
     }
 
-    boolean covers(Key key) {
+    boolean covers(IdKey key) {
       return first.compareTo(key) <= 0 && (end == null || key.compareTo(end) < 0);
     }
   }
@@ -72,7 +72,7 @@ final class IdIndex {
   private final int maxPagesInMemory;
   private final Runnable onProgress;
   private final String path;
-  private final TreeMap<Key, Page> pages = new TreeMap<>();
+  private final TreeMap<IdKey, Page> pages = new TreeMap<>();
 
   /** The least recently used first. */
   private final LinkedHashSet<Page> inMemory = new LinkedHashSet<>();
@@ -93,7 +93,7 @@ final class IdIndex {
     this.maxPagesInMemory = Math.max(LEAST_PAGES_IN_MEMORY, pagesIn(memoryBytes));
     this.onProgress = onProgress;
     this.path = Log.scratchFolder(LogChain.VERDICTS) + "/" + (context.random().nextLong() >>> 1);
-    this.current = newPage(Key.LEAST, null, new IdTable());
+    this.current = newPage(IdKey.LEAST, null, new IdTable());
   }
 
   static int pagesIn(long memoryBytes) {
@@ -104,7 +104,7 @@ final class IdIndex {
   Lookup add(byte[] batch) {
     Lookup lookup = new Lookup();
     for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
-      add(lookup, lookup.verdicts++, Key.of(verdict));
+      add(lookup, lookup.verdicts++, IdKey.of(verdict));
     }
     readWanted();
     return lookup;
@@ -141,9 +141,9 @@ final class IdIndex {
         usedPlaces.clear(page.placeInFile);
       }
     }
-    Key border = pages.firstKey();
-    if (!border.equals(Key.LEAST)) {
-      current = newPage(Key.LEAST, border, new IdTable());
+    IdKey border = pages.firstKey();
+    if (!border.equals(IdKey.LEAST)) {
+      current = newPage(IdKey.LEAST, border, new IdTable());
     }
     return border.timeNs();
   }
@@ -156,7 +156,7 @@ final class IdIndex {
     }
   }
 
-  private void add(Lookup lookup, int number, Key key) {
+  private void add(Lookup lookup, int number, IdKey key) {
     if (!current.covers(key)) {
       current = pages.floorEntry(key).getValue();
       if (current.table != null) {
@@ -182,17 +182,17 @@ final class IdIndex {
   }
 
   private void split(Page page, IdTable full) {
-    Key border = full.median();
+    IdKey border = full.median();
     IdTable lower = new IdTable();
     IdTable upper = new IdTable();
     full.divide(border, lower, upper);
-    Key end = page.end;
+    IdKey end = page.end;
     page.table = lower;
     page.end = border;
     newPage(border, end, upper);
   }
 
-  private Page newPage(Key first, @Nullable Key end, IdTable table) {
+  private Page newPage(IdKey first, @Nullable IdKey end, IdTable table) {
     Page page = new Page(first, end, table);
     pages.put(first, page);
     keepInMemory(page);

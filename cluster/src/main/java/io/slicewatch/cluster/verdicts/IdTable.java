@@ -17,16 +17,16 @@ final class IdTable {
   static final int MAX_STORED_BYTES = Integer.BYTES + MAX_KEYS * KEY_BYTES;
 
   /** A verdict's time, and 64 bits of its ID that are never 0. */
-  record Key(long timeNs, long hash) implements Comparable<Key> {
-    static final Key LEAST = new Key(Long.MIN_VALUE, Long.MIN_VALUE);
+  record IdKey(long timeNs, long hash) implements Comparable<IdKey> {
+    static final IdKey LEAST = new IdKey(Long.MIN_VALUE, Long.MIN_VALUE);
 
-    static Key of(VerdictBatch verdict) {
+    static IdKey of(VerdictBatch verdict) {
       long hash = verdict.idHigh() * 0x9E3779B97F4A7C15L + verdict.idLow();
-      return new Key(verdict.timeNs(), hash == 0 ? 1 : hash ^ (hash >>> 32));
+      return new IdKey(verdict.timeNs(), hash == 0 ? 1 : hash ^ (hash >>> 32));
     }
 
     @Override
-    public int compareTo(Key other) {
+    public int compareTo(IdKey other) {
       return timeNs == other.timeNs
           ? Long.compare(hash, other.hash)
           : Long.compare(timeNs, other.timeNs);
@@ -71,11 +71,11 @@ final class IdTable {
   }
 
   /** A key near the middle. Slots are chosen by hash, so the first few are a fair sample. */
-  Key median() {
-    List<Key> sample = new ArrayList<>();
+  IdKey median() {
+    List<IdKey> sample = new ArrayList<>();
     for (int at = 0; sample.size() < Math.min(size, SAMPLE); at += 2) {
       if (slots[at] != 0) {
-        sample.add(new Key(slots[at + 1], slots[at]));
+        sample.add(new IdKey(slots[at + 1], slots[at]));
       }
     }
     sample.sort(null);
@@ -83,10 +83,10 @@ final class IdTable {
   }
 
   /** Copies the keys below a border to one table, and the others to another. */
-  void divide(Key border, IdTable lower, IdTable upper) {
+  void divide(IdKey border, IdTable lower, IdTable upper) {
     for (int at = 0; at < slots.length; at += 2) {
       if (slots[at] != 0) {
-        boolean isLower = new Key(slots[at + 1], slots[at]).compareTo(border) < 0;
+        boolean isLower = new IdKey(slots[at + 1], slots[at]).compareTo(border) < 0;
         (isLower ? lower : upper).add(slots[at], slots[at + 1]);
       }
     }

@@ -49,7 +49,9 @@ public record CompactPage(List<byte[]> batches) {
   public Stream<ByteWriter> linesByBatch() {
     return (sizeBytes() > LARGE_BYTES ? batches.parallelStream() : batches.stream())
         .map(batch -> {
-          ByteWriter lines = new ByteWriter(Math.toIntExact(JSON_BYTES_A_WHOLE_BYTE * VerdictBatch.wholeBytes(batch)));
+          ByteWriter lines =
+              new ByteWriter(
+                  Math.toIntExact(JSON_BYTES_A_WHOLE_BYTE * VerdictBatch.wholeBytes(batch)));
           VerdictBatch.writeJson(batch, lines);
           return lines;
         });

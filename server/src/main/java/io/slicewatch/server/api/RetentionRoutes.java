@@ -66,7 +66,8 @@ final class RetentionRoutes {
       throw HttpFailure.badRequest("verdicts are kept for 1 s to 100,000 days");
     }
     if (maxBytes != null && maxBytes != 0 && maxBytes < Retention.LEAST_BYTES) {
-      throw HttpFailure.badRequest("verdicts get at least " + (Retention.LEAST_BYTES >> 20) + " MiB");
+      throw HttpFailure.badRequest(
+          "verdicts get at least " + (Retention.LEAST_BYTES >> 20) + " MiB");
     }
     if (ageMs != null) {
       set(Retention.AGE_KEY, Long.toString(MILLISECONDS.toNanos(ageMs)));

@@ -110,7 +110,9 @@ record StatusReport(
         survey.view().notReady() == null && survey.lanes().size() == map.lanes().size(),
         rules.using(
             sources.stream()
-                .filter(source -> source.gap() != null && !source.state().equals(Words.of(LaneStatus.State.DISMISSED)))
+                .filter(source ->
+                    source.gap() != null
+                        && !source.state().equals(Words.of(LaneStatus.State.DISMISSED)))
                 .flatMap(source -> source.types().stream())
                 .distinct()
                 .toList()),
@@ -129,7 +131,10 @@ record StatusReport(
         sum(survey.shards().values(), ShardStatus::rows),
         sum(survey.shards().values(), ShardStatus::bytes),
         Waits.of(survey, sources),
-        Stream.concat(VerdictWarnings.of(survey).stream(), Waits.warnings(survey, rules, ruleViews).stream()).toList(),
+        Stream.concat(
+                VerdictWarnings.of(survey).stream(),
+                Waits.warnings(survey, rules, ruleViews).stream())
+            .toList(),
         map.members().stream().map(member -> nodeRow(survey, member)).toList(),
         map.lanes().stream().map(lane -> logRow(survey, lane)).toList(),
         map.logs().isEmpty() ? null : logRow(survey, map.log(LogChain.VERDICTS)),

@@ -43,7 +43,7 @@ record Survey(
     List<FeedMessage.Status> feeds,
     List<LogStatus> logs,
     Map<Long, ShardStatus> shards,
- VerdictMessage.@Nullable Summary verdicts) {
+    VerdictMessage.@Nullable Summary verdicts) {
   private static final Duration PATIENCE = Duration.ofMillis(1500);
 
   /** Asks the actors on the chosen nodes, all at once. */

@@ -101,7 +101,8 @@ final class VerdictSearch {
         window = Math.max(1, Math.min(window / 2, reached - start));
       } else {
         searchBackTo(start, batches);
-        window *= batches.values().stream().mapToLong(one -> one.length).sum() < WINDOW_BYTES / 4 ? 2 : 1;
+        window *=
+            batches.values().stream().mapToLong(one -> one.length).sum() < WINDOW_BYTES / 4 ? 2 : 1;
       }
     }
     String position = before + (verdictsOfLast == Integer.MAX_VALUE ? "" : "." + verdictsOfLast);

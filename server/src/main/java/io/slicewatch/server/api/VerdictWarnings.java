@@ -14,7 +14,9 @@ final class VerdictWarnings {
   static List<String> of(Survey survey) {
     VerdictMessage.Summary log = survey.verdicts();
     if (log == null) {
-      return survey.map().logs().isEmpty() ? List.of() : List.of("the verdict log is not answering");
+      return survey.map().logs().isEmpty()
+          ? List.of()
+          : List.of("the verdict log is not answering");
     }
     List<String> warnings = new ArrayList<>();
     if (log.cutByDiskNs() != 0 && survey.nowNs() - log.cutByDiskNs() < DISK_WARNING_NS) {

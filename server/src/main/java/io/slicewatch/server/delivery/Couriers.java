@@ -49,8 +49,12 @@ public final class Couriers {
           _ ->
               Thread.ofVirtual()
                   .name("courier-" + destination)
-                  .start(new Courier(
- VerdictLog.of(cluster), destination, () -> Receiver.of(destination, clusterId), new TroubleWatch(cluster)::look)));
+                  .start(
+                      new Courier(
+                          VerdictLog.of(cluster),
+                          destination,
+                          () -> Receiver.of(destination, clusterId),
+                          new TroubleWatch(cluster)::look)));
     }
   }
 }

@@ -2,9 +2,9 @@ package io.slicewatch.server.delivery;
 
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.api.VerdictLog;
-import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
@@ -29,7 +29,7 @@ public final class DestinationRoutes {
       @Nullable List<String> severities,
       @Nullable String secret,
       @Nullable String authorization,
- boolean violationsOnly) {}
+      boolean violationsOnly) {}
 
   record Remove(@Nullable String name) {}
 
@@ -77,7 +77,10 @@ public final class DestinationRoutes {
               hosts,
               to.owners(),
               to.severities(),
-              to.violationsOnly(), progress.cursor(), progress.problem(), progress.undelivered()));
+              to.violationsOnly(),
+              progress.cursor(),
+              progress.problem(),
+              progress.undelivered()));
     }
     return Answer.json(Map.of("destinations", rows));
   }
@@ -120,7 +123,9 @@ public final class DestinationRoutes {
             orNone(add.severities()),
             add.secret(),
             add.authorization(),
-            from, add.violationsOnly(), old.map(replaced -> replaced.revision() + 1).orElse(0));
+            from,
+            add.violationsOnly(),
+            old.map(replaced -> replaced.revision() + 1).orElse(0));
     cluster.control(
         new Request.SetValue(Destination.key(name), Answer.JSON.writeValueAsString(destination)),
         Reply.Done.class);

@@ -69,7 +69,8 @@ class BacklogTest {
 
   private void add(int from, int to) {
     range(from, to)
-        .forEach(number -> backlog.add(Subject.VIOLATIONS, "rule", () -> CourierTest.violation(number)));
+        .forEach(
+            number -> backlog.add(Subject.VIOLATIONS, "rule", () -> CourierTest.violation(number)));
     backlog.reach(backlog.cursor() + 1);
   }
 

@@ -162,7 +162,19 @@ class CourierTest implements VerdictLog {
       int number, Verdict.Kind kind, Map<String, String> binding, long lostEvents) {
     Verdict.Rule rule = new Verdict.Rule("rule", 1, "", "", "", false);
     return new Verdict(
-        new VerdictId(number, number), kind, rule, binding, 1, 1, "broken", List.of(), "", List.of(), false, null, lostEvents);
+        new VerdictId(number, number),
+        kind,
+        rule,
+        binding,
+        1,
+        1,
+        "broken",
+        List.of(),
+        "",
+        List.of(),
+        false,
+        null,
+        lostEvents);
   }
 
   private void storeOneOfEach() {
@@ -185,7 +197,8 @@ class CourierTest implements VerdictLog {
     String stored =
         """
         {"name":"d","kind":"%s","topic":"violations","urls":["http://127.0.0.1:%d/"],
-         "owners":[],"severities":[],"secret":"a secret of some length","from":0%s}"""
+         "owners":[],"severities":[],"secret":"a secret of some length","from":0%s}\
+        """
             .formatted(kind, receiver.getAddress().getPort(), more);
     Destination to = Answer.JSON.readValue(stored, Destination.class);
     couriers.add(

@@ -198,8 +198,8 @@ class VerdictLogTest {
         .network()
         .setFilter((from, to, _) ->
             (from.node() == deposed.node() || to.node() == deposed.node())
-                && from.node() < 50
-                && to.node() < 50);
+                && from.node() != 50
+                && to.node() != 50);
     publish(shard, "r", 0, 1);
     awaitPublished();
 
