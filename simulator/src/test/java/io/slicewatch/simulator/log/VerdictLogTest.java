@@ -13,6 +13,8 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.FindEnd;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Get;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Put;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Query;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Summary;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Refused;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Value;
@@ -104,6 +106,48 @@ class VerdictLogTest {
     publish(twin, "r", 0, 350_000, _ -> 7);
     awaitPublished();
     assertThat(list()).isEqualTo(LongStream.range(0, 750_000).boxed().toList());
+  }
+
+  @Test
+  void aDamagedScratchFileIsRebuiltAndLetsNoRepeatIn() {
+    publish(shard, "r", 0, 1_000_000);
+    awaitPublished();
+    rig.run(1_000);
+    Context onPrimary = LogRig.spawn(rig.primary(), Address.shard(rig.primary().id(), 9), _ -> {});
+    List<String> scratch =
+        rig.primary().disk().paths().stream().filter(path -> path.contains("scratch")).toList();
+    assertThat(scratch).hasSize(1);
+    onPrimary.disk().open(scratch.getFirst()).write(100, new byte[8], 0, 8);
+
+    publish(twin, "r", 0, 1_000_001);
+    awaitPublished();
+
+    assertThat(ask(new Query(), Summary.class).verdicts()).isEqualTo(1_000_001);
+    assertThat(rig.primary().disk().paths()).doesNotContainAnyElementsOf(scratch);
+  }
+
+  @Test
+  void verdictsGiveWayBeforeTheyFillADiskAndReadersAreTold() {
+    long capacity = 560L << 20;
+    rig.world.hosts().forEach(host -> host.disk().setCapacity(capacity));
+    int count = 4_000_000;
+    for (int first = 0; first < count; first += 100_000) {
+      publish(shard, "r", first, 100_000);
+      awaitPublished();
+      rig.run(500);
+    }
+    rig.run(5_000);
+
+    Summary summary = ask(new Query(), Summary.class);
+    assertThat(summary.bytes()).isBetween(24L << 20, 34L << 20);
+    assertThat(summary.cutByDiskNs()).isNotZero();
+    assertThat(ask(Read.inOrder(1, 1, 0), Page.class).skipsVerdictsFrom(1)).isTrue();
+    assertThat(list())
+        .isEqualTo(LongStream.range(count - summary.verdicts(), count).boxed().toList());
+
+    publish(twin, "r", count - 500_000, 500_000);
+    awaitPublished();
+    assertThat(ask(new Query(), Summary.class).verdicts()).isEqualTo(summary.verdicts());
   }
 
   @Test
