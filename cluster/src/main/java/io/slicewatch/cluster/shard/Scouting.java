@@ -58,6 +58,8 @@ final class Scouting {
     long nowNs = home.context.monotonicNs();
     boolean isWorthIt = frontiers.commonNs() > home.services.clock().nowNs() - MAX_INPUT_AGE_NS;
     boolean mayScout = isWorthIt && parts.isWhole() && (isOut() || duty.maySetOut(isChosen, nowNs));
+    // An overflow of verdicts has left such a rule's rows beyond the cut that the scout reads from.
+    mayScout = mayScout && parts.whole().interrupted().stream().noneMatch(this::isOutFor);
     if (scout != null && !(mayScout && current.equals(inbox) && scout.serves(parts.whole()))) {
       close();
       current.setLatecomers(null);

@@ -35,8 +35,8 @@ final class StormTurns {
   }
 
   void start() {
-    if (parts.isWhole()) {
-      parts.whole().startTurn(STEPS_PER_TURN, rule -> !scouting.isOutFor(rule));
+    for (Engine engine : parts.engines()) {
+      engine.startTurn(STEPS_PER_TURN, rule -> parts.isWhole() && !scouting.isOutFor(rule));
     }
     if (!heldForSave.isEmpty() && home.context.monotonicNs() > wantedUntilNs) {
       heldForSave.clear();
@@ -46,7 +46,7 @@ final class StormTurns {
   /** Gives each interrupted rule its part of the turn, and tells whether there was any. */
   boolean resume() {
     if (!parts.isWhole()) {
-      return false;
+      return resumeParts();
     }
     Engine engine = parts.whole();
     BitSet rules = engine.interrupted();
@@ -62,9 +62,23 @@ final class StormTurns {
     return !rules.isEmpty();
   }
 
+  /** While a copy merges, only an overflow of verdicts interrupts a rule. */
+  private boolean resumeParts() {
+    boolean any = false;
+    for (Engine engine : parts.engines()) {
+      BitSet rules = engine.interrupted();
+      rules.stream().forEach(engine::resume);
+      any |= !rules.isEmpty();
+    }
+    return any;
+  }
+
   /** Whether a rule should be given no more input for now. */
   boolean holds(int rule) {
-    return heldForSave.get(rule) || (parts.isWhole() && parts.whole().isInterrupted(rule));
+    if (parts.isWhole()) {
+      return heldForSave.get(rule) || parts.whole().isInterrupted(rule);
+    }
+    return parts.engines().stream().anyMatch(engine -> engine.isInterrupted(rule));
   }
 
   /** Whether a rule is held so far behind its frontier that the lanes should slow down. */

@@ -14,6 +14,8 @@ public final class BatchBuilder {
   private final ByteWriter batch = new ByteWriter(512);
   private final ByteWriter blanks = new ByteWriter(128);
   private final @Nullable VerdictModel[] models = new VerdictModel[VerdictBatch.PLACES];
+  private final int[] modelBytes = new int[VerdictBatch.PLACES];
+  private long savedBytes;
   private int lastUsed;
   private int nextFree;
 
@@ -28,6 +30,7 @@ public final class BatchBuilder {
       if (model != null && model.writeBlanks(verdict, blanks)) {
         VerdictBatch.write(
             verdict, VerdictBatch.BLANKS, place, blanks.array(), blanks.size(), batch);
+        savedBytes += modelBytes[place];
         lastUsed = place;
         return;
       }
@@ -35,6 +38,7 @@ public final class BatchBuilder {
     byte[] whole = verdict.toBytes();
     VerdictBatch.write(verdict, 0, nextFree, whole, whole.length, batch);
     models[nextFree] = whole.length <= MAX_MODEL_BYTES ? new VerdictModel(verdict) : null;
+    modelBytes[nextFree] = whole.length;
     lastUsed = nextFree;
     nextFree = (nextFree + 1) % VerdictBatch.PLACES;
   }
@@ -47,10 +51,16 @@ public final class BatchBuilder {
     return batch.size();
   }
 
+  /** See {@link VerdictBatch#wholeBytes}. */
+  long wholeBytes() {
+    return batch.size() + savedBytes;
+  }
+
   /** Returns the batch, and starts an empty one. */
   public byte[] take() {
     byte[] bytes = batch.toArray();
     batch.clear();
+    savedBytes = 0;
     Arrays.fill(models, null);
     return bytes;
   }

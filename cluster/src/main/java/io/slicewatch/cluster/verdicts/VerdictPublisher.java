@@ -16,7 +16,12 @@ import java.util.Map;
  */
 public final class VerdictPublisher {
   private static final int BATCH_BYTES = 256 << 10;
-  private static final long FULL_BYTES = 64 << 20;
+
+  /** Bounds what a reader makes of one batch, however well its verdicts are compressed. */
+  private static final int BATCH_WHOLE_BYTES = 1 << 20;
+
+  private static final long LEAST_FULL_BYTES = 1 << 20;
+  private static final long MOST_FULL_BYTES = 64 << 20;
 
   /** With this many unconfirmed the log is down, and only full batches are handed over. */
   private static final int MANY_BATCHES = 1024;
@@ -26,6 +31,8 @@ public final class VerdictPublisher {
   private final Map<Long, byte[]> unconfirmed = new LinkedHashMap<>();
   private long nextNumber;
   private long unconfirmedBytes;
+  private long openBytes;
+  private long fullBytes = MOST_FULL_BYTES;
 
   public VerdictPublisher(Context context) {
     this.context = context;
@@ -39,10 +46,12 @@ public final class VerdictPublisher {
    */
   public void publish(Verdict verdict) {
     BatchBuilder open = openByRule.computeIfAbsent(verdict.rule().name(), _ -> new BatchBuilder());
+    openBytes -= open.sizeBytes();
     open.add(verdict);
-    if (open.sizeBytes() >= BATCH_BYTES) {
+    openBytes += open.sizeBytes();
+    if (open.sizeBytes() >= BATCH_BYTES || open.wholeBytes() >= BATCH_WHOLE_BYTES) {
       openByRule.remove(verdict.rule().name());
-      handOver(verdict.rule().name(), open.take());
+      close(verdict.rule().name(), open);
       flush();
     }
   }
@@ -51,7 +60,7 @@ public final class VerdictPublisher {
   public void flush() {
     while (!openByRule.isEmpty() && unconfirmed.size() < MANY_BATCHES) {
       Map.Entry<String, BatchBuilder> open = openByRule.pollFirstEntry();
-      handOver(open.getKey(), open.getValue().take());
+      close(open.getKey(), open.getValue());
     }
   }
 
@@ -64,8 +73,19 @@ public final class VerdictPublisher {
     }
   }
 
+  /** Sets how much may wait here. It is full at half of that. */
+  public void limitTo(long bytes) {
+    fullBytes = Math.clamp(bytes / 2, LEAST_FULL_BYTES, MOST_FULL_BYTES);
+  }
+
+  /** Whether the rules that raise storms should wait. */
   public boolean isFull() {
-    return unconfirmedBytes >= FULL_BYTES;
+    return unconfirmedBytes + openBytes >= fullBytes;
+  }
+
+  /** Whether every rule should wait that raises another verdict, even in the middle of a turn. */
+  public boolean isOverflowing() {
+    return unconfirmedBytes + openBytes >= 2 * fullBytes;
   }
 
   /** Whether every verdict so far is in the verdict log. */
@@ -75,7 +95,7 @@ public final class VerdictPublisher {
 
   /** The batches that a checkpoint must hold. They never change, so they need no copy. */
   public List<byte[]> unpublished() {
-    openByRule.forEach((rule, open) -> handOver(rule, open.take()));
+    openByRule.forEach(this::close);
     openByRule.clear();
     return new ArrayList<>(unconfirmed.values());
   }
@@ -83,6 +103,11 @@ public final class VerdictPublisher {
   /** Takes over a batch that was {@link #unpublished} in a checkpoint. */
   public void restore(byte[] batch) {
     handOver(VerdictBatch.ruleOf(batch), batch);
+  }
+
+  private void close(String rule, BatchBuilder open) {
+    openBytes -= open.sizeBytes();
+    handOver(rule, open.take());
   }
 
   private void handOver(String rule, byte[] batch) {

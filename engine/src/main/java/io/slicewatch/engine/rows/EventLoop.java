@@ -86,17 +86,17 @@ final class EventLoop {
     int end = Math.min(steps, matched.matches.endOf(run.index) - from);
     if (interruptions.has(run.index)) {
       return end;
-    } else if (run.stoppedAtRoute != null) {
-      if (!run.stoppedAtRoute.equals(plans[Matches.plan(matches[from + first])].route)) {
+    } else if (run.stoppedAtTrigger >= 0) {
+      if (run.stoppedAtTrigger != plans[Matches.plan(matches[from + first])].trigger) {
         return first + 1;
       }
-      run.stoppedAtRoute = null;
+      run.stoppedAtTrigger = -1;
     }
     int stop = fireBefore(run, firstNs) ? takeSteps(block, run, from, first, end) : first;
     run.matches += stop - first;
     if (stop < end) {
       run.stoppedAtEvent = events.event(Matches.record(matches[from + stop]));
-      run.stoppedAtRoute = plans[Matches.plan(matches[from + stop])].route;
+      run.stoppedAtTrigger = plans[Matches.plan(matches[from + stop])].trigger;
       interruptions.begin(run.index);
     }
     return end;

@@ -39,8 +39,9 @@ final class Interruptions {
     if (run.turn != turn) {
       run.turn = turn;
       run.stepsInTurn = 0;
+      run.hasMetOverflow = false;
     }
-    return run.stepsInTurn >= stepsPerTurn && allowed.test(run.index);
+    return run.hasMetOverflow || (run.stepsInTurn >= stepsPerTurn && allowed.test(run.index));
   }
 
   /** How many of a group's members to list at a time. */
@@ -91,7 +92,7 @@ final class Interruptions {
     }
   }
 
-  /** Takes every rule to the end of its input, and stops none until the next turn. */
+  /** Takes every rule to the end of its input. Until the next turn only the sink can stop one. */
   void finish() {
     allowed = _ -> false;
     rules().stream().forEach(this::resume);

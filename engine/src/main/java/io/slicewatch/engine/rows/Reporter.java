@@ -87,6 +87,7 @@ final class Reporter {
       return;
     }
     table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
+    table.run.hasMetOverflow = sink.isOverflowing();
     Binding binding = keys.toBinding(table.mask);
     List<Evidence> evidence = inspector.evidence(table, row);
     if (last == null || !last.rule.equals(rule)) {

@@ -2,7 +2,6 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +30,15 @@ final class RuleRun {
   long turn;
 
   long stepsInTurn;
+  boolean hasMetOverflow;
 
   /** The event of a block at which the rule was interrupted. It is 0 between blocks. */
   int stoppedAtEvent;
 
-  /** The route at which that event goes on. It may have several, and have finished some. */
-  @Nullable Route stoppedAtRoute;
+  /**
+   * The trigger at which that event goes on, or -1. It may have several, and have finished some.
+   */
+  int stoppedAtTrigger = -1;
 
   /** The children that a parent's event has yet to step. Until it has, no row may be moved. */
   ParentSteps.@Nullable Unfinished unfinished;
