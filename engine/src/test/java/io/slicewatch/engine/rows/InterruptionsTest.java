@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +66,21 @@ class InterruptionsTest {
   void aChangeOfProgramFinishesTheStormFirst() {
     raiseStorm("close", true);
     rig.engine.setProgram(rig.engine.program());
+    assertWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"close", "expire", "mark"})
+  void aSinkThatOverflowsStopsAnyStormEvenAcrossAChangeOfProgram(String cause) {
+    rig.room = 300;
+    raiseStorm(cause, false);
+    rig.engine.startTurn(STEPS, _ -> true);
+    rig.engine.setProgram(Program.of(RuleSet.compile(RULES)));
+    assertThat(rig.verdicts).hasSizeBetween(300, 600);
+
+    rig.room = Integer.MAX_VALUE;
+    rig.engine.startTurn(STEPS, _ -> false);
+    rig.engine.interrupted().stream().forEach(rig.engine::resume);
     assertWhole();
   }
 

@@ -11,6 +11,7 @@ import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.EventType;
@@ -27,6 +28,10 @@ final class Rig implements AutoCloseable {
 
   final Engine engine;
   final List<Verdict> verdicts = new ArrayList<>();
+
+  /** The sink overflows with this many verdicts. */
+  int room = Integer.MAX_VALUE;
+
   private final Sources sources = new Sources();
   private final EventBlock block = new EventBlock(100);
   private long sequence;
@@ -36,7 +41,19 @@ final class Rig implements AutoCloseable {
   }
 
   Rig(Program program, PositionRange range, int familySize) {
-    engine = new RowEngine(program, range, sources, verdicts::add, familySize);
+    VerdictSink sink =
+        new VerdictSink() {
+          @Override
+          public void accept(Verdict verdict) {
+            verdicts.add(verdict);
+          }
+
+          @Override
+          public boolean isOverflowing() {
+            return verdicts.size() >= room;
+          }
+        };
+    engine = new RowEngine(program, range, sources, sink, familySize);
   }
 
   /** Gives the engine a store on the heap, and a limit. */
