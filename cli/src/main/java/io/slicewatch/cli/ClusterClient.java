@@ -59,7 +59,8 @@ final class ClusterClient {
    * @param cluster the ID of the cluster that these cursors belong to
    * @param hasSkipped whether verdicts after the cursor that was asked for had left the log
    */
-  record VerdictPage(CompactPage verdicts, long next, long ahead, long end, String cluster, boolean hasSkipped) {
+  record VerdictPage(
+      CompactPage verdicts, long next, long ahead, long end, String cluster, boolean hasSkipped) {
     /** The verdicts in JSON, one a line. */
     byte[] lines() {
       return verdicts.toLines();

@@ -24,7 +24,8 @@ final class FoundingOptions {
       names = "--keep-verdicts",
       paramLabel = "TIME",
       converter = Units.Time.class,
-      description = "For a new cluster: how long verdicts are stored. Default: 30d. 'slicewatch retention' changes it.")
+      description =
+          "For a new cluster: how long verdicts are stored. Default: 30d. 'slicewatch retention' changes it.")
   @Nullable Duration keepVerdicts;
 
   @Option(

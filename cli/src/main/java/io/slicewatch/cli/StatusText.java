@@ -26,11 +26,7 @@ final class StatusText {
   }
 
   String render() {
-    out.append(
-        "Cluster %s is %s.%n"
-            .formatted(
-                text(status.path("cluster")),
-                state()));
+    out.append("Cluster %s is %s.%n".formatted(text(status.path("cluster")), state()));
     out.append(
         "Sources %s, events accepted %s, live instances %s, lag %s.%n"
             .formatted(

@@ -137,7 +137,8 @@ class StrictReceiversTest {
   private void up(String... wrapper) throws IOException {
     String data = folder.resolve("cluster").toString();
     ProcessBuilder builder =
-        Processes.command("up", "--nodes=2", "--data=" + data, "--port=" + port, "--source-wait=2s");
+        Processes.command(
+            "up", "--nodes=2", "--data=" + data, "--port=" + port, "--source-wait=2s");
     builder.command().addAll(0, List.of(wrapper));
     builder.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
     Process up = builder.redirectError(folder.resolve("up.log").toFile()).start();
@@ -159,7 +160,8 @@ class StrictReceiversTest {
                 "{\"event\":\"refund\",\"order\":\"%s%d\",\"note\":\"%s\"}\n"
                     .formatted(prefix, i, note))
             .collect(Collectors.joining());
-    assertThat(new Described(node).post("/v1/events?on_arrival=true", lines).status()).isEqualTo(200);
+    assertThat(new Described(node).post("/v1/events?on_arrival=true", lines).status())
+        .isEqualTo(200);
   }
 
   private static void verifyWith(WebhookInbox receiver, String secret) throws Exception {

@@ -66,7 +66,7 @@ final class VerdictAppender {
     this.runs = runs;
     this.mustWaitForRoom = mustWaitForRoom;
     this.indexBytes = Math.min(memoryBytes / 32, 256 << 20);
-    this.maxQueuedBytes = Math.clamp(memoryBytes / 64, 1 << 20, 64 << 20);
+    this.maxQueuedBytes = Math.clamp(memoryBytes / 32, 1 << 20, 64 << 20);
     this.maxPages = IdIndex.pagesIn(indexBytes) + memoryBytes / 256 / DIRECTORY_BYTES_A_PAGE;
     this.end = log.committedEnd();
     this.index = emptyIndex();

@@ -11,6 +11,7 @@ import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns failed steps into verdicts, and hands them to the sink or to the reasoning about gaps. */
@@ -25,15 +26,22 @@ final class Reporter {
   private final Inspector inspector;
   private final Watchers watchers;
   private final VerdictSink sink;
+  private final BooleanSupplier isOverflowing;
   private @Nullable LastVerdict last;
   private EventBlock block = new EventBlock(0);
   private int event;
 
-  Reporter(RowEngine engine, Inspector inspector, Watchers watchers, VerdictSink sink) {
+  Reporter(
+      RowEngine engine,
+      Inspector inspector,
+      Watchers watchers,
+      VerdictSink sink,
+      BooleanSupplier isOverflowing) {
     this.engine = engine;
     this.inspector = inspector;
     this.watchers = watchers;
     this.sink = sink;
+    this.isOverflowing = isOverflowing;
   }
 
   /** Names the event of the steps that follow. */
@@ -87,7 +95,7 @@ final class Reporter {
       return;
     }
     table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
-    table.run.hasMetOverflow = sink.isOverflowing();
+    table.run.hasMetOverflow = isOverflowing.getAsBoolean();
     Binding binding = keys.toBinding(table.mask);
     List<Evidence> evidence = inspector.evidence(table, row);
     if (last == null || !last.rule.equals(rule)) {

@@ -72,7 +72,11 @@ public final class RowEngine implements Engine {
     this.watchers = new Watchers(new Doubts(this, range, races));
     store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes();
     Stepper stepper =
-        new Stepper(store, new Reporter(this, inspector, watchers, races), spiller, interruptions);
+        new Stepper(
+            store,
+            new Reporter(this, inspector, watchers, races, sink::isOverflowing),
+            spiller,
+            interruptions);
     this.timers = new Timers(store, stepper, spiller, interruptions);
     this.loop = new EventLoop(this, store, watchers, stepper, timers, interruptions);
     setProgram(program);

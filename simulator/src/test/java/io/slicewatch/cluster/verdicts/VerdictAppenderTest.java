@@ -115,8 +115,8 @@ class VerdictAppenderTest implements Log, Actor {
   private void settle() {
     for (int tries = 0; !world.runUntil(unconfirmed::isEmpty, Duration.ofSeconds(1)); tries++) {
       assertThat(tries).isLessThan(20);
-      unconfirmed.forEach((number, batch) ->
-          appender.publish(context.self(), new Publish(number, batch)));
+      unconfirmed.forEach(
+          (number, batch) -> appender.publish(context.self(), new Publish(number, batch)));
     }
   }
 
