@@ -56,6 +56,22 @@ class PostedTimesTest {
   }
 
   @Test
+  void aCaptureThatWaitsInAPausedNodeMissesNoDeadline() {
+    post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+    run(4900);
+    Host node = bystander();
+    long arrivedNs = node.monotonicNs();
+    node.pause();
+    run(600);
+    node.resume();
+    Post capture = event("pay", "capture", "a").unnumbered();
+    submit(node, new PostDesk.Submit(capture, false, false, arrivedNs, node.monotonicNs()));
+    run(3000);
+
+    assertThat(violations()).containsExactly("b not captured");
+  }
+
+  @Test
   void aCaptureWhoseWayToItsLaneIsSlowIsInTime() {
     post(0, event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
     run(4900);
