@@ -121,9 +121,8 @@ final class Case {
     return true;
   }
 
-  boolean mayBeFrozen() {
-    return possible[possible.length - 1].worlds().stream()
-        .anyMatch(world -> world.isPlain() && world.state() == World.FROZEN);
+  boolean hasLostTotal() {
+    return possible[possible.length - 1].worlds().stream().filter(World::isPlain).anyMatch(shape::hasLostTotal);
   }
 
   void blame(Stretch drop) {
@@ -239,7 +238,7 @@ final class Case {
   static List<Move> moves(Step step, Belief[] chain, int level) {
     List<Move> moves = new ArrayList<>(4);
     long timeNs = step.timeNs().low();
-    for (World world : chain[level].worlds()) {
+    for (World world : step.isFirstOf(chain[level], level) ? Belief.NONE.worlds() : chain[level].worlds()) {
       @Nullable World waiting = step.trigger() == Step.TIMER ? world.outlasting(timeNs) : null;
       if (waiting != null) {
         moves.add(Move.staying(waiting));

@@ -189,7 +189,7 @@ final class Cases {
   private Case presume(Binding binding, @Nullable Instance given, long timeNs) {
     Case presumed = fromRows(binding, given, timeNs);
     Instance row = binding.mask() == shape.version.fullMask() ? given : null;
-    Standing standing = marker.isNeeded() ? standing(binding, row, timeNs) : null;
+    Standing standing = marker.isNeeded() ? standingForReplay(binding, row, timeNs) : null;
     if (standing != null && standing.fromNs() <= timeNs) {
       Replay replay = new Replay(presumption, timeline, standing, presumed);
       for (int mask : shape.partMasks) {
@@ -202,6 +202,24 @@ final class Cases {
       presumed.possible = replay.beliefsAt(timeNs, row);
     }
     return presumed;
+  }
+
+  /** A row whose opening event minted one of its keys owes nothing to the gaps before that. */
+  private Standing standingForReplay(Binding binding, @Nullable Instance row, long timeNs) {
+    Standing usual = standing(binding, row, timeNs);
+    long openedNs = usual.openedNs();
+    int minted = row == null ? 0 : shape.mintedMask(row.story().openedTrigger(), openedNs);
+    if (row == null
+        || minted == 0
+        || (!shape.isFlat()
+            && (timeline.hiddenBetween(Long.MIN_VALUE, openedNs) & shape.typesLacking(minted)) != 0)) {
+      return usual;
+    }
+    long fromNs = timeline.firstHiddenNs(0, openedNs);
+    boolean isUntouched = fromNs > timeNs && (usual.mark() == null || !presumption.isExact());
+    return isUntouched || (usual.mark() == null && fromNs > openedNs)
+        ? Standing.ofRowOpenedBefore(presumption, row, fromNs, timeNs)
+        : usual;
   }
 
   Standing standing(Binding binding, @Nullable Instance row, long timeNs) {
@@ -241,15 +259,14 @@ final class Cases {
   }
 
   /**
-   * An instance that a dropped event may have frozen can never be certain again, so stepping it
-   * would be wasted. That is the fate of a running total, the busiest kind of slice, after one
-   * drop.
+   * A running total that has missed an amount can never be certain again, so stepping it would be
+   * wasted, and it is the busiest kind of slice.
    */
   private boolean abandons(Case doubt) {
     boolean isHopeless =
         shape.masks.length == 1
             && !doubt.drops.isEmpty()
-            && ((doubt.reported && doubt.mayBeFrozen()) || abandoned.has(doubt.binding));
+            && ((doubt.reported && doubt.hasLostTotal()) || abandoned.has(doubt.binding));
     if (isHopeless) {
       doubt.drops.forEach(drop -> abandoned.add(doubt.binding, drop));
     }

@@ -11,8 +11,8 @@ final class Explanations {
   /** Stands for the source of the past, and of gaps that were merged. */
   static final String SEVERAL_SOURCES = "*";
 
-  static final String MAY_BE_FROZEN =
-      " A missing value could have overflowed this rule's arithmetic, and that never times out.";
+  static final String LOST_TOTAL =
+      " A total has missed an amount, and this rule never forgets it.";
 
   static final String MASS_LOSS =
       " This stands for every binding that the loss may have touched. For ten minutes only a"

@@ -11,8 +11,7 @@ import java.util.BitSet;
  * Says where an assignment ends up if it may be repeated any number of times.
  *
  * <p>A variable that is computed from itself could then be anything. A <em>counter</em>, which is
- * only ever given small constants or moved by them, is the exception: overflowing it would take
- * 10^15 events for one binding. The jump depends on the rule's text alone, not on how many rounds a
+ * only ever given small constants or moved by them, is the exception: it moves one way only. The jump depends on the rule's text alone, not on how many rounds a
  * search has made, so a longer gap never gives a smaller set of worlds.
  */
 final class Feedback {
@@ -23,6 +22,9 @@ final class Feedback {
   private final BitSet[] inputs;
 
   private final BitSet counters = new BitSet();
+
+  /** The variables that some line sets without reading them. */
+  private final BitSet overwritten = new BitSet();
 
   Feedback(Rule rule) {
     inputs = new BitSet[rule.variables().size()];
@@ -47,9 +49,17 @@ final class Feedback {
   private void note(Assignment assignment) {
     int variable = assignment.variable().index();
     inputs[variable].or(variablesIn(assignment.value()));
+    if (!variablesIn(assignment.value()).get(variable)) {
+      overwritten.set(variable);
+    }
     if (!isSmall(assignment.value(), SMALL * SMALL * SMALL) && stride(assignment) == 0) {
       counters.clear(variable);
     }
+  }
+
+  /** Whether every value of a variable comes from its value before, as a running total's does. */
+  boolean accumulates(int variable) {
+    return !overwritten.get(variable);
   }
 
   /** Widens the value that one round of an assignment gave. */

@@ -38,7 +38,7 @@ final class Judge implements Case.TimerListener {
   private static final int REMEMBERED_WORDINGS = 64;
 
   /** A ruling, and the dropped events behind it. */
-  private record Decision(Ruling ruling, List<Stretch> drops, boolean mayBeFrozen) {}
+  private record Decision(Ruling ruling, List<Stretch> drops) {}
 
   /** One gap, and the trigger of its drops or else {@link Step#TIMER}. */
   private record Topic(long gapId, int trigger) {}
@@ -68,7 +68,7 @@ final class Judge implements Case.TimerListener {
   void stepped(Case doubt, Outcome outcome, Occasion occasion) {
     Ruling ruling = Ruling.on(outcome, doubt.reported);
     boolean isSilent = ruling.kind() == Ruling.Kind.SILENT;
-    Decision decision = new Decision(ruling, doubt.drops, !isSilent && Ruling.mayBeFrozen(outcome));
+    Decision decision = new Decision(ruling, doubt.drops);
     boolean isReader = occasion instanceof Occasion.Event event && event.route().isReader();
     if (outcome.inRow().fails()) {
       awaited.put(occasion.id(VIOLATION, doubt.binding), decision);
@@ -196,7 +196,7 @@ final class Judge implements Case.TimerListener {
       Ruling exact =
           new Ruling(Ruling.Kind.VIOLATION, Move.staying(World.NONE), violation.message(), null);
       carryOut(
-          decision == null ? new Decision(exact, List.of(), false) : decision, binding, violation);
+          decision == null ? new Decision(exact, List.of()) : decision, binding, violation);
     }
   }
 
@@ -234,7 +234,7 @@ final class Judge implements Case.TimerListener {
     if (cases.abandoned.has(binding)) {
       Ruling doubtful =
           new Ruling(Ruling.Kind.DOUBTFUL, decided.ruling.move(), decided.ruling.message(), null);
-      decision = new Decision(doubtful, cases.abandoned.drops(binding), true);
+      decision = new Decision(doubtful, cases.abandoned.drops(binding));
     }
     Ruling ruling = decision.ruling;
     Verdict violation = reworded(draft, ruling.message());
@@ -248,7 +248,7 @@ final class Judge implements Case.TimerListener {
       }
       boolean isHeld = ruling.kind() == Ruling.Kind.HELD_BACK;
       List<Stretch> gaps = new ArrayList<>(isHeld ? List.of() : decision.drops);
-      String note = decision.mayBeFrozen ? Explanations.MAY_BE_FROZEN : "";
+      String note = cases.abandoned.has(binding) ? Explanations.LOST_TOTAL : "";
       if (cause != null) {
         gaps.addAll(cases.timeline.blamedFor(cause, MAX_GAPS_NAMED));
         if (isHeld && gaps.stream().noneMatch(Judge::heldEvents)) {

@@ -37,7 +37,7 @@ final class Losses {
       if (shape.isWriter(trigger) && !cases.abandoned.addIfListed(binding, drop)) {
         // A case that is abandoned at once need not know what other gaps may have done.
         boolean isHopeless =
-            shape.masks.length == 1 && plain.reported && Ruling.mayBeFrozen(outcome);
+            plain.reported && outcome.moves().stream().map(Move::to).anyMatch(shape::hasLostTotal);
         Case opened = isHopeless ? plain : cases.open(binding, row, event.timeNs());
         opened.reported = plain.reported;
         follow(opened, step, event, drop);

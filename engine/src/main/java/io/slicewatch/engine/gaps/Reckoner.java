@@ -44,7 +44,8 @@ final class Reckoner {
     this.timeNs = timeNs;
   }
 
-  /** Whether anything evaluated so far could have overflowed. */
+  /** Whether anything evaluated so far overflowed whatever the unknown values were. One that only some
+   * values would overflow does not count: a gap is taken to hold none of those. */
   boolean mayOverflow() {
     return mayOverflow;
   }
@@ -296,9 +297,9 @@ final class Reckoner {
       return fit(low, high, type);
     }
     // A product of two decimals has twelve places, and overflows unless the last six are zero.
-    boolean hasExtraPlaces = low.mod(MILLION).signum() != 0;
-    mayOverflow |= hasExtraPlaces || !low.equals(high);
-    return hasExtraPlaces && low.equals(high)
+    boolean hasExtraPlaces = low.equals(high) && low.mod(MILLION).signum() != 0;
+    mayOverflow |= hasExtraPlaces;
+    return hasExtraPlaces
         ? null
         : fit(low.divide(MILLION), high.divide(MILLION), type);
   }
@@ -319,7 +320,7 @@ final class Reckoner {
   private @Nullable Value fit(BigInteger low, BigInteger high, FieldType type) {
     BigInteger fittingLow = low.max(BigInteger.valueOf(Value.any(type).low()));
     BigInteger fittingHigh = high.min(BigInteger.valueOf(Value.any(type).high()));
-    mayOverflow |= !fittingLow.equals(low) || !fittingHigh.equals(high);
+    mayOverflow |= fittingLow.compareTo(fittingHigh) > 0;
     return fittingLow.compareTo(fittingHigh) > 0
         ? null
         : Value.between(fittingLow.longValue(), fittingHigh.longValue());

@@ -4,6 +4,7 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
@@ -46,6 +47,8 @@ final class RuleShape {
    */
   final boolean marksEveryEnd;
 
+  private final List<Route> mintingRoutes;
+  private final boolean keepsEveryInstance;
   private final int[] maskByTrigger;
   private final long[] bitByTrigger;
   private final BitSet fieldReaders = new BitSet();
@@ -79,6 +82,9 @@ final class RuleShape {
     triggersWith(Line::readsFields).forEach(fieldReaders::set);
     chooseScopes();
     this.partMasks = Arrays.stream(masks).filter(mask -> mask != version.fullMask()).toArray();
+    this.mintingRoutes = version.routes().stream().filter(route -> mintedMask(route) != 0).toList();
+    this.keepsEveryInstance =
+        masks.length == 1 && !mayEnd(Step.TIMER) && Arrays.stream(writers).noneMatch(this::mayEnd);
     this.staysNs = Stays.longestNs(rule);
     this.allArrows = new Arrows(version, staysNs, _ -> true);
     this.timerArrows = new Arrows(version, staysNs, _ -> false);
@@ -326,6 +332,43 @@ final class RuleShape {
                     trigger -> states.lifeNs(states.after(states.all, trigger), Cause.ALL_TYPES))
                 .max()
                 .orElse(0));
+  }
+
+  /** Whether a world has lost track of a total that it will keep for ever. */
+  boolean hasLostTotal(World world) {
+    return keepsEveryInstance
+        && IntStream.range(0, world.variables().length)
+            .anyMatch(i -> feedback.accumulates(i) && world.variables()[i].isUnbounded());
+  }
+
+  /**
+   * Returns the parameters whose keys an event of a trigger mints at a time, so that no earlier event
+   * names them.
+   */
+  int mintedMask(int trigger, long timeNs) {
+    for (Route route : mintingRoutes) {
+      if (route.trigger() == trigger && route.appliesAt(timeNs)) {
+        return mintedMask(route);
+      }
+    }
+    return 0;
+  }
+
+  private static int mintedMask(Route route) {
+    int minted = 0;
+    for (int rest = route.mask(); rest != 0; rest &= rest - 1) {
+      int field = route.fieldOf(Integer.numberOfTrailingZeros(rest));
+      minted |= route.type().isNewKey(field) ? Integer.lowestOneBit(rest) : 0;
+    }
+    return minted;
+  }
+
+  /** Returns the bits of the writers that bind none of some parameters. */
+  long typesLacking(int mask) {
+    return Arrays.stream(writers)
+        .filter(trigger -> (mask(trigger) & mask) == 0)
+        .mapToLong(this::typeBit)
+        .reduce(0, (left, right) -> left | right);
   }
 
   /** Whether events of some types can give a whole binding an instance. */

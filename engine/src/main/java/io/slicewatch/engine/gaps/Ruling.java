@@ -67,11 +67,6 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
         isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false), saving);
   }
 
-  /** Whether some world has overflowed, which no timer undoes. */
-  static boolean mayBeFrozen(Outcome outcome) {
-    return outcome.moves().stream().anyMatch(move -> move.to().state() == World.FROZEN);
-  }
-
   /** Shows as {@code ?} each value on which the worlds differ. */
   private static String message(Move lead, List<Move> others, boolean withHidden) {
     Line line = lead.line();

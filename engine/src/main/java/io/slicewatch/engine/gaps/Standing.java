@@ -37,9 +37,7 @@ record Standing(
     long fromNs = presumption.doubtFromNs(openedNs);
     Deviations unmarked = presumption.unmarked(timeNs);
     if (mark == null && row != null && openedNs < fromNs && fromNs <= timeNs) {
-      Deviations own = presumption.since(fromNs, stateKnownBefore(row, fromNs), 0, timeNs);
-      return new Standing(
-          openedNs, own.isNone() ? Presumption.NOT_YET : fromNs, null, false, false, own);
+      return ofRowOpenedBefore(presumption, row, fromNs, timeNs);
     } else if (mark == null) {
       return new Standing(openedNs, fromNs, null, false, true, unmarked);
     }
@@ -58,6 +56,13 @@ record Standing(
     }
     return new Standing(
         openedNs, Math.min(fromNs, mark.fromNs()), mark, isInLife, mayBeUnseen, deviations);
+  }
+
+  /** The standing of a binding without a mark, whose row was exact until a time. */
+  static Standing ofRowOpenedBefore(Presumption presumption, Instance row, long fromNs, long timeNs) {
+    Deviations own = presumption.since(fromNs, stateKnownBefore(row, fromNs), 0, timeNs);
+    return new Standing(
+        row.story().openedNs(), own.isNone() ? Presumption.NOT_YET : fromNs, null, false, false, own);
   }
 
   /** Returns the last state that a row is known to have been in before a time. */

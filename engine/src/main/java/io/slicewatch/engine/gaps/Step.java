@@ -66,6 +66,16 @@ record Step(
   }
 
   /**
+   * Whether this event mints a key of a level at which only hidden events could have made an
+   * instance. They cannot have named that key, so there is none.
+   */
+  boolean isFirstOf(Belief belief, int level) {
+    return !repeats
+        && (shape.mintedMask(trigger, timeNs.low()) & shape.levels[level]) != 0
+        && belief.worlds().stream().filter(World::isPlain).map(World::state).toList().equals(List.of(World.ABSENT));
+  }
+
+  /**
    * Adds the moves of one world of a binding.
    *
    * @param chain has what the binding would copy, at the levels before its own

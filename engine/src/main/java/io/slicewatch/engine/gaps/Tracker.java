@@ -256,7 +256,8 @@ final class Tracker {
     if (event == null) {
       return row == null ? null : overflowThatMayHaveStopped(row);
     }
-    return row == null ? overflowThatMayHaveStarted(binding, event) : null;
+    boolean mints = cases.shape().mintedMask(event.route().trigger(), event.timeNs()) != 0;
+    return row == null && !mints ? overflowThatMayHaveStarted(binding, event) : null;
   }
 
   private @Nullable Cause overflowThatMayHaveStarted(Binding binding, Occasion.Event event) {
@@ -306,7 +307,7 @@ final class Tracker {
         && !cases.abandoned.has(presumed.binding)
         && event.timeNs() > presumption.lastHiddenNs()
         && presumed.possible[presumed.possible.length - 1].worlds().stream()
-            .noneMatch(world -> world.state() == World.FROZEN);
+            .noneMatch(world -> world.state() == World.FROZEN || cases.shape().hasLostTotal(world));
   }
 
   /** Whether a drop or a gap reaches back to steps that were judged without allowing for it. */

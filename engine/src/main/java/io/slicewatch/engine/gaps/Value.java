@@ -57,6 +57,11 @@ record Value(long low, long high, String text) {
     return low == high;
   }
 
+  /** Whether the range is as wide as that of a value of which next to nothing is known. */
+  boolean isUnbounded() {
+    return high / 2 - low / 2 >= Values.MAX_MILLIONTHS / 4;
+  }
+
   boolean covers(Value other) {
     return low <= other.low && other.high <= high && (!isExact() || text.equals(other.text));
   }

@@ -94,7 +94,7 @@ class DropScenariosTest extends Scenarios {
     assertThat(verdicts("total"))
         .containsExactlyInAnyOrder(
             "* 1 inconclusive", "a 1 inconclusive", "a 3 inconclusive", "a 5 over");
-    assertThat(run()).anyMatch(verdict -> verdict.reason().contains("could have overflowed"));
+    assertThat(run()).anyMatch(verdict -> verdict.reason().contains("has missed an amount"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
@@ -20,6 +21,8 @@ import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -237,7 +240,7 @@ class GapsPropertyTest {
             truth.stream().map(GapsPropertyTest::step).collect(Collectors.toSet());
         assertThat(unfounded(standing, truth))
             .as(given.text)
-            .allMatch(told -> failing.contains(step(told)) || hasOverflowed(told, truth));
+            .allMatch(told -> failing.contains(step(told)));
       }
     }
   }
@@ -260,6 +263,46 @@ class GapsPropertyTest {
       restless.run(inputs, cutNs);
 
       assertThat(restless.digestsAtEnd()).as(given.text).isEqualTo(plain.digestsAtEnd());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andDoesWhenAnEventMintsItsKey(int seed) {
+    for (int variant = 0; variant < 4; variant++) {
+      RandomCase given =
+          new RandomCase(
+              4 * seed + variant,
+              EVENTS / 2,
+              each -> BriefRules.write(each).replaceFirst("key, n: int", "new key, n: int"));
+      RandomGaps gaps = new RandomGaps(given);
+      for (int i = given.random.nextInt(1, 4); i > 0; i--) {
+        gaps.add(List.of(Fate.OVERFLOW, Fate.RETIRED, Fate.LATE_NEWS).get(given.random.nextInt(3)));
+      }
+      String key = given.text.contains("b: new key") ? "b" : "a";
+      Map<Object, TraceEvent> mints = new HashMap<>();
+      gaps.accepted().stream()
+          .filter(event -> event.type().equals("e0"))
+          .forEach(event -> mints.merge(event.fields().get(key), event, (first, next) -> given.random.nextInt(3) == 0 ? next : first));
+      Predicate<TraceEvent> isAllowed =
+          event -> {
+            TraceEvent mint = mints.get(event.fields().get(key));
+            return mint == null
+                || Objects.equals(mint, event)
+                || (event.timeNs() > mint.timeNs() && !event.type().equals("e0"));
+          };
+      List<Input> inputs = gaps.inputs();
+      inputs.removeIf(input -> input instanceof Input.Event event && !isAllowed.test(event.event()));
+
+      List<Verdict> told =
+          runWithAnyCuts(given, given.program, inputs).stream()
+              .filter(verdict -> gaps.isAllToldAt(verdict.decidedNs()))
+              .toList();
+
+      for (int i = 0; i < IMAGINED_SLICES; i++) {
+        List<TraceEvent> trace = gaps.imagine().stream().filter(isAllowed).toList();
+        assertThat(unfounded(told, interpret(given.rules, trace, given.endNs))).as(given.text).isEmpty();
+      }
     }
   }
 
@@ -375,6 +418,15 @@ class GapsPropertyTest {
     List<Finding> left = new ArrayList<>(findings(verdicts, Verdict::isViolation));
     left.removeAll(Set.copyOf(truth));
     left.removeIf(told -> truth.stream().anyMatch(real -> says(told, real)));
+    // An overflow that the engine saw is no excuse.
+    List<Finding> unseen = new ArrayList<>(truth);
+    Set<String> seen =
+        verdicts.stream()
+            .filter(verdict -> verdict.reason().startsWith(Verdicts.OVERFLOW))
+            .map(verdict -> step(Fleet.finding(verdict)))
+            .collect(Collectors.toSet());
+    unseen.removeIf(real -> seen.contains(step(real)));
+    left.removeIf(told -> hasOverflowed(told, unseen));
     return left;
   }
 

@@ -46,6 +46,10 @@ class StepTest {
         List<Move> real = moves(shape, trigger, state, exact, fields);
 
         assertThat(real).hasSize(1);
+        if (real.getFirst().overflows()) {
+          // A gap is taken to hold no value that overflows.
+          continue;
+        }
         assertThat(moves(shape, trigger, state, loose, looseFields))
             .as(rule.rule().text())
             .anyMatch(move ->
