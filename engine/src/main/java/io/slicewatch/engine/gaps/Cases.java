@@ -55,6 +55,18 @@ final class Cases {
     presumption.setShape(shape);
   }
 
+  /**
+   * Whether the gaps that may bear on a step can only have brought failures forward.
+   *
+   * @param hidden the events on which its doubt rests
+   */
+  boolean canOnlyHaveHastened(Cause hidden, long stepNs) {
+    long fromNs = Math.min(hidden.fromNs(), presumption.causeAt(stepNs).fromNs());
+    return stepNs < shape.version.drainFromNs()
+        && !timeline.unsettlesOrder(fromNs, stepNs)
+        && !timeline.allows(new Cause(shape.savingTypes(), fromNs, stepNs));
+  }
+
   /** Whether any stored case bears on a binding itself. */
   boolean concern(Binding binding) {
     return table.size() > 0 && (table.has(binding) || isUnderCase(binding));

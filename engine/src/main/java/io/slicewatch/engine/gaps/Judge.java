@@ -238,7 +238,9 @@ final class Judge implements Case.TimerListener {
     }
     Ruling ruling = decision.ruling;
     Verdict violation = reworded(draft, ruling.message());
-    if (ruling.kind() == Ruling.Kind.VIOLATION) {
+    if (ruling.kind() == Ruling.Kind.VIOLATION
+        || (ruling.kind() == Ruling.Kind.HELD_BACK
+            && cases.canOnlyHaveHastened(Objects.requireNonNull(ruling.cause()), draft.timeNs()))) {
       sink.accept(violation);
     } else if (ruling.kind() != Ruling.Kind.SILENT) {
       Cause cause = ruling.cause();

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What reasoning about gaps needs to know of a rule's text. */
 final class RuleShape {
@@ -60,6 +61,7 @@ final class RuleShape {
   private final long longestStayNs;
   private final long lifetimeNs;
   private final long quietLifetimeNs;
+  private @Nullable Long savingTypes;
   private final Map<Long, Arrows> arrows = new HashMap<>();
   private final Map<Long, Boolean> freezes = new HashMap<>();
   private final Map<Boolean, States> states = new HashMap<>();
@@ -332,6 +334,14 @@ final class RuleShape {
                     trigger -> states.lifeNs(states.after(states.all, trigger), Cause.ALL_TYPES))
                 .max()
                 .orElse(0));
+  }
+
+  /** Returns the bits of the types whose events may spare a binding a failure: see {@link Hastening}. */
+  long savingTypes() {
+    if (savingTypes == null) {
+      savingTypes = ~Hastening.types(this);
+    }
+    return savingTypes;
   }
 
   /** Whether a world has lost track of a total that it will keep for ever. */

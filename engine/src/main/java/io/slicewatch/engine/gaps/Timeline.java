@@ -98,13 +98,14 @@ final class Timeline {
     Gap one = first.stretch.gap();
     Gap other = second.stretch.gap();
     Cause reach = first.reach.join(second.reach);
+    Gap.Reason reason = RuleShape.unsettlesOrder(one) ? one.reason() : other.reason();
     Gap both =
         new Gap(
             id,
             one.source().equals(other.source()) ? one.source() : Explanations.SEVERAL_SOURCES,
             Stream.concat(one.types().stream(), other.types().stream()).distinct().toList(),
             reach.fromNs(),
-            other.reason());
+            reason);
     long lostEvents =
         second.stretch.isMassLoss()
             ? Math.max(first.stretch.lostEvents(), second.stretch.lostEvents())
@@ -212,6 +213,13 @@ final class Timeline {
   boolean overflowHides(long typeBit, long timeNs) {
     return (hiddenBetween(timeNs, timeNs) & typeBit) != 0
         && overflowAllowing(new Cause(typeBit, timeNs, timeNs)) != null;
+  }
+
+  /** Whether accepted events of a stretch may have happened in another order. */
+  boolean unsettlesOrder(long fromNs, long untilNs) {
+    return closed.stream()
+        .map(Entry::reach)
+        .anyMatch(reach -> reach.types() == Cause.ALL_TYPES && reach.overlaps(new Cause(Cause.ALL_TYPES, fromNs, untilNs)));
   }
 
   boolean hasOpenGap() {

@@ -229,7 +229,7 @@ final class Tracker {
       } else if (marker.isNeeded()) {
         Instance row = event == null ? rowDueAt(binding, timeNs) : cases.rowOf(binding);
         Cause saving = overflowThatMayHaveSaved(binding, row, event);
-        if (saving != null) {
+        if (saving != null && !cases.canOnlyHaveHastened(saving, timeNs)) {
           judge.saved(binding, violation, owned, saving);
           return;
         }

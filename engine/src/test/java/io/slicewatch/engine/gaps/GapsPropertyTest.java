@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.HashMap;
 import java.util.Objects;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,7 +67,7 @@ class GapsPropertyTest {
     assertSound(given, gaps, verdicts);
     List<Finding> found = findings(verdicts, _ -> true);
     List<Finding> whole = interpret(given.rules, given.trace, given.endNs);
-    assertThat(unfounded(verdicts, whole)).as(given.text).isEmpty();
+    assertThat(unfounded(given.rules, verdicts, whole)).as(given.text).isEmpty();
     Predicate<Finding> isUntouched =
         f -> !f.binding().isEmpty() && !isTouched(given, f, gaps.dropped());
     assertThat(found.stream().filter(isUntouched).toList())
@@ -238,7 +239,7 @@ class GapsPropertyTest {
         // A step that fails either way stands, even if a value in its message would differ.
         Set<String> failing =
             truth.stream().map(GapsPropertyTest::step).collect(Collectors.toSet());
-        assertThat(unfounded(standing, truth))
+        assertThat(unfounded(given.rules, standing, truth))
             .as(given.text)
             .allMatch(told -> failing.contains(step(told)));
       }
@@ -301,7 +302,7 @@ class GapsPropertyTest {
 
       for (int i = 0; i < IMAGINED_SLICES; i++) {
         List<TraceEvent> trace = gaps.imagine().stream().filter(isAllowed).toList();
-        assertThat(unfounded(told, interpret(given.rules, trace, given.endNs))).as(given.text).isEmpty();
+        assertThat(unfounded(given.rules, told, interpret(given.rules, trace, given.endNs))).as(given.text).isEmpty();
       }
     }
   }
@@ -313,7 +314,7 @@ class GapsPropertyTest {
         .forEach((binding, told) -> {
           for (int i = 0; i < IMAGINED_SLICES; i++) {
             List<Finding> truth = interpret(given.rules, gaps.imagineFor(binding), given.endNs);
-            assertThat(unfounded(told, truth)).as(given.text).isEmpty();
+            assertThat(unfounded(given.rules, told, truth)).as(given.text).isEmpty();
           }
         });
   }
@@ -379,7 +380,7 @@ class GapsPropertyTest {
         .as(given.text)
         .isEqualTo(old.findings().stream().sorted().toList());
     List<Verdict> newer = verdicts.stream().filter(v -> v.rule().version() != oldVersion).toList();
-    assertThat(unfounded(newer, interpret(edited, given.trace, given.endNs)))
+    assertThat(unfounded(edited, newer, interpret(edited, given.trace, given.endNs)))
         .as(edited.rules().getFirst().text())
         .isEmpty();
   }
@@ -397,10 +398,19 @@ class GapsPropertyTest {
     List<Verdict> informed =
         verdicts.stream().filter(v -> gaps.isAllToldAt(v.decidedNs())).toList();
     for (int i = 0; i < IMAGINED_TRACES; i++) {
-      assertThat(unfounded(informed, interpret(given.rules, gaps.imagine(), given.endNs)))
+      assertThat(unfounded(given.rules, informed, interpret(given.rules, gaps.imagine(), given.endNs)))
           .as(given.text)
           .isEmpty();
     }
+  }
+
+  /** Uses up a failure of the same binding that a gap has brought forward, if there is one. */
+  private static boolean takeEarlier(Finding told, List<Finding> unreported) {
+    return unreported.stream()
+        .filter(real -> slice(real).equals(slice(told)) && real.timeNs() <= told.timeNs())
+        .max(Comparator.comparingLong(Finding::timeNs))
+        .map(unreported::remove)
+        .orElse(false);
   }
 
   /** Whether a binding or its parent overflowed by a time, which a gap is taken not to cause. */
@@ -414,7 +424,7 @@ class GapsPropertyTest {
   }
 
   /** Returns the violations that are not in the truth. */
-  private static List<Finding> unfounded(List<Verdict> verdicts, List<Finding> truth) {
+  private static List<Finding> unfounded(RuleSet rules, List<Verdict> verdicts, List<Finding> truth) {
     List<Finding> left = new ArrayList<>(findings(verdicts, Verdict::isViolation));
     left.removeAll(Set.copyOf(truth));
     left.removeIf(told -> truth.stream().anyMatch(real -> says(told, real)));
@@ -427,6 +437,10 @@ class GapsPropertyTest {
             .collect(Collectors.toSet());
     unseen.removeIf(real -> seen.contains(step(real)));
     left.removeIf(told -> hasOverflowed(told, unseen));
+    List<Finding> unreported = new ArrayList<>(truth);
+    unreported.removeIf(real -> !real.isViolation());
+    findings(verdicts, Verdict::isViolation).forEach(unreported::remove);
+    left.removeIf(told -> rules.rule(told.rule()).orElseThrow().variables().isEmpty() && takeEarlier(told, unreported));
     return left;
   }
 

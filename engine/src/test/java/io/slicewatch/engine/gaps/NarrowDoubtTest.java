@@ -115,6 +115,23 @@ class NarrowDoubtTest extends Scenarios {
     assertThat(run()).filteredOn(Verdict::isViolation).hasSize(form.contains("once") ? 13 : 7);
   }
 
+  @Test
+  void soIsATimeoutThatAHiddenStartWouldOnlyHaveMadeEarlier() {
+    String rule =
+        """
+        event pay(payment: key, amount: int) event refund(payment: key, amount: int)
+        rule r per payment { expect pay if amount > 0 followed by refund within 30s }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    retire(1, 12, "pay");
+    money(10, "pay", "p", 1);
+    assertThat(verdicts("r")).contains("p 40 no refund within 30s of pay");
+
+    Gap refunds = new Gap(9, "s", List.of("refund"), at(20), Gap.Reason.DIED);
+    trace.notice(new GapNotice.Stretch(at(20), refunds, at(21)));
+    assertThat(verdicts("r")).contains("p 40 inconclusive");
+  }
+
   private void money(int second, String type, String payment, long amount) {
     trace.event(second, type, Map.of("payment", payment, "amount", amount));
   }

@@ -41,6 +41,11 @@ public record Rule(
         name, parameters, info, variables, triggers, List.copyOf(others), text, place, outline);
   }
 
+  /** Whether this is a form "at most N" with N over 1. One more event never spares it a failure. */
+  public boolean isCountingForm() {
+    return outline != null && states.getLast().name().equals("counting");
+  }
+
   /** The one-line form that has these states, and this rule for its outline. */
   public Rule asOutlineOf(List<State> exact) {
     return new Rule(name, parameters, info, variables, triggers, exact, text, place, this);
