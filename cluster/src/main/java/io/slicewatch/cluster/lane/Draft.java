@@ -18,6 +18,7 @@ final class Draft implements RecordSink {
   private final LaneState state;
   private final EntryFormat.Writer writer = new EntryFormat.Writer();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private Runnable lastRecords = () -> {};
   private long offset;
   private long writtenBytes;
 
@@ -63,9 +64,15 @@ final class Draft implements RecordSink {
     }
   }
 
+  /** Sets what may add the last records to each entry. */
+  void beforeEachFrontier(Runnable writer) {
+    lastRecords = writer;
+  }
+
   /** Ends the entry with a frontier, and appends it. */
   @Override
   public void frontier(LaneFrontier frontier) {
+    lastRecords.run();
     writer.frontier(frontier);
     state.frontier(frontier);
     state.writingAt(++offset);

@@ -54,6 +54,10 @@ final class Intake {
   private int runOpeningLength;
   private long runLastNs;
 
+  // The records after that run that a mass loss stands for, and how many of them were events.
+  private int skipped;
+  private int skippedEvents;
+
   // The frame's records whose times are too uncertain to be treated as races.
   private final Set<String> unsureTypes = new TreeSet<>();
   private long unsureFromNs = Long.MAX_VALUE;
@@ -134,10 +138,15 @@ final class Intake {
           timeNs < source.lastNs
               || (timeNs <= frontier.commonNs()
                   && timeNs <= frontier.ofType(declared.names.get(schema)));
-      if (late || timeNs > wildNs) {
+      boolean isEvent = cursor.kind() == EventCursor.Kind.EVENT;
+      if ((late || !isEvent) && timeNs <= wildNs && takeIfMassLoss(source, late)) {
+        skip(source, frame, sequence, isEvent, refusals);
+      } else if (late || timeNs > wildNs) {
         logRun(source, frame);
         refuse(source, late ? DropReason.LATE : DropReason.FUTURE, nowNs, refusals);
       } else {
+        logSkipped(source);
+        source.dropsInARow = isEvent ? 0 : source.dropsInARow;
         noteUse(declared, schema, timeNs);
         extendRun(declared, schema, timeNs);
         if (Math.max(cursor.earlyNs(), cursor.lateNs()) > Protocol.MAX_ERROR_NS) {
@@ -148,6 +157,39 @@ final class Intake {
       }
     }
     logRun(source, frame);
+  }
+
+  private boolean takeIfMassLoss(Source source, boolean late) {
+    int schema = cursor.schemaIndex();
+    noteUse(source.declarations, schema, cursor.timeNs());
+    return gaps.takeIfMassLoss(
+        source,
+        List.of(source.declarations.names.get(schema)),
+        1,
+        earliestNs(),
+        cursor.timeNs() + cursor.lateNs(),
+        late ? Gap.Reason.LATE : Gap.Reason.OVERFLOW);
+  }
+
+  /** Passes over a record that a mass loss stands for. */
+  private void skip(
+      Source source, DataFrame frame, long sequence, boolean isEvent, Refusals refusals) {
+    if (skipped++ == 0) {
+      logEvents(source, frame);
+    }
+    if (isEvent) {
+      skippedEvents++;
+      refusals.refused(sequence, 1, DropReason.LATE);
+    }
+  }
+
+  private void logSkipped(Source source) {
+    if (skipped > 0) {
+      draft.note(
+          new Note.Skipped(source.ref(), source.nextSequence + skipped, skippedEvents, false));
+      skipped = 0;
+      skippedEvents = 0;
+    }
   }
 
   private void extendRun(Declarations declared, int schema, long timeNs) {
@@ -166,6 +208,11 @@ final class Intake {
   }
 
   private void logRun(Source source, DataFrame frame) {
+    logEvents(source, frame);
+    logSkipped(source);
+  }
+
+  private void logEvents(Source source, DataFrame frame) {
     if (runCount == 0) {
       return;
     }
@@ -246,12 +293,13 @@ final class Intake {
           case CLOCK -> Gap.Reason.CLOCK;
         };
     long fromNs = cursor.timeNs() > wildNs ? source.promiseNs + 1 : earliestNs();
-    stretch(
-        source,
-        schema < 0 ? names : List.of(names.get(schema)),
-        fromNs,
-        Math.min(cursor.untilNs(), wildNs) + cursor.lateNs(),
-        reason);
+    long untilNs = Math.min(cursor.untilNs(), wildNs) + cursor.lateNs();
+    List<String> types = schema < 0 ? names : List.of(names.get(schema));
+    types.forEach(type -> noteUse(type, fromNs));
+    if (reason != Gap.Reason.OVERFLOW
+        || !gaps.takeIfMassLoss(source, types, cursor.eventCount(), fromNs, untilNs, reason)) {
+      gaps.stretch(source, types, fromNs, untilNs, reason);
+    }
     draft.note(new Note.Skipped(source.ref(), source.nextSequence + 1, 0, false));
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
@@ -43,9 +44,6 @@ final class RefusedPosts {
   private static final int MAX_WAITING_POSTS = 1000;
   private static final int MAX_WAITING_EVENTS = 50_000;
   private static final int MAX_WAITING_KEY_BYTES = 4 << 20;
-
-  /** More events of one post are mass loss, whose keys are not logged. */
-  private static final int MAX_LOGGED_KEYS = 1000;
 
   /** In place of values, for unread text. No event that comes again can stand for all of it. */
   private static final long MANY = 2;
@@ -251,17 +249,21 @@ final class RefusedPosts {
     }
     Map<String, List<Event>> keyedBySource = new LinkedHashMap<>();
     for (Event event : post.counts.keySet()) {
-      if (event.keys == null || post.counts.size() > MAX_LOGGED_KEYS) {
+      if (event.keys == null || post.counts.size() > Stretch.MOST_KEYED_DROPS) {
         keyless.add(event.schema.name());
       } else {
         keyedBySource.computeIfAbsent(event.source, _ -> new ArrayList<>()).add(event);
       }
     }
-    if (!keyless.isEmpty()) {
-      String source = post.first.source().isEmpty() ? Posts.HOST : post.first.source();
+    String source = post.first.source().isEmpty() ? Posts.HOST : post.first.source();
+    if (post.counts.size() > Stretch.MOST_KEYED_DROPS) {
+      keyless.forEach(type -> intake.noteUse(type, post.fromNs));
+      long count = post.counts.values().stream().mapToLong(Integer::longValue).sum();
+      gaps.massLoss(source, List.copyOf(keyless), count, post.fromNs, post.untilNs);
+    } else if (!keyless.isEmpty()) {
       stretch(source, List.copyOf(keyless), post.fromNs, post.untilNs);
     }
-    keyedBySource.forEach((source, events) -> logKeys(source, events, post.fromNs));
+    keyedBySource.forEach((name, events) -> logKeys(name, events, post.fromNs));
   }
 
   /** They get an incarnation of their own, so that they use up none of the client's numbers. */

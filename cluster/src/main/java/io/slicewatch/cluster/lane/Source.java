@@ -28,6 +28,7 @@ final class Source {
   long promiseNs;
   long heardAtNs;
   long heldBackUntilNs;
+  long dropsInARow;
   boolean holdsFrontier;
   boolean awaitsReconnect;
   int connections;

@@ -3,32 +3,105 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
-/** Writes the gaps of a lane's sources into its log, each at the earliest place still open. */
+/**
+ * Writes the gaps of a lane's sources into its log, each at the earliest place still open.
+ *
+ * <p>A few gaps are logged one by one. When many come at once, closed ones are joined in a {@link
+ * GapPool}, and silent sources with the same types share one open gap, which lasts until the last
+ * of them has returned or ended.
+ */
 final class SourceGaps {
+  /** This many gaps in one period get a notice each, and a shared gap takes sources for as long. */
+  private static final int MOST_SEPARATE_GAPS = 32;
+
+  private static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(10);
+
   private final Draft draft;
   private final ClusterClock clock;
   private final RandomGenerator random;
+  private final GapPool pool;
+  private final MassLoss massLoss = new MassLoss();
+  private final Map<Long, Set<Source>> sourcesByOpenGap = new HashMap<>();
+  private final Map<List<String>, Gap> sharedByTypes = new HashMap<>();
+  private long periodEndNs;
+  private int gapsInPeriod;
 
   SourceGaps(Draft draft, ClusterClock clock, RandomGenerator random) {
     this.draft = draft;
     this.clock = clock;
     this.random = random;
+    this.pool = new GapPool(draft, this::newId);
+    draft.state().sources().stream().filter(Source::hasOpenGap).forEach(this::join);
   }
 
   /** Opens a gap after a silent source's last promise. */
   void open(Source source) {
-    Gap gap =
-        new Gap(
-            newId(),
-            source.info.name(),
-            source.declarations.names,
-            source.promiseNs + 1,
-            Gap.Reason.SILENT);
+    List<String> types = source.declarations.names;
+    long fromNs = source.promiseNs + 1;
+    Gap gap = isOneOfMany() ? sharedGap(source, fromNs) : open(source.info.name(), types, fromNs);
+    draft.note(new Note.Standing(source.ref(), Note.Phase.SILENT, gap.id(), fromNs));
+    join(source);
+  }
+
+  private Gap open(String source, List<String> types, long fromNs) {
+    Gap gap = new Gap(newId(), source, types, fromNs, Gap.Reason.SILENT);
     draft.gap(new GapNotice.Opened(placeOf(gap), gap));
-    draft.note(new Note.Standing(source.ref(), Note.Phase.SILENT, gap.id(), gap.fromNs()));
+    return gap;
+  }
+
+  /** It starts at the frontier, which the sources that are yet to join it have been holding. */
+  private Gap sharedGap(Source source, long fromNs) {
+    List<String> types = source.declarations.names;
+    Gap gap = sharedByTypes.get(types);
+    if (gap == null || gap.fromNs() > fromNs || !sourcesByOpenGap.containsKey(gap.id())) {
+      gap = open(Gap.SEVERAL_SOURCES, types, Math.min(fromNs, draft.state().floorNs(source) + 1));
+      sharedByTypes.put(types, gap);
+    }
+    return gap;
+  }
+
+  private boolean isOneOfMany() {
+    if (clock.nowNs() >= periodEndNs) {
+      periodEndNs = clock.nowNs() + PERIOD_NS;
+      gapsInPeriod = 0;
+      sharedByTypes.clear();
+    }
+    return ++gapsInPeriod > MOST_SEPARATE_GAPS;
+  }
+
+  private void join(Source source) {
+    sourcesByOpenGap.computeIfAbsent(source.gapId, _ -> new HashSet<>()).add(source);
+  }
+
+  /** Takes a source out of its open gap, and tells whether it was the last one there. */
+  private boolean leave(Source source) {
+    return sourcesByOpenGap.computeIfPresent(
+            source.gapId, (_, all) -> all.remove(source) && all.isEmpty() ? null : all)
+        == null;
+  }
+
+  /**
+   * Counts drops of a source. If they are part of a {@link MassLoss} this records them as such, and
+   * otherwise it returns false and the caller must.
+   */
+  boolean takeIfMassLoss(
+      Source source, List<String> types, long count, long fromNs, long untilNs, Gap.Reason reason) {
+    boolean isMassLoss = massLoss.includes(source, count, untilNs, clock.nowNs());
+    if (isMassLoss) {
+      pool.add(
+          new Gap(source.gapId, source.info.name(), types, fromNs, reason),
+          untilNs,
+          massLoss.lostEvents());
+    }
+    return isMassLoss;
   }
 
   /** Records a stretch whose contents will never be known. */
@@ -38,8 +111,17 @@ final class SourceGaps {
 
   /** Records such a stretch for posts, whose sources are not open. */
   void stretch(String source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
-    Gap gap = new Gap(newId(), source, types, fromNs, reason);
-    draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
+    if (isOneOfMany()) {
+      pool.add(new Gap(0, source, types, fromNs, reason), untilNs, 0);
+    } else {
+      Gap gap = new Gap(newId(), source, types, fromNs, reason);
+      draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
+    }
+  }
+
+  /** Records the events of one refused post that has too many for their keys to be logged. */
+  void massLoss(String source, List<String> types, long count, long fromNs, long untilNs) {
+    pool.add(new Gap(0, source, types, fromNs, Gap.Reason.MALFORMED), untilNs, count);
   }
 
   /** Ends the gap of a source that has returned and sent all that is too old to be accepted. */
@@ -59,15 +141,24 @@ final class SourceGaps {
   /** Ends a source that may have emitted anything between its last promise and now. */
   void closeUnknown(Source source, Note.Phase phase) {
     long untilNs = Math.max(clock.nowNs(), commonNs());
-    if (source.hasOpenGap()) {
+    List<String> types = source.declarations.names;
+    if (!source.hasOpenGap()) {
+      stretch(source, types, source.promiseNs + 1, untilNs, Gap.Reason.DIED);
+    } else if (leave(source)) {
+      pool.forgetSilencesIn(source.gapId);
       draft.gap(new GapNotice.Ended(untilNs + 1, source.gapId, untilNs, false));
-    } else {
-      stretch(source, source.declarations.names, source.promiseNs + 1, untilNs, Gap.Reason.DIED);
+    } else if (source.phase != Note.Phase.DISMISSED) {
+      // The others may yet return and clear the shared gap, so this source's part must stay.
+      pool.add(
+          new Gap(source.gapId, source.info.name(), types, source.sinceNs, Gap.Reason.SILENT),
+          untilNs,
+          0);
     }
     end(source, phase);
   }
 
   void dismiss(long gapId) {
+    sharedByTypes.clear();
     draft.gap(new GapNotice.Dismissed(Math.max(clock.nowNs(), commonNs()) + 1, gapId));
     for (Source source : draft.state().sources()) {
       if (source.phase == Note.Phase.SILENT && (gapId == Gap.ALL || gapId == source.gapId)) {
@@ -79,7 +170,10 @@ final class SourceGaps {
 
   private void endKnown(Source source) {
     long untilNs = Math.max(source.sinceNs, draft.state().floorNs(source));
-    draft.gap(new GapNotice.Ended(Math.max(untilNs, commonNs()) + 1, source.gapId, untilNs, true));
+    if (leave(source)) {
+      draft.gap(
+          new GapNotice.Ended(Math.max(untilNs, commonNs()) + 1, source.gapId, untilNs, true));
+    }
   }
 
   private void end(Source source, Note.Phase phase) {

@@ -122,7 +122,9 @@ final class Case {
   }
 
   boolean hasLostTotal() {
-    return possible[possible.length - 1].worlds().stream().filter(World::isPlain).anyMatch(shape::hasLostTotal);
+    return possible[possible.length - 1].worlds().stream()
+        .filter(World::isPlain)
+        .anyMatch(shape::hasLostTotal);
   }
 
   void blame(Stretch drop) {
@@ -238,7 +240,8 @@ final class Case {
   static List<Move> moves(Step step, Belief[] chain, int level) {
     List<Move> moves = new ArrayList<>(4);
     long timeNs = step.timeNs().low();
-    for (World world : step.isFirstOf(chain[level], level) ? Belief.NONE.worlds() : chain[level].worlds()) {
+    for (World world :
+        step.isFirstOf(chain[level], level) ? Belief.NONE.worlds() : chain[level].worlds()) {
       @Nullable World waiting = step.trigger() == Step.TIMER ? world.outlasting(timeNs) : null;
       if (waiting != null) {
         moves.add(Move.staying(waiting));

@@ -224,7 +224,8 @@ final class Cases {
     if (row == null
         || minted == 0
         || (!shape.isFlat()
-            && (timeline.hiddenBetween(Long.MIN_VALUE, openedNs) & shape.typesLacking(minted)) != 0)) {
+            && (timeline.hiddenBetween(Long.MIN_VALUE, openedNs) & shape.typesLacking(minted))
+                != 0)) {
       return usual;
     }
     long fromNs = timeline.firstHiddenNs(0, openedNs);

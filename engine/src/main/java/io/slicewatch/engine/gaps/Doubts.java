@@ -203,9 +203,7 @@ public final class Doubts implements GapHooks {
       List<String> types =
           rule.eventNames().stream().filter(rule.pastGapTypes()::contains).toList();
       long id = (rule.key() + fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
-      Gap past =
-          new Gap(
-              id, Explanations.SEVERAL_SOURCES, types, Presumption.BEGINNING_NS, Gap.Reason.PAST);
+      Gap past = new Gap(id, Gap.SEVERAL_SOURCES, types, Presumption.BEGINNING_NS, Gap.Reason.PAST);
       open(rule, new Stretch(fromNs, past, fromNs - 1));
     }
     ledger.reaching(fromNs).forEach(stretch -> open(rule, stretch));

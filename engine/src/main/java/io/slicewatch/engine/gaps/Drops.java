@@ -36,11 +36,11 @@ final class Drops {
 
   private static Stretch merge(Stretch rest, Stretch drop) {
     Gap first = rest.gap();
-    boolean isMerged = first.source().equals(Explanations.SEVERAL_SOURCES);
+    boolean isMerged = first.source().equals(Gap.SEVERAL_SOURCES);
     Gap both =
         new Gap(
             isMerged ? first.id() : (first.id() * 0x9E37_79B9_7F4A_7C15L) | 1,
-            Explanations.SEVERAL_SOURCES,
+            Gap.SEVERAL_SOURCES,
             first.types(),
             first.fromNs(),
             first.reason());

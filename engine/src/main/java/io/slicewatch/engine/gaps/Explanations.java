@@ -8,11 +8,7 @@ import java.util.Locale;
 
 /** Says in words which source, when, why, and what would settle it. */
 final class Explanations {
-  /** Stands for the source of the past, and of gaps that were merged. */
-  static final String SEVERAL_SOURCES = "*";
-
-  static final String LOST_TOTAL =
-      " A total has missed an amount, and this rule never forgets it.";
+  static final String LOST_TOTAL = " A total has missed an amount, and this rule never forgets it.";
 
   static final String MASS_LOSS =
       " This stands for every binding that the loss may have touched. For ten minutes only a"
@@ -57,7 +53,7 @@ final class Explanations {
           .formatted(time(stretch.untilNs() + 1), types);
     }
     String who =
-        gap.source().equals(SEVERAL_SOURCES)
+        gap.source().equals(Gap.SEVERAL_SOURCES)
             ? "more than one source"
             : "source \"" + gap.source() + '"';
     String when;

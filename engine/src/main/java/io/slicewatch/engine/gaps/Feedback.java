@@ -11,8 +11,9 @@ import java.util.BitSet;
  * Says where an assignment ends up if it may be repeated any number of times.
  *
  * <p>A variable that is computed from itself could then be anything. A <em>counter</em>, which is
- * only ever given small constants or moved by them, is the exception: it moves one way only. The jump depends on the rule's text alone, not on how many rounds a
- * search has made, so a longer gap never gives a smaller set of worlds.
+ * only ever given small constants or moved by them, is the exception: it moves one way only. The
+ * jump depends on the rule's text alone, not on how many rounds a search has made, so a longer gap
+ * never gives a smaller set of worlds.
  */
 final class Feedback {
   private static final long SMALL = 1 << 10;

@@ -13,6 +13,9 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
   /** Stands for every gap so far in a dismissal. */
   public static final long ALL = 0;
 
+  /** Stands for the source of the past, and of a gap that several sources share. */
+  public static final String SEVERAL_SOURCES = "*";
+
   public Gap {
     types = List.copyOf(types);
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the event types that can only bring a rule's failures forward, such as a charge under "at
- * most once". However many of them a gap held, a binding has by any time failed at least as often as
- * it would have without them, so such a gap saves nothing.
+ * most once". However many of them a gap held, a binding has by any time failed at least as often
+ * as it would have without them, so such a gap saves nothing.
  *
  * <p>That is true of the forms that count. For a rule with one level and no variables it is proved
  * by following two runs through every trace, one with the extra events and one without.
@@ -37,7 +37,9 @@ final class Hastening {
     EITHER
   }
 
-  /** The states of the two runs, and how many more failures the one with the extra events has had. */
+  /**
+   * The states of the two runs, and how many more failures the one with the extra events has had.
+   */
   private record Runs(int without, int with, First first, int lead) {}
 
   /** A line or none, and what must be true of the guards for a step to take it. */
@@ -45,7 +47,8 @@ final class Hastening {
     static final Choice NONE = new Choice(null, List.of(), List.of());
 
     boolean fits(Choice other) {
-      return Collections.disjoint(holding, other.failing) && Collections.disjoint(failing, other.holding);
+      return Collections.disjoint(holding, other.failing)
+          && Collections.disjoint(failing, other.holding);
     }
 
     boolean enters() {
@@ -57,7 +60,9 @@ final class Hastening {
     }
 
     int from(int state) {
-      return line == null || line.target() == Line.STAY ? state : line.target() == Line.DONE ? World.ABSENT : line.target();
+      return line == null || line.target() == Line.STAY
+          ? state
+          : line.target() == Line.DONE ? World.ABSENT : line.target();
     }
   }
 
@@ -77,7 +82,8 @@ final class Hastening {
     }
     if (rule.variables().count() > 0
         || rule.stateCount() > MAX_STATES
-        || IntStream.range(0, rule.stateCount()).anyMatch(state -> rule.timer(state).isComputed())) {
+        || IntStream.range(0, rule.stateCount())
+            .anyMatch(state -> rule.timer(state).isComputed())) {
       return 0;
     }
     Hastening search = new Hastening(shape);
@@ -125,7 +131,8 @@ final class Hastening {
     return next;
   }
 
-  private void step(Runs runs, List<Choice> withoutChoices, List<Choice> withChoices, List<Runs> next) {
+  private void step(
+      Runs runs, List<Choice> withoutChoices, List<Choice> withChoices, List<Runs> next) {
     for (Choice inWithout : withoutChoices) {
       for (Choice inWith : withChoices) {
         if (inWithout.fits(inWith)) {
@@ -155,7 +162,9 @@ final class Hastening {
   }
 
   private long waitNs(int state) {
-    return state == World.ABSENT || !rule.timer(state).exists() ? Timer.NEVER : rule.timer(state).durationNs();
+    return state == World.ABSENT || !rule.timer(state).exists()
+        ? Timer.NEVER
+        : rule.timer(state).durationNs();
   }
 
   private List<Choice> choices(int state, int trigger) {
@@ -166,7 +175,8 @@ final class Hastening {
     List<Expr> failing = new ArrayList<>();
     for (Line line : shape.lines(trigger, Math.max(0, state))) {
       Expr guard = line.source().guard();
-      choices.add(new Choice(line, guard == null ? List.of() : List.of(guard), List.copyOf(failing)));
+      choices.add(
+          new Choice(line, guard == null ? List.of() : List.of(guard), List.copyOf(failing)));
       if (guard == null) {
         return choices;
       }

@@ -195,8 +195,7 @@ final class Judge implements Case.TimerListener {
     } else if (owned) {
       Ruling exact =
           new Ruling(Ruling.Kind.VIOLATION, Move.staying(World.NONE), violation.message(), null);
-      carryOut(
-          decision == null ? new Decision(exact, List.of()) : decision, binding, violation);
+      carryOut(decision == null ? new Decision(exact, List.of()) : decision, binding, violation);
     }
   }
 

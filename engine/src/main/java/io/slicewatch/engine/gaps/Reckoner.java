@@ -44,8 +44,10 @@ final class Reckoner {
     this.timeNs = timeNs;
   }
 
-  /** Whether anything evaluated so far overflowed whatever the unknown values were. One that only some
-   * values would overflow does not count: a gap is taken to hold none of those. */
+  /**
+   * Whether anything evaluated so far overflowed whatever the unknown values were. One that only
+   * some values would overflow does not count: a gap is taken to hold none of those.
+   */
   boolean mayOverflow() {
     return mayOverflow;
   }
@@ -299,9 +301,7 @@ final class Reckoner {
     // A product of two decimals has twelve places, and overflows unless the last six are zero.
     boolean hasExtraPlaces = low.equals(high) && low.mod(MILLION).signum() != 0;
     mayOverflow |= hasExtraPlaces;
-    return hasExtraPlaces
-        ? null
-        : fit(low.divide(MILLION), high.divide(MILLION), type);
+    return hasExtraPlaces ? null : fit(low.divide(MILLION), high.divide(MILLION), type);
   }
 
   /** Whether a range is too near zero for a sum of two such to overflow. */

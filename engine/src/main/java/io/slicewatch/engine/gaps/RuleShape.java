@@ -336,7 +336,10 @@ final class RuleShape {
                 .orElse(0));
   }
 
-  /** Returns the bits of the types whose events may spare a binding a failure: see {@link Hastening}. */
+  /**
+   * Returns the bits of the types whose events may spare a binding a failure: see {@link
+   * Hastening}.
+   */
   long savingTypes() {
     if (savingTypes == null) {
       savingTypes = ~Hastening.types(this);
@@ -352,8 +355,8 @@ final class RuleShape {
   }
 
   /**
-   * Returns the parameters whose keys an event of a trigger mints at a time, so that no earlier event
-   * names them.
+   * Returns the parameters whose keys an event of a trigger mints at a time, so that no earlier
+   * event names them.
    */
   int mintedMask(int trigger, long timeNs) {
     for (Route route : mintingRoutes) {

@@ -59,10 +59,16 @@ record Standing(
   }
 
   /** The standing of a binding without a mark, whose row was exact until a time. */
-  static Standing ofRowOpenedBefore(Presumption presumption, Instance row, long fromNs, long timeNs) {
+  static Standing ofRowOpenedBefore(
+      Presumption presumption, Instance row, long fromNs, long timeNs) {
     Deviations own = presumption.since(fromNs, stateKnownBefore(row, fromNs), 0, timeNs);
     return new Standing(
-        row.story().openedNs(), own.isNone() ? Presumption.NOT_YET : fromNs, null, false, false, own);
+        row.story().openedNs(),
+        own.isNone() ? Presumption.NOT_YET : fromNs,
+        null,
+        false,
+        false,
+        own);
   }
 
   /** Returns the last state that a row is known to have been in before a time. */

@@ -72,7 +72,11 @@ record Step(
   boolean isFirstOf(Belief belief, int level) {
     return !repeats
         && (shape.mintedMask(trigger, timeNs.low()) & shape.levels[level]) != 0
-        && belief.worlds().stream().filter(World::isPlain).map(World::state).toList().equals(List.of(World.ABSENT));
+        && belief.worlds().stream()
+            .filter(World::isPlain)
+            .map(World::state)
+            .toList()
+            .equals(List.of(World.ABSENT));
   }
 
   /**

@@ -102,7 +102,7 @@ final class Timeline {
     Gap both =
         new Gap(
             id,
-            one.source().equals(other.source()) ? one.source() : Explanations.SEVERAL_SOURCES,
+            one.source().equals(other.source()) ? one.source() : Gap.SEVERAL_SOURCES,
             Stream.concat(one.types().stream(), other.types().stream()).distinct().toList(),
             reach.fromNs(),
             reason);
@@ -219,7 +219,9 @@ final class Timeline {
   boolean unsettlesOrder(long fromNs, long untilNs) {
     return closed.stream()
         .map(Entry::reach)
-        .anyMatch(reach -> reach.types() == Cause.ALL_TYPES && reach.overlaps(new Cause(Cause.ALL_TYPES, fromNs, untilNs)));
+        .anyMatch(reach ->
+            reach.types() == Cause.ALL_TYPES
+                && reach.overlaps(new Cause(Cause.ALL_TYPES, fromNs, untilNs)));
   }
 
   boolean hasOpenGap() {

@@ -20,12 +20,12 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Objects;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -284,7 +284,11 @@ class GapsPropertyTest {
       Map<Object, TraceEvent> mints = new HashMap<>();
       gaps.accepted().stream()
           .filter(event -> event.type().equals("e0"))
-          .forEach(event -> mints.merge(event.fields().get(key), event, (first, next) -> given.random.nextInt(3) == 0 ? next : first));
+          .forEach(event ->
+              mints.merge(
+                  event.fields().get(key),
+                  event,
+                  (first, next) -> given.random.nextInt(3) == 0 ? next : first));
       Predicate<TraceEvent> isAllowed =
           event -> {
             TraceEvent mint = mints.get(event.fields().get(key));
@@ -293,7 +297,8 @@ class GapsPropertyTest {
                 || (event.timeNs() > mint.timeNs() && !event.type().equals("e0"));
           };
       List<Input> inputs = gaps.inputs();
-      inputs.removeIf(input -> input instanceof Input.Event event && !isAllowed.test(event.event()));
+      inputs.removeIf(
+          input -> input instanceof Input.Event event && !isAllowed.test(event.event()));
 
       List<Verdict> told =
           runWithAnyCuts(given, given.program, inputs).stream()
@@ -302,7 +307,9 @@ class GapsPropertyTest {
 
       for (int i = 0; i < IMAGINED_SLICES; i++) {
         List<TraceEvent> trace = gaps.imagine().stream().filter(isAllowed).toList();
-        assertThat(unfounded(given.rules, told, interpret(given.rules, trace, given.endNs))).as(given.text).isEmpty();
+        assertThat(unfounded(given.rules, told, interpret(given.rules, trace, given.endNs)))
+            .as(given.text)
+            .isEmpty();
       }
     }
   }
@@ -398,7 +405,8 @@ class GapsPropertyTest {
     List<Verdict> informed =
         verdicts.stream().filter(v -> gaps.isAllToldAt(v.decidedNs())).toList();
     for (int i = 0; i < IMAGINED_TRACES; i++) {
-      assertThat(unfounded(given.rules, informed, interpret(given.rules, gaps.imagine(), given.endNs)))
+      assertThat(
+              unfounded(given.rules, informed, interpret(given.rules, gaps.imagine(), given.endNs)))
           .as(given.text)
           .isEmpty();
     }
@@ -424,7 +432,8 @@ class GapsPropertyTest {
   }
 
   /** Returns the violations that are not in the truth. */
-  private static List<Finding> unfounded(RuleSet rules, List<Verdict> verdicts, List<Finding> truth) {
+  private static List<Finding> unfounded(
+      RuleSet rules, List<Verdict> verdicts, List<Finding> truth) {
     List<Finding> left = new ArrayList<>(findings(verdicts, Verdict::isViolation));
     left.removeAll(Set.copyOf(truth));
     left.removeIf(told -> truth.stream().anyMatch(real -> says(told, real)));
@@ -440,7 +449,9 @@ class GapsPropertyTest {
     List<Finding> unreported = new ArrayList<>(truth);
     unreported.removeIf(real -> !real.isViolation());
     findings(verdicts, Verdict::isViolation).forEach(unreported::remove);
-    left.removeIf(told -> rules.rule(told.rule()).orElseThrow().variables().isEmpty() && takeEarlier(told, unreported));
+    left.removeIf(told ->
+        rules.rule(told.rule()).orElseThrow().variables().isEmpty()
+            && takeEarlier(told, unreported));
     return left;
   }
 

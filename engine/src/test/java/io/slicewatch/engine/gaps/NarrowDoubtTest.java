@@ -3,11 +3,11 @@ package io.slicewatch.engine.gaps;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;
-import io.slicewatch.engine.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,7 +60,9 @@ class NarrowDoubtTest extends Scenarios {
     program = Program.of(RuleSet.compile(rule));
     retire(1, 5, "hold");
     trace.hold(10, "a", "exact");
-    trace.notice(new GapNotice.Stretch(at(20), new Gap(9, "s", List.of("close"), at(20), Gap.Reason.DIED), at(21)));
+    trace.notice(
+        new GapNotice.Stretch(
+            at(20), new Gap(9, "s", List.of("close"), at(20), Gap.Reason.DIED), at(21)));
     trace.hold(30, "a", "doubted");
 
     assertThat(verdicts("r")).contains("a,exact 15 open", "a,doubted 35 inconclusive");

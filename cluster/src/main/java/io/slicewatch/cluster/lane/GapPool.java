@@ -1,0 +1,88 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+
+/**
+ * Joins stretches into a few notices for each entry of the log. Every notice costs each rule in
+ * each shard some work and a verdict, so their number must not grow with drops or with sources.
+ */
+final class GapPool {
+  /**
+   * What stretches must share if joining them is to put nothing behind a frontier that was not.
+   *
+   * @param frontierNs that of their types
+   * @param isJudged whether they start behind it
+   * @param openGapId the open gap that they lie in, or 0
+   */
+  private record Kind(
+      Gap.Reason reason, boolean isMassLoss, long frontierNs, boolean isJudged, long openGapId) {}
+
+  private static final class Joined {
+    final Set<String> types = new TreeSet<>();
+    String source;
+    long fromNs = Long.MAX_VALUE;
+    long untilNs = Long.MIN_VALUE;
+    long lostEvents;
+
+    Joined(String source) {
+      this.source = source;
+    }
+  }
+
+  private final Draft draft;
+  private final LongSupplier newId;
+  private final Map<Kind, Joined> pending = new LinkedHashMap<>();
+
+  GapPool(Draft draft, LongSupplier newId) {
+    this.draft = draft;
+    this.newId = newId;
+    draft.beforeEachFrontier(this::flush);
+  }
+
+  /**
+   * Adds a stretch to the entry being written.
+   *
+   * @param gap describes it, and has for its ID the source's open gap, or 0
+   * @param lostEvents the size so far of the mass loss that it is part of, or 0
+   */
+  void add(Gap gap, long untilNs, long lostEvents) {
+    long frontierNs = draft.state().frontier().ofAny(gap.types());
+    Kind kind =
+        new Kind(gap.reason(), lostEvents > 0, frontierNs, gap.fromNs() <= frontierNs, gap.id());
+    Joined joined = pending.computeIfAbsent(kind, _ -> new Joined(gap.source()));
+    if (!joined.source.equals(gap.source())) {
+      joined.source = Gap.SEVERAL_SOURCES;
+    }
+    joined.types.addAll(gap.types());
+    joined.fromNs = Math.min(joined.fromNs, gap.fromNs());
+    joined.untilNs = Math.max(joined.untilNs, Math.max(gap.fromNs(), untilNs));
+    joined.lostEvents = Math.max(joined.lostEvents, lostEvents);
+  }
+
+  /** Forgets the silences inside an open gap, whose own end is about to say the same. */
+  void forgetSilencesIn(long gapId) {
+    pending.keySet().removeIf(kind -> kind.openGapId == gapId && kind.reason == Gap.Reason.SILENT);
+  }
+
+  private void flush() {
+    pending.forEach((kind, joined) -> {
+      Gap gap =
+          new Gap(
+              newId.getAsLong(),
+              joined.source,
+              List.copyOf(joined.types),
+              joined.fromNs,
+              kind.reason);
+      long placeNs = Math.max(joined.fromNs, kind.frontierNs + 1);
+      draft.gap(new GapNotice.Stretch(placeNs, gap, joined.untilNs, joined.lostEvents));
+    });
+    pending.clear();
+  }
+}

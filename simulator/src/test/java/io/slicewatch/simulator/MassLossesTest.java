@@ -1,0 +1,161 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.shard.Inspection;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Losses of many events, and of many sources, on a whole cluster. */
+class MassLossesTest {
+  private static final String RULES =
+      """
+      event hold(hold: key)
+      event capture(hold: key)
+      rule settled per hold { expect hold followed by capture within 30s }
+      """;
+  private static final int CROWD = 600;
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
+  private final Subscriber subscriber = new Subscriber(cluster);
+  private final Operator operator = new Operator(cluster);
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @Test
+  void aLongRunOfDropsIsSummarisedAndInspectTellsWhatIsInDoubt() {
+    int count = 20_000;
+    Application holds = connect("holds", "hold", 4 << 20);
+    Application captures = connect("captures", "capture", 1 << 16);
+    emit(holds, "hold", count);
+    run(2);
+    emit(captures, "capture", count);
+    run(2);
+    holds.emit("hold", Map.of("hold", "afterwards"));
+    run(2);
+    assertThat(gapsDoubting(Integer.toString(count - 1))).isNotEmpty();
+    assertThat(gapsDoubting("afterwards")).isEmpty();
+    run(40);
+
+    assertThat(captures.dropped()).isGreaterThan(10_000);
+    assertThat(subscriber.verdicts().stream().mapToLong(Verdict::lostEvents).max())
+        .hasValue(captures.dropped());
+    assertThat(subscriber.violations())
+        .extracting(Verdict::binding)
+        .containsExactly(Map.of("hold", "afterwards"));
+    assertThat(subscriber.verdicts()).anyMatch(Verdict::suspect).hasSizeLessThan(2_500);
+  }
+
+  @Test
+  void manySourcesThatEachDropALittleAreOneMassLoss() {
+    List<Application> crowd = crowd(60, 1 << 12);
+    Map<String, Object> bulky = Map.of("hold", "k".repeat(200));
+    crowd.forEach(each -> IntStream.range(0, 900).forEach(_ -> each.emit("capture", bulky)));
+    run(5);
+
+    assertThat(crowd).allMatch(each -> each.dropped() > 100);
+    assertThat(subscriber.verdicts()).anyMatch(verdict -> verdict.lostEvents() > 1_000);
+  }
+
+  @Test
+  void manySilentSourcesShareAGapThatEndsWhenTheLastReturns() {
+    List<Application> crowd = silentCrowd();
+    assertThat(subscriber.verdicts()).filteredOn(Verdict::suspect).hasSize(1);
+    assertThat(subscriber.verdicts()).hasSizeLessThan(CROWD / 3);
+
+    crowd.subList(1, CROWD).forEach(each -> each.host().resume());
+    run(10);
+    assertThat(subscriber.violations()).isEmpty();
+
+    crowd.getFirst().host().resume();
+    run(10);
+    assertThat(subscriber.violations()).hasSize(1);
+  }
+
+  @Test
+  void aSourceThatIsRetiredOutOfASharedGapKeepsItsDoubt() {
+    List<Application> crowd = silentCrowd();
+    LaneMessage retire = new LaneMessage.Retire(Set.of(crowd.getLast().name()), null);
+    cluster
+        .map()
+        .lanes()
+        .forEach(lane -> operator.await(lane.primary(), retire, Duration.ofSeconds(1)));
+
+    crowd.subList(0, CROWD - 1).forEach(each -> each.host().resume());
+    run(10);
+
+    assertThat(subscriber.violations()).isEmpty();
+    assertThat(subscriber.verdicts()).hasSizeLessThan(CROWD / 3);
+  }
+
+  /** Silences many sources of captures, the first and last of them last, past a hold's deadline. */
+  private List<Application> silentCrowd() {
+    List<Application> crowd = crowd(CROWD, 1 << 14);
+    connect("holds", "hold", 1 << 14).emit("hold", Map.of("hold", "h"));
+    crowd.subList(1, CROWD - 1).forEach(each -> each.host().pause());
+    run(2);
+    crowd.getFirst().host().pause();
+    crowd.getLast().host().pause();
+    run(40);
+    return crowd;
+  }
+
+  private List<Verdict.Gap> gapsDoubting(String hold) {
+    Inspection.Query query = new Inspection.Query("settled", Map.of("hold", hold), 1);
+    return cluster.map().shards().stream()
+        .map(copy ->
+            operator.await(Address.shard(copy.node(), copy.id()), query, Duration.ofSeconds(1)))
+        .flatMap(answer -> ((Inspection) answer.orElseThrow()).gaps().stream())
+        .toList();
+  }
+
+  private List<Application> crowd(int size, int bufferBytes) {
+    List<Application> crowd =
+        IntStream.range(0, size).mapToObj(i -> start("pod" + i, "capture", bufferBytes)).toList();
+    assertThat(
+            world.runUntil(
+                () -> crowd.stream().allMatch(Application::isWatched), Duration.ofSeconds(20)))
+        .isTrue();
+    return crowd;
+  }
+
+  private Application start(String name, String type, int bufferBytes) {
+    return new Application(
+        cluster, name, List.of(RuleSet.compile(RULES).event(type)), bufferBytes, 2_000);
+  }
+
+  private Application connect(String name, String type, int bufferBytes) {
+    Application application = start(name, type, bufferBytes);
+    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(10))).isTrue();
+    return application;
+  }
+
+  private static void emit(Application application, String type, int count) {
+    IntStream.range(0, count)
+        .forEach(i -> application.emit(type, Map.of("hold", Integer.toString(i))));
+  }
+
+  private void run(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+}
