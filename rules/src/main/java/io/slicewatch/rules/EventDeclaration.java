@@ -4,6 +4,7 @@ import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /**
  * An event type as a rule file declares it. Only the schema has a bearing on a rule's version.
@@ -26,6 +27,17 @@ public record EventDeclaration(
   /** Whether this event mints the field's value, so that no earlier event names it. */
   public boolean isNewKey(int field) {
     return newKeys.contains(schema.fields().get(field).name());
+  }
+
+  /** The same event without the fields of these names. */
+  public EventDeclaration without(Set<String> names) {
+    List<EventSchema.Field> fields =
+        schema.fields().stream().filter(field -> !names.contains(field.name())).toList();
+    return new EventDeclaration(
+        new EventSchema(name(), fields),
+        spelling,
+        fields.stream().map(field -> spelling(schema.indexOf(field.name()))).toList(),
+        newKeys.stream().filter(key -> !names.contains(key)).collect(Collectors.toSet()));
   }
 
   /** Returns the declaration as a rule file has it, without the word {@code event}. */

@@ -2,8 +2,11 @@ package io.slicewatch.rules.program;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.RuleInfo;
+import io.slicewatch.wire.EventSchema;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +69,18 @@ public final class Program {
   /** The rules that were applied last. */
   public RuleSet latest() {
     return history.isEmpty() ? RuleSet.EMPTY : history.getLast().rules();
+  }
+
+  /** The same rules, with only the fields that an event must have. */
+  public RuleSet latestWithoutOptionalFields() {
+    Map<String, EventSchema> events = new LinkedHashMap<>();
+    Map<String, EventDeclaration> declarations = new LinkedHashMap<>();
+    for (EventDeclaration whole : latest().declarations().values()) {
+      EventDeclaration required = whole.without(latestType(whole.name()).optionalFields());
+      events.put(whole.name(), required.schema());
+      declarations.put(whole.name(), required);
+    }
+    return new RuleSet(latest().files(), events, declarations, latest().rules());
   }
 
   /** Every rule version, by index. */

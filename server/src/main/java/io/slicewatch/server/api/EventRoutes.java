@@ -4,6 +4,7 @@ import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.Call;
@@ -45,14 +46,24 @@ final class EventRoutes {
       @Nullable Long nextSequence,
       @Nullable String tag) {}
 
-  private record Known(RuleSet rules, Declarations declarations) {}
+  private record Known(RuleSet rules, Declarations declarations) {
+    Known(RuleSet rules) {
+      this(rules, new Declarations(rules));
+    }
+  }
+
+  /**
+   * A program's events with all their fields, and with only those that a source must send. The two
+   * differ once a field that no rule reads has been added.
+   */
+  private record Readings(Program program, Known whole, Known required, boolean differ) {}
 
   private static final int MAX_REFUSALS_LISTED = 100;
   private static final Duration DESK_PATIENCE = PostDesk.PATIENCE.plusSeconds(4);
 
   private final ClusterAccess cluster;
 
-  private volatile @Nullable Known known;
+  private volatile @Nullable Readings readings;
 
   EventRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
@@ -63,20 +74,15 @@ final class EventRoutes {
   }
 
   private Answer post(Call call) {
-    Known rules = known();
+    Readings rules = readings();
     PostOptions options = PostOptions.ofRefused(call);
     PostedEvents events;
     try {
       options = PostOptions.of(call);
       call.requireBody();
-      events =
-          new PostedEvents(
-              call.body(), rules.declarations(), options.source(), options.ownTimes() != null);
-      if (options.ownTimes() != null) {
-        declareTypes(events, options.types(), rules.rules());
-      }
+      events = read(call.body(), options, rules);
     } catch (HttpFailure refusal) {
-      leaveGap(call, options, rules);
+      leaveGap(call, options, rules.required());
       throw refusal;
     }
     if (events.size() == 0 && options.ownTimes() == null) {
@@ -94,6 +100,26 @@ final class EventRoutes {
         taken,
         numbered || options.key() != null ? taken.repeated() : 0,
         numbered ? options.sequence() + events.size() : null);
+  }
+
+  private static PostedEvents read(byte[] body, PostOptions options, Readings rules) {
+    try {
+      return read(body, options, rules.whole());
+    } catch (HttpFailure refusal) {
+      if (!rules.differ()) {
+        throw refusal;
+      }
+      return read(body, options, rules.required());
+    }
+  }
+
+  private static PostedEvents read(byte[] body, PostOptions options, Known rules) {
+    PostedEvents events =
+        new PostedEvents(body, rules.declarations(), options.source(), options.ownTimes() != null);
+    if (options.ownTimes() != null) {
+      declareTypes(events, options.types(), rules.rules());
+    }
+    return events;
   }
 
   private void leaveGap(Call call, PostOptions options, Known rules) {
@@ -200,12 +226,15 @@ final class EventRoutes {
     }
   }
 
-  private Known known() {
-    RuleSet rules = RulesInForce.ruleSetOf(cluster.readyView());
-    Known last = known;
-    if (last == null || !last.rules().declarations().equals(rules.declarations())) {
-      last = new Known(rules, new Declarations(rules));
-      known = last;
+  private Readings readings() {
+    Program program = RulesInForce.programOf(cluster.readyView());
+    Readings last = readings;
+    if (last == null || !last.program().equals(program)) {
+      Known whole = new Known(program.latest());
+      RuleSet required = program.latestWithoutOptionalFields();
+      boolean differ = !required.events().equals(whole.rules().events());
+      last = new Readings(program, whole, differ ? new Known(required) : whole, differ);
+      readings = last;
     }
     return last;
   }
