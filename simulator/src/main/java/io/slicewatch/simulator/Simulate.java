@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Runs whole clusters under faults, one for each seed. Exits 1 if any seed fails.")
 public final class Simulate implements Callable<Integer> {
-  private static final int DETAIL_CHARS = 900;
+  private static final int DETAIL_CHARS = 5_000;
   private static final Duration SLOW = Duration.ofSeconds(10);
 
   @Option(names = "--seed", description = "Replay this seed, and print what happens in it.")

@@ -22,7 +22,7 @@ public final class Operator {
   private final SimulatedCluster cluster;
   private final World world;
   private final RandomGenerator random;
-  private long calls;
+
   private int joins;
 
   public Operator(SimulatedCluster cluster) {
@@ -35,7 +35,7 @@ public final class Operator {
   public void ask(Address actor, Message question, Consumer<Message> listener) {
     Host host = world.host(actor.node());
     if (host.running()) {
-      Address caller = new Address(host.id(), Address.Kind.CALLER, calls++);
+      Address caller = new Address(host.id(), Address.Kind.CALLER, cluster.nextCall());
       Consumer<Message> once =
           reply -> {
             host.stop(caller);

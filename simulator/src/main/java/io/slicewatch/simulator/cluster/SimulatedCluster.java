@@ -29,6 +29,9 @@ public final class SimulatedCluster {
   private final Map<Integer, Member> members = new TreeMap<>();
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private final Map<Integer, Map<String, String>> ruleFiles = new HashMap<>();
+  private final Map<Integer, Port> ports = new HashMap<>();
+  private @Nullable Operator porter;
+  private long calls;
   private ClusterMap map;
 
   /** Founds a cluster. */
@@ -81,6 +84,30 @@ public final class SimulatedCluster {
     return members.values().stream().map(Member::endpoint).toList();
   }
 
+  /** Gives every node an HTTP port from now on. */
+  public void openPorts() {
+    if (porter == null) {
+      porter = new Operator(this);
+      hosts().stream().filter(Host::running).forEach(this::openPort);
+    }
+  }
+
+  /** The port of a node that runs. */
+  public Port port(Host node) {
+    return Objects.requireNonNull(ports.get(node.id()));
+  }
+
+  /** A number for a caller's address that no other has had. */
+  long nextCall() {
+    return calls++;
+  }
+
+  private void openPort(Host node) {
+    if (porter != null) {
+      ports.put(node.id(), new Port(node, porter));
+    }
+  }
+
   /** Whether every log has been opened. */
   public boolean isReady() {
     return !map.logs().isEmpty()
@@ -124,6 +151,7 @@ public final class SimulatedCluster {
     Member self = Objects.requireNonNull(members.get(node));
     NodeConfig config = new NodeConfig(clusterId, self, seeds, founding);
     world.host(node).spawn(Address.agent(node), context -> new NodeAgent(context, config));
+    openPort(world.host(node));
   }
 
   private void observe(Address from, Address to, Message message) {

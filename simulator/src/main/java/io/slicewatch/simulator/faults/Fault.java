@@ -82,7 +82,9 @@ public enum Fault {
   /** All through the run, events come just before and just after deadlines. */
   NEAR_DEADLINES,
   /** All through the run, some tags are made up, and as much as 0.9 s ahead. */
-  STRAY_TAGS;
+  STRAY_TAGS,
+  /** All through the run, some clients post over HTTP, in every style, and retry. */
+  POSTS;
 
   /** Drawn only with -Doracle.all=true, until the cluster survives them. */
   static final Set<Fault> PENDING =

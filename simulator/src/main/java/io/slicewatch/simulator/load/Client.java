@@ -4,6 +4,8 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** One sender of a tenant's events, which writes all that it does in the tenant's history. */
 public interface Client {
@@ -12,6 +14,10 @@ public interface Client {
   Host host();
 
   List<EventSchema> schemas();
+
+  default Set<String> typeNames() {
+    return schemas().stream().map(EventSchema::name).collect(Collectors.toSet());
+  }
 
   /** Whether it can send an event now. */
   boolean canSend();

@@ -7,7 +7,6 @@ import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A tenant's application, with a record of what it emitted and of what its faults put at risk. */
@@ -186,10 +185,7 @@ public final class EmitterClient implements Client {
   private void allowGap(Cause cause) {
     history.allowGap(
         new History.PossibleGap(
-            schemas().stream().map(EventSchema::name).collect(Collectors.toSet()),
-            answered == 0 ? null : kept.get(answered - 1),
-            bornNs,
-            cause));
+            typeNames(), answered == 0 ? null : kept.get(answered - 1), bornNs, cause));
   }
 
   private void allowLossOfUnanswered() {

@@ -32,6 +32,8 @@ public final class History {
   private final List<Emission> emissions = new ArrayList<>();
   private final List<PossibleGap> gaps = new ArrayList<>();
   private final BitSet mayBeLost = new BitSet();
+  private final BitSet givenUp = new BitSet();
+  private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
 
   /** Every event, at the index of its serial. */
@@ -51,6 +53,24 @@ public final class History {
   /** The true time at which a newcomer first heard from the cluster, and otherwise 0. */
   public long firstContactNs(String client) {
     return firstContactsNs.getOrDefault(client, 0L);
+  }
+
+  /** The true time at which the client of a posted event last waited for it, and otherwise 0. */
+  public long answerNs(Emission emission) {
+    return answersNs.getOrDefault(emission.serial(), 0L);
+  }
+
+  /** Whether its client never learned what became of it, and did not retry. */
+  public boolean wasGivenUp(Emission emission) {
+    return givenUp.get(emission.serial());
+  }
+
+  void noteAnswer(Emission emission, long trueNs) {
+    answersNs.put(emission.serial(), trueNs);
+  }
+
+  void noteGivenUp(Emission emission) {
+    givenUp.set(emission.serial());
   }
 
   void add(Emission emission) {

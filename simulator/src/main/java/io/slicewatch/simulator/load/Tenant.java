@@ -1,5 +1,8 @@
 package io.slicewatch.simulator.load;
 
+import static io.slicewatch.simulator.load.Poster.Style.KEYED;
+import static io.slicewatch.simulator.load.Poster.Style.NUMBERED;
+import static io.slicewatch.simulator.load.Poster.Style.PLAIN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.reference.RandomTraces;
@@ -46,7 +49,8 @@ public final class Tenant {
   public enum Habit {
     HAND_OFFS,
     NEAR_DEADLINES,
-    STRAY_TAGS
+    STRAY_TAGS,
+    POSTS
   }
 
   private final Fate fate;
@@ -130,6 +134,15 @@ public final class Tenant {
               random.nextInt(4) < ownTimesInFour ? Duration.ofMillis(random.nextInt(400)) : null);
       clients.add(new EmitterClient(cluster.world(), application, history));
       keepSending(cluster.world(), clients.getLast());
+    }
+    // The operator would dismiss the gaps that posts make in the tenant that is vouched for.
+    if (habits.contains(Habit.POSTS) && fate != Fate.VOUCHED) {
+      for (int i = random.nextInt(3); i > 0; i--) {
+        Poster.Style style =
+            inTrueTime ? pick(List.of(PLAIN, KEYED, NUMBERED)) : Poster.Style.OWN_TIMES;
+        clients.add(new Poster(cluster, name() + "-http-" + i, style, clients.getFirst(), history));
+        keepSending(cluster.world(), clients.getLast());
+      }
     }
   }
 
@@ -221,6 +234,7 @@ public final class Tenant {
           followUp(world, client, rules.anyDurationNs(random) + random.nextLong(-missNs, missNs));
         }
       }
+      case POSTS -> {}
       case STRAY_TAGS -> {
         if (random.nextInt(30) == 0 && client.isConnected()) {
           // The operator would dismiss a gap that such a tag made in the tenant that is vouched

@@ -147,9 +147,11 @@ final class RuleJudge {
             .orElse(Long.MAX_VALUE);
     for (History.PossibleGap gap : tenant.history().possibleGaps()) {
       if (chosen.test(gap) && !Collections.disjoint(gap.types(), types)) {
+        // A gap starts at the last promise in the log, which may be older than the last answer.
         Emission after = gap.after();
         long bornNs = tenant.isJudgedInTrueTime() ? gap.bornNs() - COVER_NS : 0;
-        firstNs = Math.min(firstNs, after == null ? bornNs : trace.of(after).earliestNs());
+        firstNs =
+            Math.min(firstNs, after == null ? bornNs : trace.of(after).earliestNs() - COVER_NS);
       }
     }
     return firstNs;

@@ -59,14 +59,16 @@ final class TrueTrace {
       }
     }
     keepLostEventsInTheirSourcesOrder();
+    Comparator<TrueEvent> byTime = Comparator.comparingLong(TrueEvent::timeNs);
+    // A post that the cluster never took, and that its client gave up on, counts as never sent.
     this.events =
-        tenant.isJudgedInTrueTime()
-            ? bySerial
-            : bySerial.stream()
-                .sorted(
-                    Comparator.comparingLong(TrueEvent::timeNs)
-                        .thenComparing(event -> event.emission().source()))
-                .toList();
+        bySerial.stream()
+            .filter(event -> event.isAccepted() || !history.wasGivenUp(event.emission()))
+            .sorted(
+                tenant.isJudgedInTrueTime()
+                    ? byTime
+                    : byTime.thenComparing(event -> event.emission().source()))
+            .toList();
   }
 
   List<TrueEvent> events() {
@@ -100,7 +102,7 @@ final class TrueTrace {
     long errorNs = Math.max(limits.errorNs(atNs), limits.errorNs(syncedNs));
     long reachNs = 2 * (errorNs + ClockLimits.driftNs(syncedNs - atNs));
     long liftedNs = atNs + emission.tag().aheadNs();
-    long latestNs = liftedNs + reachNs;
+    long latestNs = Math.max(liftedNs, history.answerNs(emission)) + reachNs;
     Emission cause = emission.tag().cause();
     for (TrueEvent earlier : Arrays.asList(previous, cause == null ? null : of(cause))) {
       if (earlier != null) {
