@@ -10,8 +10,8 @@ public enum EmitStatus {
   MALFORMED,
   /** Its time or tag was over a second ahead of the cluster. The cluster is told of the gap. */
   FUTURE,
-  /** The emitter did not declare its type, so no rule will hear of it. This is logged. */
+  /** The emitter did not declare its type. The cluster is told of the gap, and it is logged. */
   UNDECLARED,
-  /** The emitter is closed, so no rule will hear of it. */
+  /** The emitter is closed. The cluster is told of the gap, if it can still be reached. */
   CLOSED
 }

@@ -66,7 +66,7 @@ public final class Emitter implements AutoCloseable {
 
   /** Returns a {@link #tag} that also follows another, for passing on a tag that was received. */
   public long tagAfter(long received) {
-    return session.clock().latest(received, tag());
+    return session.clock().tagAfter(received, session.ring().activity());
   }
 
   /**
@@ -93,6 +93,15 @@ public final class Emitter implements AutoCloseable {
       throw new IllegalStateException("the cluster's time is not known: " + session.problem());
     }
     return sender.clusterTime().nowNs();
+  }
+
+  /**
+   * Returns whether the cluster has heard of this source, and so waits for its events. Until then
+   * rules run on without it, and an alert that one of its events would have averted is withdrawn
+   * only afterwards.
+   */
+  public boolean isWatched() {
+    return session.welcomed().isDone() && !session.welcomed().isCompletedExceptionally();
   }
 
   /**
@@ -141,12 +150,12 @@ public final class Emitter implements AutoCloseable {
    * the wait ends first, that goes on in the background, or in whichever process adopts the spool.
    */
   public Delivery close(Duration limit) {
-    return awaitDelivery(session.close(), limit);
+    return awaitDelivery(recorder.close(), limit);
   }
 
   /** Like {@link #close(Duration)}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> closeAsync() {
-    return session.close().thenApply(this::judge);
+    return recorder.close().thenApply(this::judge);
   }
 
   public EmitterStats stats() {

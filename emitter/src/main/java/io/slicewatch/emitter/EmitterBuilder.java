@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class EmitterBuilder {
   private static final int MAX_DECLARATION_BYTES = Protocol.MAX_FRAME_BYTES - 128;
 
+  /** Rounded up, it must stay under {@link Protocol#MAX_ERROR_NS}. */
+  private static final Duration MAX_OWN_ERROR = Duration.ofMillis(900);
+
+  private static final int STRAYS_BUFFER_BYTES = 256 << 10;
+  private static final int STRAYS_KNOWN_DROPS = 1000;
+
   private final String source;
   private final Map<String, EventType> types = new LinkedHashMap<>();
   private @Nullable String cluster;
@@ -32,6 +38,7 @@ public final class EmitterBuilder {
   private int maxEventBytes = 16_000;
   private int knownDrops = 100_000;
   private boolean ownTimes;
+  private long ownErrorNs;
   private boolean sharedConnection;
   private boolean closeOnExit = true;
   private Duration connectWait = Duration.ofSeconds(2);
@@ -75,7 +82,16 @@ public final class EmitterBuilder {
 
   /** For bridges: the caller gives times by {@link Event#at}, and calls {@link Emitter#promise}. */
   public EmitterBuilder ownTimes() {
+    return ownTimes(Duration.ZERO);
+  }
+
+  /** Like {@link #ownTimes()}, for times that may be wrong by up to so much, either way. */
+  public EmitterBuilder ownTimes(Duration error) {
+    require(
+        !error.isNegative() && error.compareTo(MAX_OWN_ERROR) <= 0,
+        "the error of own times is 0 to 900 ms");
     ownTimes = true;
+    ownErrorNs = error.toNanos();
     return this;
   }
 
@@ -126,7 +142,8 @@ public final class EmitterBuilder {
 
   /**
    * Creates the emitter, and waits briefly until the cluster watches it. If the cluster is down the
-   * emitter still works, and its events wait in the spool.
+   * emitter still works, and its events wait in the spool. {@link Emitter#isWatched} tells which it
+   * was, and a source that is not watched yet is logged.
    *
    * @throws java.io.UncheckedIOException if the credentials cannot be read or no spool can be made
    */
@@ -136,6 +153,8 @@ public final class EmitterBuilder {
     if (emitter.session().welcomed().isCompletedExceptionally()) {
       throw new IllegalStateException(
           "the cluster refuses the source: " + emitter.stats().problem());
+    } else if (!emitter.isWatched()) {
+      emitter.session().complain(List.of("it is not watched yet:", emitter.stats().problem()));
     }
     return emitter;
   }
@@ -143,7 +162,7 @@ public final class EmitterBuilder {
   /** Creates the emitter without waiting. Events before {@link Emitter#connected} may be late. */
   public Emitter start() {
     Sender sender = HostSenders.of(Destination.of(cluster, credentials, spoolDirectory));
-    Supplier<Emitter> factory = factory(sender);
+    Supplier<Emitter> factory = factory(sender, closeOnExit);
     Emitter emitter = factory.get();
     WarmUp.startOnce(sender);
     if (closeOnExit) {
@@ -154,11 +173,11 @@ public final class EmitterBuilder {
 
   /** Creates the emitter on a given sender, as a simulation does. */
   public Emitter start(Sender sender) {
-    return factory(sender).get();
+    return factory(sender, false).get();
   }
 
   /** Returns what makes a new incarnation of the source as it is described now. */
-  private Supplier<Emitter> factory(Sender sender) {
+  private Supplier<Emitter> factory(Sender sender, boolean closesOnExit) {
     require(types.size() <= Protocol.MAX_EVENT_TYPES, "a source declares at most 4096 event types");
     List<EventType> declared = List.copyOf(types.values());
     SourceInfo sample = describe(sender.platform(), declared, ownTimes);
@@ -166,12 +185,32 @@ public final class EmitterBuilder {
     SpoolLayout layout = SpoolLayout.of(sample, bufferBytes, maxEventBytes, knownDrops);
     boolean shared = sharedConnection;
     int eventBytes = maxEventBytes;
+    long errorNs = ownErrorNs;
     return () -> {
       SourceInfo info = describe(sender.platform(), declared, sample.ownTimes());
-      Session session = sender.open(info, layout, shared);
-      Recorder recorder = new Recorder(session, declared, eventBytes, info.ownTimes());
+      Session session = sender.open(info, layout, shared, errorNs);
+      StrayEvents strays =
+          new StrayEvents(
+              sender.platform(), type -> startForStrays(sender, type, eventBytes, closesOnExit));
+      Recorder recorder = new Recorder(session, declared, eventBytes, info.ownTimes(), strays);
       return new Emitter(sender, session, recorder, info.ownTimes());
     };
+  }
+
+  private Emitter startForStrays(
+      Sender sender, EventType type, int eventBytes, boolean closesOnExit) {
+    Emitter emitter =
+        new EmitterBuilder(source)
+            .declare(type)
+            .bufferBytes(STRAYS_BUFFER_BYTES)
+            .knownDrops(STRAYS_KNOWN_DROPS)
+            .maxEventBytes(eventBytes)
+            .sharedConnection()
+            .start(sender);
+    if (closesOnExit) {
+      ExitHook.watch(emitter, null);
+    }
+    return emitter;
   }
 
   private SourceInfo describe(Platform platform, List<EventType> declared, boolean withOwnTimes) {

@@ -120,7 +120,7 @@ public final class Event {
    * @param tag from {@link Emitter#tag} or {@link CausalTag#parse}. Of several, the latest counts
    */
   public Event after(long tag) {
-    this.tag = recorder == null ? tag : recorder.latestTag(this.tag, tag);
+    this.tag = Math.max(this.tag, tag);
     return this;
   }
 

@@ -2,13 +2,16 @@ package io.slicewatch.emitter;
 
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.sender.SourceClock;
+import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.wire.BigEndian;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The work of {@code emit}: decides whether an event is kept or is a drop, and writes it. */
 final class Recorder {
@@ -24,15 +27,17 @@ final class Recorder {
   private final TypeIndex types;
   private final int maxEventBytes;
   private final boolean ownTimes;
+  private final @Nullable StrayEvents strays;
   private volatile BiFunction<Event, Boolean, EmitStatus> onceClosed =
       (event, lost) -> EmitStatus.CLOSED;
 
-  Recorder(Session session, List<EventType> types, int maxEventBytes, boolean ownTimes) {
+  Recorder(Session session, List<EventType> types, int maxEventBytes, boolean ownTimes, @Nullable StrayEvents strays) {
     this.session = session;
     this.clock = session.clock();
     this.ring = session.ring();
     this.maxEventBytes = maxEventBytes;
     this.ownTimes = ownTimes;
+    this.strays = strays;
     this.types = new TypeIndex(types);
   }
 
@@ -41,13 +46,30 @@ final class Recorder {
     onceClosed = handler;
   }
 
-  long latestTag(long one, long other) {
-    return clock.latest(one, other);
-  }
-
   EmitStatus record(Event event, boolean lost) {
     EmitStatus status = write(event, lost);
-    return status == EmitStatus.CLOSED ? onceClosed.apply(event, lost) : status;
+    return status == EmitStatus.BUFFERED ? status : recordElsewhere(event, lost, status);
+  }
+
+  private EmitStatus recordElsewhere(Event event, boolean lost, EmitStatus first) {
+    EmitStatus status = first == EmitStatus.CLOSED ? onceClosed.apply(event, lost) : first;
+    boolean isStray = status == EmitStatus.CLOSED || status == EmitStatus.UNDECLARED;
+    if (isStray && strays != null && !NO_TYPE.equals(event.values.type())) {
+      strays.report(event);
+    }
+    return status;
+  }
+
+  /** Records another emitter's stray as a drop of this one's only type, unless it is closed. */
+  boolean dropStray(Event event) {
+    event.values.fail("its emitter", "did not declare it, or is closed");
+    return dropUntimed(event, 0, clock.moment(), DropReason.MALFORMED) != EmitStatus.CLOSED;
+  }
+
+  /** Closes the source, and any that reported its strays. */
+  CompletableFuture<Totals> close() {
+    CompletableFuture<Totals> ended = session.close();
+    return strays == null ? ended : strays.close().thenCompose(closed -> ended);
   }
 
   private EmitStatus write(Event event, boolean lost) {
@@ -59,17 +81,20 @@ final class Recorder {
       return EmitStatus.UNDECLARED;
     }
     FieldValues values = event.values;
+    long moment = clock.moment();
     if (ownTimes == (event.ownNs == SourceClock.NONE)) {
       values.fail("at()", ownTimes ? "is needed with ownTimes()" : "needs ownTimes()");
-      return drop(event, index, clock.stampOfDrop(), DropReason.MALFORMED);
+      return dropUntimed(event, index, moment, DropReason.MALFORMED);
     }
-    long stamp = clock.stamp(event.ownNs, event.tag);
+    long stamp = clock.stamp(moment, event.ownNs, event.tag);
     if (stamp == SourceClock.FUTURE) {
-      return drop(event, index, clock.stampOfDrop(), DropReason.FUTURE);
-    } else if (lost || !ring.hasRoom()) {
-      return drop(event, index, stamp, DropReason.OVERFLOW);
+      return dropUntimed(event, index, moment, DropReason.FUTURE);
+    }
+    long origin = clock.origin(stamp, moment, event.ownNs, event.tag);
+    if (lost || !ring.hasRoom()) {
+      return drop(event, index, stamp, origin, DropReason.OVERFLOW);
     } else if (!values.gatherAll(maxEventBytes)) {
-      return drop(event, index, stamp, DropReason.MALFORMED);
+      return drop(event, index, stamp, origin, DropReason.MALFORMED);
     }
     int kind = Records.EVENT;
     int from = values.from();
@@ -80,22 +105,30 @@ final class Recorder {
       BigEndian.putLong(values.bytes(), from + Long.BYTES, event.traceLow);
     }
     int shape = Records.shape(kind, index);
-    return switch (ring.append(shape, stamp, causeOf(event), values.bytes(), from, values.to())) {
+    return switch (ring.append(shape, stamp, origin, event.tag, values.bytes(), from, values.to())) {
       case STORED -> EmitStatus.BUFFERED;
       case BLIND -> EmitStatus.DROPPED;
       case CLOSED -> EmitStatus.CLOSED;
     };
   }
 
-  private EmitStatus drop(Event event, int index, long stamp, DropReason reason) {
+  /** Drops an event whose own time or tag cannot be used. */
+  private EmitStatus dropUntimed(Event event, int index, long moment, DropReason reason) {
+    long stamp = clock.stampOfDrop(moment);
+    event.tag = SourceClock.NONE;
+    long origin = clock.origin(stamp, moment, SourceClock.NONE, SourceClock.NONE);
+    return drop(event, index, stamp, origin, reason);
+  }
+
+  private EmitStatus drop(Event event, int index, long stamp, long origin, DropReason reason) {
     FieldValues values = event.values;
     boolean keyed = values.gatherKeys(maxEventBytes);
     int shape = Records.shape(keyed ? Records.LOST : Records.KEYLESS, index, reason);
     int from = keyed ? values.from() : values.to();
     Ring.Outcome outcome =
         ring.hasRoom()
-            ? ring.append(shape, stamp, causeOf(event), values.bytes(), from, values.to())
-            : ring.appendOverflow(shape, stamp, causeOf(event), values.bytes(), from, values.to());
+            ? ring.append(shape, stamp, origin, event.tag, values.bytes(), from, values.to())
+            : ring.appendOverflow(shape, stamp, origin, event.tag, values.bytes(), from, values.to());
     if (outcome == Ring.Outcome.CLOSED) {
       return EmitStatus.CLOSED;
     } else if (reason == DropReason.OVERFLOW) {
@@ -117,9 +150,5 @@ final class Recorder {
               values.problem()));
     }
     return EmitStatus.MALFORMED;
-  }
-
-  private long causeOf(Event event) {
-    return SourceClock.deferredCause(ownTimes ? event.ownNs : SourceClock.NONE, event.tag);
   }
 }

@@ -78,7 +78,7 @@ final class WarmUp {
     try {
       for (int round = 0; round < ROUNDS; round++) {
         Session session = sender.rehearse(source, layout);
-        Recorder recorder = new Recorder(session, TYPES, MAX_EVENT_BYTES, false);
+        Recorder recorder = new Recorder(session, TYPES, MAX_EVENT_BYTES, false, null);
         Emitter emitter = new Emitter(sender, session, recorder, false);
         int locals = round % 12;
         start(() -> emitRound(emitter, locals)).join();

@@ -41,10 +41,58 @@ class DeliveryTest {
     CompletableFuture<Delivery> closed = emitter.closeAsync();
     host.run(2);
     assertThat(closed).isCompletedWithValue(Delivery.ACCEPTED);
-    assertThat(hold(emitter, "c").emit()).isEqualTo(EmitStatus.CLOSED);
     assertThat(host.lane.only().texts()).containsExactly("a 1", "b 1");
     assertThat(host.lane.only().ending).isEqualTo(Ending.CLEAN);
     assertThat(host.spools).isEmpty();
+  }
+
+  @Test
+  void anEventAfterCloseIsADropOfASecondSourceThatClosesByItself() {
+    Emitter emitter = host.connect(Holds.source());
+    CompletableFuture<Delivery> closed = emitter.closeAsync();
+    host.run(2);
+    assertThat(closed).isCompletedWithValue(Delivery.ACCEPTED);
+    assertThat(hold(emitter, "c").emit()).isEqualTo(EmitStatus.CLOSED);
+    assertThat(hold(emitter, "d").emit()).isEqualTo(EmitStatus.CLOSED);
+    host.run(1100);
+    assertThat(hold(emitter, "e").emit()).isEqualTo(EmitStatus.CLOSED);
+    host.run(1100);
+    assertThat(host.lane.sources())
+        .allMatch(source -> source.info.name().equals("auth") && source.ending == Ending.CLEAN)
+        .map(FakeLane.Source::texts)
+        .containsExactly(List.of(), List.of("MALFORMED c", "MALFORMED d"), List.of("MALFORMED e"));
+    assertThat(host.spools).isEmpty();
+  }
+
+  @Test
+  void anEmitterSaysWhetherItIsWatched() {
+    host.silent.addAll(VirtualHost.NODES);
+    Emitter emitter = host.connect(Holds.source());
+    assertThat(emitter.isWatched()).isFalse();
+    host.silent.clear();
+    host.run(6000);
+    assertThat(emitter.isWatched()).isTrue();
+  }
+
+  @Test
+  void memoryThatOthersUseUpBetweenTicksMakesAGapAndIsNeverTouched() {
+    host.spareBytes = 64 << 20;
+    host.silent.addAll(VirtualHost.NODES);
+    Emitter emitter = host.connect(Holds.source().bufferBytes(1 << 20));
+    host.reservableBytes = 32 << 10;
+    for (int i = 0; i < 5000; i++) {
+      hold(emitter, "h" + i).emit();
+    }
+    host.run(1000);
+    ByteBuffer spool = host.spools.get(0).buffer();
+    int touched = 4096 + (64 << 10);
+    int untouched = spool.capacity() - touched;
+    assertThat(spool.slice(touched, untouched)).isEqualTo(ByteBuffer.allocate(untouched));
+    host.silent.clear();
+    host.run(9000);
+    long accepted = emitter.stats().accepted();
+    assertThat(accepted).isBetween(1000L, 2000L);
+    assertThat(host.lane.only().texts()).last().isEqualTo("OVERFLOW x" + (5000 - accepted));
   }
 
   @Test

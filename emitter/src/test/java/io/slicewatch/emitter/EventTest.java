@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -93,10 +95,21 @@ class EventTest {
   }
 
   @Test
-  void anUndeclaredTypeIsLoggedAndNotSent() {
-    assertThat(emitter.event(EventType.named("other")).emit()).isEqualTo(EmitStatus.UNDECLARED);
-    assertThat(sent()).isEmpty();
-    assertThat(host.warnings).singleElement().asString().contains("other()", "did not declare");
+  void anUndeclaredTypeIsLoggedAndIsADropOfASourceThatDeclaresIt() {
+    EventType other = EventType.named("other").key("id").integer("n");
+    assertThat(emitter.event(other).set("id", "k").set("n", 1).emit())
+        .isEqualTo(EmitStatus.UNDECLARED);
+    host.run(1200);
+    assertThat(host.lane.sources())
+        .map(FakeLane.Source::texts)
+        .containsExactly(List.of(), List.of("MALFORMED k"));
+    assertThat(host.lane.sources().get(1).info.schemas()).containsExactly(other.schema());
+    assertThat(host.warnings).isNotEmpty().allMatch(text -> text.contains("did not declare"));
+
+    CompletableFuture<Delivery> closed = emitter.closeAsync();
+    host.run(10);
+    assertThat(closed).isDone();
+    assertThat(host.spools).isEmpty();
   }
 
   @Test
@@ -147,12 +160,12 @@ class EventTest {
     String text = CausalTag.format(tag);
     assertThat(CausalTag.parse(text)).isEqualTo(tag);
     assertThat(CausalTag.parse(null)).isEqualTo(CausalTag.NONE);
-    long damaged = CausalTag.parse("junk");
-    assertThat(damaged).isPositive().isLessThan(1_000_000_000);
+    assertThat(CausalTag.parse(Instant.EPOCH.plusNanos(tag).toString())).isEqualTo(tag);
+    assertThat(CausalTag.parse("junk")).isEqualTo(CausalTag.NONE);
     for (int i = 0; i < text.length(); i++) {
       char other = text.charAt(i) == '1' ? '2' : '1';
       assertThat(CausalTag.parse(text.substring(0, i) + other + text.substring(i + 1)))
-          .isEqualTo(damaged);
+          .isEqualTo(CausalTag.NONE);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventCursor;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceInfo;
@@ -26,13 +27,26 @@ import org.jspecify.annotations.Nullable;
 /** A cluster of one lane that keeps what it is sent, and fails on any breach of the protocol. */
 final class FakeLane {
   /** A record as text, such as {@code h1 12}, {@code OVERFLOW h1} or {@code OVERFLOW x3}. */
-  record Taken(String text, long timeNs, long untilNs) {}
+  record Taken(String text, long timeNs, long untilNs, long earlyNs, long lateNs, long tagNs) {
+    long earliestNs() {
+      return timeNs - earlyNs;
+    }
+
+    long latestNs() {
+      return untilNs + lateNs;
+    }
+
+    Taken as(String other) {
+      return new Taken(other, timeNs, untilNs, earlyNs, lateNs, tagNs);
+    }
+  }
 
   static final class Source {
     final SourceInfo info;
     final List<Taken> records = new ArrayList<>();
     long promiseNs;
     long refused;
+    boolean jumped;
     volatile Request.@Nullable Ending ending;
 
     Source(SourceInfo info) {
@@ -54,6 +68,11 @@ final class FakeLane {
 
   /** Records that began more recently than this are held back. */
   long lagNs;
+
+  /** How wrong the node's clock is, and how wrong it says that it may be. */
+  volatile long aheadNs;
+
+  volatile long errorNs;
 
   int dataFrames;
   int acks;
@@ -86,16 +105,20 @@ final class FakeLane {
 
     List<Reply> answer(byte[] bytes) {
       synchronized (FakeLane.this) {
-        long nowNs = clock.getAsLong();
+        long nowNs = clock.getAsLong() + aheadNs;
         ClockReading reading =
-            new ClockReading(Request.stampOf(bytes, 0, bytes.length), nowNs, nowNs, 0);
+            new ClockReading(Request.stampOf(bytes, 0, bytes.length), nowNs, nowNs, errorNs);
         if (lane != 0 || !node.equals(primary)) {
           List<Reply.LaneAddress> lanes = List.of(new Reply.LaneAddress(0, primary, true));
           return List.of(new Reply.Directory(clusterId, version, lanes, nodes, reading));
         } else if (DataFrame.isData(bytes, 0, bytes.length)) {
           return data(bytes, reading);
         }
-        return List.of(control(Request.decode(bytes, 0, bytes.length), reading));
+        Request request = Request.decode(bytes, 0, bytes.length);
+        return List.of(
+            request instanceof Request.AskTime
+                ? new Reply.Time(reading)
+                : control(request, reading));
       }
     }
 
@@ -137,7 +160,7 @@ final class FakeLane {
           frame.blockLength());
       int sequence = (int) frame.firstSequence();
       for (; cursor.nextChecked(); sequence++) {
-        Taken taken = new Taken(describe(source.info, cursor), cursor.timeNs(), cursor.untilNs());
+        Taken taken = new Taken(describe(source.info, cursor), cursor.timeNs(), cursor.untilNs(), cursor.earlyNs(), cursor.lateNs(), cursor.tagNs());
         if (sequence < source.records.size()) {
           assertThat(taken)
               .as("a record that is sent again")
@@ -162,7 +185,9 @@ final class FakeLane {
 
   private static void take(Source source, Taken taken) {
     int count = source.records.size();
-    boolean late = taken.timeNs() <= source.promiseNs;
+    // A clock that was wrong may have made wrong promises.
+    source.jumped |= taken.text().startsWith("CLOCK") || taken.earlyNs() > Protocol.MAX_ERROR_NS;
+    boolean late = taken.earliestNs() <= source.promiseNs && !source.jumped;
     if (source.ending != null
         || (late && !source.info.ownTimes())
         || (count > 0 && taken.timeNs() < source.records.get(count - 1).untilNs())) {
@@ -171,7 +196,7 @@ final class FakeLane {
     source.refused += late ? 1 : 0;
     source.records.add(
         late
-            ? new Taken(DropReason.LATE + " " + taken.text(), taken.timeNs(), taken.untilNs())
+            ? taken.as(DropReason.LATE + " " + taken.text())
             : taken);
   }
 

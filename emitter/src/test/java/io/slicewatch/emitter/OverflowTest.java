@@ -22,13 +22,13 @@ class OverflowTest {
           SpoolLayout.of(source, 1 << 20, BODY.length, 100),
           source,
           List.of("a:1"));
-  private final Ring ring = new Ring(spool, () -> 1, () -> {});
+  private final Ring ring = new Ring(spool, () -> 1, () -> 1, () -> {});
   private final RingReader reader = new RingReader(spool, false);
 
   @Test
   void aBufferThatOverflowedTakesEventsOnlyOnceItIsMostlyFree() {
     int records = fill();
-    ring.appendOverflow(Records.KEYLESS, 1, 0, BODY, 0, 0);
+    ring.appendOverflow(Records.KEYLESS, 1, 1, 0, BODY, 0, 0);
     assertThat(acknowledgeUntilRoom()).isBetween(records * 7 / 10, records * 8 / 10);
     assertThat(fill()).isGreaterThan(records * 7 / 10);
   }
@@ -42,7 +42,7 @@ class OverflowTest {
   private int fill() {
     int records = 0;
     for (; ring.hasRoom(); records++) {
-      ring.append(Records.EVENT, 1, 0, BODY, 0, BODY.length);
+      ring.append(Records.EVENT, 1, 1, 0, BODY, 0, BODY.length);
     }
     return records;
   }

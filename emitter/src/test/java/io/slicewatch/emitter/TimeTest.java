@@ -4,6 +4,7 @@ import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,7 @@ class TimeTest {
     long tag = emitter.clusterTimeNs() + 900 * MS;
     hold(emitter, "a").after(tag).emit();
     hold(emitter, "b").emit();
-    assertThat(emitter.tag()).isEqualTo(tag + 1);
+    assertThat(emitter.tag()).isEqualTo(Tags.sign(tag + 1, host.lane.only().info.incarnation()));
     assertThat(times()).containsExactly(tag + 1, tag + 1);
   }
 
@@ -70,7 +71,7 @@ class TimeTest {
     host.run(6000);
     List<Long> times = times();
     assertThat(host.lane.only().texts()).containsExactly("a 1", "FUTURE wild", "tagged 1");
-    assertThat(times.get(0)).isBetween(firstNs - MS, firstNs);
+    assertThat(times.get(0)).isBetween(firstNs - MS / 2, firstNs + MS / 2);
     assertThat(times.get(2)).isEqualTo(firstNs + 5 * MS + 1);
   }
 
@@ -90,15 +91,36 @@ class TimeTest {
   }
 
   @Test
-  void aServiceThatPassesOnATagKeepsItsOrder() {
+  void aServiceThatPassesOnATagKeepsItsOrderAndIfItCanItsProof() {
     Emitter emitter = host.connect(Holds.source());
+    long incarnation = host.lane.only().info.incarnation();
     long nowNs = emitter.clusterTimeNs();
-    long lead = CausalTag.parse("damaged");
-    assertThat(emitter.tagAfter(CausalTag.NONE)).isEqualTo(nowNs);
-    assertThat(emitter.tagAfter(nowNs + 5)).isEqualTo(nowNs + 5);
-    assertThat(emitter.tagAfter(lead)).isEqualTo(nowNs + lead);
-    hold(emitter, "a").after(lead).after(nowNs - 5).emit();
-    assertThat(times()).containsExactly(nowNs + lead + 1);
+    assertThat(emitter.tagAfter(nowNs - 5)).as("it has emitted nothing").isEqualTo(nowNs - 5);
+    hold(emitter, "a").after(nowNs + 5).after(nowNs - 5).emit();
+    long own = Tags.sign(nowNs + 6, incarnation);
+    assertThat(emitter.tagAfter(CausalTag.NONE)).isEqualTo(own);
+    assertThat(emitter.tagAfter(nowNs + 5)).isEqualTo(own);
+    assertThat(emitter.tagAfter(own + 5)).isEqualTo(own + 5);
+    hold(emitter, "b").emit();
+    assertThat(times()).containsExactly(nowNs + 6, own + 1);
+  }
+
+  @Test
+  void aSourceThatTagsEveryEventStaysNearTheClockAndEachTagProvesJustThoseBefore() {
+    Emitter emitter = host.connect(Holds.source().bufferBytes(1 << 20));
+    long incarnation = host.lane.only().info.incarnation();
+    long nowNs = emitter.clusterTimeNs();
+    long[] tags = new long[5000];
+    for (int i = 0; i < tags.length; i++) {
+      hold(emitter, "h" + i).emit();
+      tags[i] = emitter.tag();
+    }
+    List<Long> times = times();
+    for (int i = 0; i + 1 < tags.length; i++) {
+      assertThat(tags[i]).isBetween(times.get(i), times.get(i + 1) - 1);
+      assertThat(tags[i] == times.get(i) || Tags.isSignedBy(tags[i], incarnation)).isTrue();
+    }
+    assertThat(tags[tags.length - 1] - nowNs).isLessThan(2 * MS);
   }
 
   @Test

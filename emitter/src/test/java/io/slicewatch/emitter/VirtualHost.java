@@ -31,7 +31,6 @@ final class VirtualHost implements Platform {
   final Set<String> silent = new HashSet<>();
 
   long hopNs = 200_000;
-  long wallErrorNs;
   int laneConnections;
 
   /** Whether even a silent node's host accepts connections, as a busy one's does. */
@@ -39,18 +38,28 @@ final class VirtualHost implements Platform {
 
   long spareBytes = Long.MAX_VALUE;
 
+  /** What is truly left, which other processes may have made less than {@link #spareBytes}. */
+  long reservableBytes = Long.MAX_VALUE;
+
   /** How much faster than the cluster's the host's clock runs. */
   long driftPerMillion;
 
+  private final long wallErrorNs;
   private final Random random;
   private final PriorityQueue<Due> agenda =
       new PriorityQueue<>(Comparator.comparingLong(Due::atNs).thenComparingLong(Due::order));
   private final List<Link> links = new ArrayList<>();
   private Sender sender;
   private volatile long elapsedNs;
+  private long suspendedNs;
   private long scheduled;
 
   VirtualHost(long seed) {
+    this(seed, 0);
+  }
+
+  VirtualHost(long seed, long wallErrorNs) {
+    this.wallErrorNs = wallErrorNs;
     random = new Random(seed);
     sender = new Sender(this, NODES);
   }
@@ -79,6 +88,15 @@ final class VirtualHost implements Platform {
     elapsedNs = endNs;
   }
 
+  /** Lets time pass with nothing running, not even the monotonic clock. */
+  void suspend(long ms) {
+    List<Due> waiting = List.copyOf(agenda);
+    agenda.clear();
+    waiting.forEach(due -> agenda.add(new Due(due.atNs() + ms * MS, due.order(), due.task())));
+    elapsedNs += ms * MS;
+    suspendedNs += ms * MS;
+  }
+
   void resetConnections() {
     for (Link link : List.copyOf(links)) {
       link.close();
@@ -96,7 +114,7 @@ final class VirtualHost implements Platform {
 
   @Override
   public long monotonicNs() {
-    long nowNs = elapsedNs;
+    long nowNs = elapsedNs - suspendedNs;
     return nowNs + nowNs * driftPerMillion / 1_000_000 - 5_000 * MS;
   }
 
@@ -171,6 +189,12 @@ final class VirtualHost implements Platform {
     @Override
     public long spareBytes() {
       return spareBytes;
+    }
+
+    @Override
+    public boolean reserve(int offset, int bytes) {
+      reservableBytes -= bytes;
+      return reservableBytes >= 0;
     }
 
     @Override

@@ -51,6 +51,14 @@ public final class Protocol {
 
   private Protocol() {}
 
+  /**
+   * Returns the most that a monotonic clock may gain or lose against cluster time in a stretch:
+   * 1,250 parts in a million. That is 500 for it, 500 for the leader's, and some to spare.
+   */
+  public static long driftNs(long elapsedNs) {
+    return Math.abs(elapsedNs) / 800;
+  }
+
   /** Returns whether a connection's first four bytes are those of an emitter that nodes take. */
   public static boolean isEmitter(int magic) {
     return magic == MAGIC || magic == MAGIC_V2;

@@ -13,6 +13,8 @@ import java.util.Objects;
 record SpoolFile(Path folder, Path path, ByteBuffer buffer) implements SpoolMemory {
   static final String SUFFIX = ".spool";
 
+  private static final byte[] ZEROS = new byte[8 << 10];
+
   /** Maps a file, first growing it to a size if it is smaller. */
   static SpoolFile map(Path path, int leastBytes) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -30,6 +32,24 @@ record SpoolFile(Path folder, Path path, ByteBuffer buffer) implements SpoolMemo
   @Override
   public long spareBytes() {
     return SpoolFiles.spareBytes(folder);
+  }
+
+  /** Writes zeros, which fails cleanly. A channel would not do: an interrupt closes it. */
+  @Override
+  public boolean reserve(int offset, int bytes) {
+    if (!Files.exists(path)) {
+      // The mapping has outlived its file, so it can only be tried.
+      return true;
+    }
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(offset);
+      for (int left = bytes; left > 0; left -= ZEROS.length) {
+        file.write(ZEROS, 0, Math.min(left, ZEROS.length));
+      }
+      return true;
+    } catch (IOException full) {
+      return false;
+    }
   }
 
   @Override

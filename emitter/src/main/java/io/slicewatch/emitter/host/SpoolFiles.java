@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.slicewatch.emitter.spool.SpoolMemory;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -89,8 +90,11 @@ final class SpoolFiles {
     }
   }
 
-  /** Creates a spool in the first root that has room for it to fill. */
-  SpoolFile create(int bytes, long likelyPeakBytes) {
+  /**
+   * Creates a spool in the first root that has room for it to fill. If all are merely full, the
+   * application goes on with a spool that nobody can adopt, so that its death is a gap.
+   */
+  SpoolMemory create(int bytes, long likelyPeakBytes) {
     List<String> failures = new ArrayList<>();
     for (Path root : roots) {
       try {
@@ -98,6 +102,10 @@ final class SpoolFiles {
       } catch (IOException e) {
         failures.add(root + ": " + e);
       }
+    }
+    if (roots.stream().anyMatch(root -> Files.isWritable(root) && root.toFile().getUsableSpace() < likelyPeakBytes)) {
+      Warnings.warn("no room for a spool, so a crash will lose events. Tried " + failures, null);
+      return SpoolMemory.unshared(bytes);
     }
     String message = "no place for a spool; set SLICEWATCH_SPOOL_DIR. Tried " + failures;
     throw new UncheckedIOException(message, new IOException(message));

@@ -1,21 +1,43 @@
 package io.slicewatch.emitter.sender;
 
 import io.slicewatch.wire.ClockReading;
+import io.slicewatch.wire.Protocol;
 
 /**
- * The cluster's time, as the host's monotonic clock plus an offset. The host's wall clock plays no
- * part.
+ * The cluster's time, as the host's monotonic clock plus an offset that all of a process's sources
+ * share. The offset keeps near the middle of what the {@link ClockHistory} allows. When it falls,
+ * time stands still until it has caught up.
  *
- * <p>Each round trip proves that the offset lies in an interval. The offset starts at the lower
- * end, and moves only when a later interval excludes it, and then only as far as it must. A slow
- * round trip gives a wide interval and so moves nothing, which is all the filtering that is needed.
- * When the offset falls, time stands still until it has caught up.
+ * <p>A clock that stops only ever falls behind. So a reading that is ahead of all others is
+ * believed at once, and one that is behind them is blamed on its node, until it persists.
  */
 public final class ClusterTime {
-  private static final long GOOD_ROUND_TRIP_NS = 500_000;
+  /** Hears that a clock has jumped, before any stamp shows it. */
+  interface Jumps {
+    /** Nobody knows how much time passed between these two cluster times. */
+    void jumped(long earliestNs, long latestNs);
+  }
+
+  private static final long GOOD_ROUND_TRIP_NS = 1_000_000;
   private static final int MOST_FIRST_READINGS = 6;
 
+  /** A reading that misses the expected interval by more than this makes a gap. */
+  private static final long JUMP_NS = 100_000_000;
+
+  // How long readings must stay behind to be believed. A node mends its clock in well under 1 s.
+  private static final long BELIEVED_AT_ONCE_NS = 2_000_000;
+  private static final long PATIENCE_NS = 500_000_000;
+  private static final long PATIENCE_WITH_A_JUMP_NS = 5_000_000_000L;
+
+  /** A lane is read about once a second. After longer, the clock may have jumped unnoticed. */
+  private static final long FRESH_NS = 1_500_000_000;
+
+  private static final long STALE_NS = 10_000_000_000L;
+
   private final Platform platform;
+  private final Jumps jumps;
+  private final ClockHistory history = new ClockHistory();
+  private final long guessedOffsetNs;
   private volatile boolean known;
   private volatile long offsetNs;
   private volatile long plateauNs;
@@ -24,10 +46,18 @@ public final class ClusterTime {
   private volatile long upperOffsetNs;
 
   private volatile long errorNs = Long.MAX_VALUE;
-  private int readings;
+  private volatile long readAtNs;
+  private int firstReadings;
+  private boolean measured;
+  private long wallOffsetNs;
+  private boolean disputed;
+  private long disputedSinceNs;
 
-  ClusterTime(Platform platform) {
+  ClusterTime(Platform platform, Jumps jumps) {
     this.platform = platform;
+    this.jumps = jumps;
+    this.wallOffsetNs = platform.wallNs() - platform.monotonicNs();
+    this.guessedOffsetNs = wallOffsetNs;
   }
 
   /** Returns whether the cluster's time has been learned. The other methods need it to be. */
@@ -36,7 +66,27 @@ public final class ClusterTime {
   }
 
   public long nowNs() {
-    return Math.max(platform.monotonicNs() + offsetNs, plateauNs);
+    return atNs(platform.monotonicNs());
+  }
+
+  /** Returns the most that the offset could be wrong by, as of the latest reading. */
+  public long errorNs() {
+    return errorNs;
+  }
+
+  /** Returns a time that is surely past, and no later than any stamp from now on. */
+  long earliestNs() {
+    long monotonicNs = platform.monotonicNs();
+    return monotonicNs + offsetNs - 2 * (errorNs + Protocol.driftNs(monotonicNs - readAtNs));
+  }
+
+  long monotonicNs() {
+    return platform.monotonicNs();
+  }
+
+  /** Returns the time at a moment that has just been read. */
+  long atNs(long monotonicNs) {
+    return Math.max(monotonicNs + offsetNs, plateauNs);
   }
 
   /** Returns the time now, and never less than any thread's earlier {@link #nowNs}. */
@@ -45,40 +95,116 @@ public final class ClusterTime {
     return Math.max(platform.monotonicNs() + upperNs, plateauNs);
   }
 
-  /** Returns the most that the offset could be wrong by, going by the latest round trip. */
-  public long errorNs() {
-    return errorNs;
-  }
-
-  long monotonicNs() {
-    return platform.monotonicNs();
-  }
-
   long fromMonotonic(long monotonicNs) {
     return monotonicNs + offsetNs;
   }
 
+  /** Returns a moment by the wall clock as it was when this process started. */
+  long guessAt(long monotonicNs) {
+    return monotonicNs + guessedOffsetNs;
+  }
+
+  ClockHistory history() {
+    return history;
+  }
+
+  /** Returns whether there are readings to bound times by. */
+  boolean isMeasured() {
+    return measured;
+  }
+
+  /** Returns whether a moment is so near to a reading that a promise may rest on it. */
+  boolean isFreshAt(long monotonicNs) {
+    return measured && !disputed && monotonicNs - history.lastAnsweredNs() <= FRESH_NS;
+  }
+
+  /** Starts to measure anew, if the readings are so old that they would only widen bounds. */
+  void forgetIfStale() {
+    if (measured && platform.monotonicNs() - history.lastAnsweredNs() > STALE_NS) {
+      forget();
+    }
+  }
+
+  void forget() {
+    history.clear();
+    measured = false;
+    disputed = false;
+    firstReadings = 0;
+    wallOffsetNs = platform.wallNs() - platform.monotonicNs();
+  }
+
+  /** Before the first reading, only the wall clock can show that the host was suspended. */
+  void watchWallClock() {
+    if (!measured) {
+      long wallNs = platform.wallNs();
+      long monotonicNs = platform.monotonicNs();
+      long gainedNs = wallNs - monotonicNs - wallOffsetNs;
+      wallOffsetNs += gainedNs;
+      if (gainedNs > ClockHistory.SHORTEST_STOP_NS) {
+        history.stoppedBefore(monotonicNs, gainedNs);
+      }
+    }
+  }
+
   /** Takes a reading that has just arrived. */
   void observe(ClockReading reading) {
-    if (reading.sentNs() <= 0) {
+    long answeredNs = platform.monotonicNs();
+    long askedNs = reading.stampNs();
+    if (reading.sentNs() <= 0 || (!history.isEmpty() && askedNs <= history.lastAskedNs())) {
       return;
     }
-    long lowNs = reading.sentNs() - platform.monotonicNs();
-    long highNs = Math.max(lowNs, reading.receivedNs() - reading.stampNs());
-    if (readings == 0 || lowNs > offsetNs) {
-      upperOffsetNs = lowNs;
-      offsetNs = lowNs;
-    } else if (highNs < offsetNs) {
-      long oldNs = offsetNs;
-      offsetNs = highNs;
-      if (known) {
-        plateauNs = Math.max(plateauNs, platform.monotonicNs() + oldNs);
+    long lowNs = reading.sentNs() - reading.errorNs() - answeredNs;
+    long highNs = reading.receivedNs() + reading.errorNs() - askedNs;
+    if (measured && !believes(askedNs, answeredNs, lowNs, highNs)) {
+      return;
+    }
+    history.add(askedNs, answeredNs, lowNs, highNs);
+    readAtNs = answeredNs;
+    steer(history.lowAt(answeredNs), history.likelyHighAt(answeredNs));
+    if (!measured) {
+      watchWallClock();
+      history.forgetAllButLast();
+      measured =
+          ++firstReadings >= MOST_FIRST_READINGS || answeredNs - askedNs <= GOOD_ROUND_TRIP_NS;
+      known |= measured;
+    }
+  }
+
+  private boolean believes(long askedNs, long answeredNs, long lowNs, long highNs) {
+    long expectedLowNs = history.lowAt(askedNs);
+    long expectedHighNs = history.likelyHighAt(answeredNs);
+    long behindNs = expectedLowNs - highNs;
+    if (behindNs > BELIEVED_AT_ONCE_NS) {
+      disputedSinceNs = disputed ? disputedSinceNs : answeredNs;
+      disputed = true;
+      if (answeredNs - disputedSinceNs
+          < (behindNs > JUMP_NS ? PATIENCE_WITH_A_JUMP_NS : PATIENCE_NS)) {
+        return false;
       }
-      upperOffsetNs = highNs;
     }
-    errorNs = Math.max(highNs - offsetNs, offsetNs - lowNs);
-    if (!known) {
-      known = ++readings >= MOST_FIRST_READINGS || errorNs <= GOOD_ROUND_TRIP_NS;
+    disputed = false;
+    if (behindNs > JUMP_NS || lowNs - expectedHighNs > JUMP_NS) {
+      jumps.jumped(
+          answeredNs + Math.min(lowNs, history.lowAt(answeredNs)),
+          answeredNs + Math.max(Math.max(lowNs, highNs), expectedHighNs));
     }
+    return true;
+  }
+
+  /** A wide interval says little about its middle, so it moves the offset only as far as it must. */
+  private void steer(long lowNs, long highNs) {
+    long widthNs = highNs - lowNs;
+    long insetNs = !known ? widthNs / 2 : widthNs < ClockHistory.SHORTEST_STOP_NS ? widthNs / 3 : 0;
+    long oldNs = offsetNs;
+    long newNs = Math.max(lowNs + insetNs, Math.min(oldNs, highNs - insetNs));
+    if (newNs >= oldNs || !known) {
+      upperOffsetNs = newNs;
+      offsetNs = newNs;
+    } else {
+      offsetNs = newNs;
+      plateauNs = Math.max(plateauNs, platform.monotonicNs() + oldNs);
+      upperOffsetNs = newNs;
+    }
+    errorNs = Math.max(highNs - newNs, newNs - lowNs);
   }
 }

@@ -127,7 +127,10 @@ final class DirectoryWatch {
     if (!same && !seeds.contains(from)) {
       return;
     }
-    sender.clusterTime().observe(heard.clock());
+    if (!same && directory != null) {
+      sender.clusterTime().forget();
+    }
+    sender.observe(heard.clock());
     Reply.Directory before = directory;
     if (directory == null || !same || heard.version() >= directory.version()) {
       directory = heard;
@@ -175,12 +178,15 @@ final class DirectoryWatch {
     @Override
     public void frame(byte[] bytes, int offset, int length) {
       try {
-        if (Reply.decode(bytes, offset, length) instanceof Reply.Directory heard) {
+        Reply reply = Reply.decode(bytes, offset, length);
+        if (reply instanceof Reply.AskTime ask) {
+          socket.send(sender.tellTime(ask).encode());
+        } else if (reply instanceof Reply.Directory heard) {
           answered = true;
           learn(address, heard);
-          if (!sender.clusterTime().isKnown()
+          if (!sender.clusterTime().isMeasured()
               && heard.clock().sentNs() > 0
-              && seeds.contains(address)) {
+              && heard.clusterId().equals(sender.clusterId())) {
             ask();
           }
         }

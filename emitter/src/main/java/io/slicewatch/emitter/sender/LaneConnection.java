@@ -52,6 +52,7 @@ final class LaneConnection implements Platform.Listener {
   private String address = "";
   private int failedAttempts;
   private int slownessFactor = LEAST_SLOWNESS;
+  private boolean awaitsTime;
   private boolean awaitsReply;
   private long awaitingSinceNs;
 
@@ -96,6 +97,16 @@ final class LaneConnection implements Platform.Listener {
   void ask(Request request) {
     byte[] payload = request.encode();
     send(payload, payload.length, true);
+  }
+
+  /** Asks for the time, and returns whether it did: there is one such question at a time. */
+  boolean askTime() {
+    if (socket == null || awaitsTime) {
+      return false;
+    }
+    awaitsTime = true;
+    socket.send(new Request.AskTime(platform.monotonicNs()).encode());
+    return true;
   }
 
   void send(byte[] payload, int length, boolean wantsReply) {
@@ -194,9 +205,11 @@ final class LaneConnection implements Platform.Listener {
 
   @Override
   public void frame(byte[] bytes, int offset, int length) {
-    awaitsReply = false;
     try {
-      dispatch(Reply.decode(bytes, offset, length));
+      Reply reply = Reply.decode(bytes, offset, length);
+      // Even a lane that can commit nothing tells the time.
+      awaitsReply &= reply instanceof Reply.Time;
+      dispatch(reply);
     } catch (WireException e) {
       sender.warn(address + ": " + e.getMessage());
       fail(String.valueOf(e.getMessage()));
@@ -206,10 +219,15 @@ final class LaneConnection implements Platform.Listener {
   private void dispatch(Reply reply) {
     if (reply instanceof Reply.Ack ack) {
       slownessFactor = LEAST_SLOWNESS;
-      sender.clusterTime().observe(ack.clock());
+      sender.observe(ack.clock());
     } else if (reply instanceof Reply.Welcome welcome) {
       failedAttempts = 0;
-      sender.clusterTime().observe(welcome.clock());
+      sender.observe(welcome.clock());
+    } else if (reply instanceof Reply.Time time) {
+      awaitsTime = false;
+      sender.observe(time.clock());
+    } else if (reply instanceof Reply.AskTime ask) {
+      tellTime(ask);
     } else if (reply instanceof Reply.Move move) {
       sender.directory().learn(address, move.directory());
     } else if (reply instanceof Reply.Cadence cadence) {
@@ -222,6 +240,13 @@ final class LaneConnection implements Platform.Listener {
     Party party = reply instanceof Reply.ToSource own ? parties.get(own.handle()) : null;
     if (party != null) {
       party.receive((Reply.ToSource) reply);
+    }
+  }
+
+  /** The node has restarted, and closes the connection once it has the answer. */
+  private void tellTime(Reply.AskTime ask) {
+    if (socket != null) {
+      socket.send(sender.tellTime(ask).encode());
     }
   }
 
@@ -250,6 +275,7 @@ final class LaneConnection implements Platform.Listener {
       socket = null;
     }
     awaitsReply = false;
+    awaitsTime = false;
     periodNs = Protocol.PERIOD_NS;
     List.copyOf(parties.values()).forEach(party -> party.disconnected(reason));
   }

@@ -10,6 +10,7 @@ import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Request;
+import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.WireException;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ final class Outbox {
 
   private final Spool spool;
   private final SourceClock clock;
+  private final ClusterTime time;
+  private final Sealer sealer;
   private final @Nullable Ring ring;
   private final @Nullable Respite respite;
   private final RingReader reader;
@@ -38,9 +41,11 @@ final class Outbox {
   private long reportedBlindDrops;
 
   /** The ring is null for a spool whose writers are dead. */
-  Outbox(Spool spool, SourceClock clock, @Nullable Ring ring) {
+  Outbox(Spool spool, SourceClock clock, ClusterTime time, @Nullable Ring ring) {
     this.spool = spool;
     this.clock = clock;
+    this.time = time;
+    this.sealer = new Sealer(spool, clock, time, ring == null);
     this.ring = ring;
     this.respite = ring == null || spool.source().ownTimes() ? null : new Respite(ring, clock);
     this.reader = new RingReader(spool, ring == null);
@@ -82,6 +87,15 @@ final class Outbox {
     return next.hasRecord();
   }
 
+  /** Returns whether the next record can be sent without another reading of the clock. */
+  boolean hasSendable() {
+    return next.hasRecord() && sealer.canSeal(next);
+  }
+
+  boolean needsReadings() {
+    return sealer.needsReadings();
+  }
+
   /** Returns a mark for {@link #isAcknowledged} that covers everything emitted so far. */
   long mark() {
     // A blind stretch will be the first record of the next chunk.
@@ -117,8 +131,9 @@ final class Outbox {
   int writeBlock(byte[] target, int start, int budgetBytes) {
     block.reset();
     int end = start;
-    while (end - start < budgetBytes && next.hasRecord()) {
-      end = writeRecord(target, end, seal(next));
+    while (end - start < budgetBytes && hasSendable()) {
+      seal(next);
+      end = writeRecord(target, end, next.timeNs());
       next.advance();
     }
     sentSequence = Math.max(sentSequence, next.sequence());
@@ -128,11 +143,13 @@ final class Outbox {
   private int writeRecord(byte[] target, int at, long timeNs) {
     int type = next.schemaIndex();
     int kind = next.kind();
+    block.bound(next.earlyNs(), next.lateNs());
+    block.cause(next.liftNs(), kind <= Records.LOST ? next.causeNs() : Tags.NONE);
     if (kind == Records.BLIND) {
       return block.unknown(
           target, at, type, next.causeNs(), timeNs, next.blindDrops(), DropReason.OVERFLOW);
     } else if (kind == Records.KEYLESS) {
-      return block.unknown(target, at, type, timeNs, timeNs, 1, next.reason());
+      return block.unknown(target, at, type, timeNs, timeNs, Sealer.isJump(next) ? 0 : 1, next.reason());
     } else if (kind == Records.LOST) {
       return next.copyBody(target, block.lost(target, at, type, timeNs, next.reason()));
     } else if (next.isFuture()) {
@@ -157,21 +174,16 @@ final class Outbox {
     return to;
   }
 
-  /** Makes a record's time final, if it is not yet, and returns it. */
-  private long seal(RingReader.Cursor record) {
+  private void seal(RingReader.Cursor record) {
     if (!record.isSealed()) {
-      long floorNs = Math.max(1, spool.floorNs());
-      long finalNs = clock.finalTime(record, floorNs);
       if (record.kind() == Records.BLIND) {
         long drops = blindDrops();
-        record.describeBlindStretch(floorNs, drops - reportedBlindDrops);
+        record.describeBlindStretch(Math.max(1, spool.floorNs()), drops - reportedBlindDrops);
         reportedBlindDrops = drops;
       }
-      record.seal(finalNs);
+      sealer.seal(record);
     }
-    long timeNs = record.timeNs();
-    spool.raiseFloor(timeNs);
-    return timeNs;
+    sealer.passed(record);
   }
 
   /** Converts provisional stamps, now that the cluster's time is known. */
@@ -181,27 +193,31 @@ final class Outbox {
       for (RingReader.Cursor record = reader.cursor();
           record.hasRecord() && record.position() < end;
           record.advance()) {
-        seal(record);
+        sealer.convert(record);
       }
       clock.settle();
     }
   }
 
-  /** Returns a time that every record from {@link #nextSequence} on is, or will be, later than. */
+  /**
+   * Returns a time that every record from {@link #nextSequence} on truly happened after, or will.
+   */
   long promiseNs() {
     // The clock is read before the tail: whatever is claimed after that look is sealed above it.
-    long candidateNs = clock.promiseNs();
+    long monotonicNs = time.monotonicNs();
+    long activity = ring == null ? 0 : ring.activity();
+    long earliestNs;
     if (next.hasRecord()) {
-      seal(next);
-      return beganNs(next) - 1;
-    }
-    if (ring != null && next.isAtTail()) {
-      if (spool.source().ownTimes()) {
-        return Math.max(candidateNs, spool.floorNs() - 1);
+      if (sealer.canSeal(next)) {
+        seal(next);
       }
-      spool.raiseFloor(candidateNs + 1);
+      earliestNs = sealer.earliestFrom(next);
+    } else if (ring != null && next.isAtTail()) {
+      earliestNs = sealer.earliestAfterAll(monotonicNs, activity);
+    } else {
+      earliestNs = spool.earliestNs();
     }
-    return Math.max(0, spool.floorNs() - 1);
+    return Math.max(0, earliestNs - 1);
   }
 
   /** Call this every tick. */
@@ -241,10 +257,10 @@ final class Outbox {
       }
       if (record.kind() <= Records.TRACED && !record.isFuture()) {
         acknowledgedEvents++;
-      } else if (record.kind() != Records.BLIND) {
+      } else if (record.kind() != Records.BLIND && !Sealer.isJump(record)) {
         acknowledgedDrops++;
       }
-      beganNs = beganNs(record);
+      beganNs = record.beganNs();
       record.advance();
     }
     if (respite != null) {
@@ -257,9 +273,5 @@ final class Outbox {
     if (ring != null) {
       ring.endBlindStretch();
     }
-  }
-
-  private static long beganNs(RingReader.Cursor sealed) {
-    return sealed.kind() == Records.BLIND ? sealed.causeNs() : sealed.timeNs();
   }
 }

@@ -66,7 +66,7 @@ final class Respite {
   void acknowledged(long beganNs, boolean hasMore, boolean isBlind, boolean isFlushing) {
     watch();
     acknowledgedNs = Math.max(acknowledgedNs, beganNs);
-    long nowNs = clock.promiseNs();
+    long nowNs = clock.nowNs();
     busyNs = hasMore || isBlind ? nowNs : busyNs;
     boolean rests =
         (hasMore || isBlind || (!isFlushing && nowNs - busyNs < QUIET_NS))
@@ -77,6 +77,6 @@ final class Respite {
   }
 
   private long lagNs() {
-    return Math.max(0, clock.promiseNs() - acknowledgedNs);
+    return Math.max(0, clock.nowNs() - acknowledgedNs);
   }
 }

@@ -4,9 +4,11 @@ import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.emitter.spool.SpoolMemory;
+import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.WireException;
 import java.util.Collections;
@@ -27,6 +29,7 @@ public final class Sender {
   private final Platform platform;
   private final List<String> seeds;
   private final ClusterTime time;
+  private final ReadingRequests readings;
   private final DirectoryWatch directory;
   private final Runnable hurry;
   private final Set<Session> sessions = new LinkedHashSet<>();
@@ -42,7 +45,8 @@ public final class Sender {
   public Sender(Platform platform, List<String> seeds) {
     this.platform = platform;
     this.seeds = List.copyOf(seeds);
-    this.time = new ClusterTime(platform);
+    this.time = new ClusterTime(platform, this::clockJumped);
+    this.readings = new ReadingRequests(platform, time.history());
     this.directory = new DirectoryWatch(this, platform, this.seeds);
     this.hurry = platform.signal(() -> sessions.forEach(Session::hurry));
   }
@@ -55,22 +59,31 @@ public final class Sender {
     return time;
   }
 
-  /** Starts a new source. Any thread. */
-  public Session open(SourceInfo source, SpoolLayout layout, boolean sharesConnection) {
+  /**
+   * Starts a new source. Any thread.
+   *
+   * @param ownErrorNs the error bound of its times, if it has its own
+   */
+  public Session open(
+      SourceInfo source, SpoolLayout layout, boolean sharesConnection, long ownErrorNs) {
     Spool spool = Spool.create(platform, layout, source, seeds);
-    SourceClock clock = new SourceClock(time, source.ownTimes());
-    if (!clock.isProvisional() && !source.ownTimes()) {
-      spool.startAt(time.nowNs());
+    spool.setOwnError(ownErrorNs);
+    if (time.isKnown() && !source.ownTimes()) {
+      spool.startAt(time.earliestNs());
     }
-    Ring ring = new Ring(spool, clock::latestStamp, hurry);
-    return start(new Session(this, spool, clock, ring, sharesConnection));
+    return start(newSession(spool, sharesConnection));
   }
 
   /** Returns a session that takes events and never sends them. Any thread. */
   public Session rehearse(SourceInfo source, SpoolLayout layout) {
     Spool spool = Spool.create((bytes, peak) -> SpoolMemory.unshared(bytes), layout, source, seeds);
-    SourceClock clock = new SourceClock(time, source.ownTimes());
-    return new Session(this, spool, clock, new Ring(spool, clock::latestStamp, hurry), false);
+    return newSession(spool, false);
+  }
+
+  private Session newSession(Spool spool, boolean sharesConnection) {
+    SourceClock clock = new SourceClock(time, spool.source());
+    Ring ring = new Ring(spool, clock::latestStamp, clock::moment, hurry);
+    return new Session(this, spool, clock, ring, sharesConnection);
   }
 
   /** Sends what is left in the spool of a process that is dead, and closes its source. */
@@ -81,7 +94,7 @@ public final class Sender {
       warn("source \"" + spool.source().name() + "\" closes with a gap: " + e.getMessage());
       spool.discardRecords();
     }
-    SourceClock clock = new SourceClock(time, spool.source().ownTimes());
+    SourceClock clock = new SourceClock(time, spool.source());
     return start(new Session(this, spool, clock, null, true));
   }
 
@@ -113,6 +126,9 @@ public final class Sender {
 
   private Session start(Session session) {
     platform.execute(() -> {
+      if (sessions.isEmpty()) {
+        time.forgetIfStale();
+      }
       sessions.add(session);
       confirmCluster();
       if (!place(session)) {
@@ -133,16 +149,17 @@ public final class Sender {
   private void keepPlacing() {
     placing = !withoutLane.isEmpty();
     if (placing) {
-      withoutLane.forEach(Session::tend);
-      directory.refresh("");
       platform.schedule(Protocol.PERIOD_NS, this::keepPlacing);
+      directory.refresh("");
+      time.watchWallClock();
+      withoutLane.forEach(Session::tend);
     }
   }
 
   /** Puts a session on a connection to its lane, picking the lane first if it has none. */
   private boolean place(Session session) {
     Reply.Directory known = directory.current();
-    if (known == null || !time.isKnown()) {
+    if (known == null || !time.isMeasured()) {
       return false;
     }
     session.settleClock();
@@ -199,6 +216,30 @@ public final class Sender {
   void forget(Session session) {
     sessions.remove(session);
     withoutLane.remove(session);
+  }
+
+  void observe(ClockReading reading) {
+    time.observe(reading);
+    readings.heard();
+  }
+
+  private void clockJumped(long earliestNs, long latestNs) {
+    sessions.forEach(session -> session.clockJumped(earliestNs, latestNs));
+  }
+
+  /** Answers a node that has restarted. A process that cannot help names no cluster. */
+  Request.Time tellTime(Reply.AskTime ask) {
+    if (!time.isMeasured()) {
+      return new Request.Time(ask.stampNs(), "", 0, 0);
+    }
+    long nowNs = nowNs();
+    long lowNs = time.history().lowAt(nowNs);
+    long errorNs = Math.max(0, time.history().likelyHighAt(nowNs) - lowNs) / 2;
+    return new Request.Time(ask.stampNs(), clusterId(), nowNs + lowNs + errorNs, errorNs);
+  }
+
+  ReadingRequests readings() {
+    return readings;
   }
 
   DirectoryWatch directory() {

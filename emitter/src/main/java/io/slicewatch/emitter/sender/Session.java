@@ -1,10 +1,12 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.Visits;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DataFrame.Asks;
+import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Session extends Party {
   private static final long MAX_PAUSE_NS = 2_000_000_000;
   private static final long HELLO_RETRY_NS = 500_000_000;
+
+  /** A tick makes do with a reading this old. The records since then go with the next tick. */
+  private static final long RECENT_READING_NS = 25_000_000;
 
   private final Sender sender;
   private final Spool spool;
@@ -42,6 +47,9 @@ public final class Session extends Party {
   private boolean wantsToClose;
   private long pausedUntilNs;
   private long answeredNs;
+  private boolean owesFrame;
+  private boolean awaitsReading;
+  private long wantsConfirmedNs = Long.MIN_VALUE;
 
   /** For an adopted spool that has lost records which the lane has: how many the lane has. */
   private long lostUpToSequence = -1;
@@ -51,7 +59,7 @@ public final class Session extends Party {
     this.spool = spool;
     this.clock = clock;
     this.ring = ring;
-    this.outbox = new Outbox(spool, clock, ring);
+    this.outbox = new Outbox(spool, clock, sender.clusterTime(), ring);
     this.ackRequests = new AckRequests(sender, outbox);
     this.flushes = new Flushes(outbox);
     this.sharesConnection = shares;
@@ -167,11 +175,11 @@ public final class Session extends Party {
   }
 
   /** Finishes a move if it can, and sends what is due either way. */
-  void moveOn(boolean owesFrame) {
+  void moveOn(boolean tick) {
     if (other != null && other.swapIfDue()) {
       refusedByEarlierLanes = totals.refused();
     }
-    send(owesFrame);
+    send(tick);
   }
 
   void parted() {
@@ -228,11 +236,76 @@ public final class Session extends Party {
       lane.ask(new Request.Close(sender.nowNs(), handle, end, ending()));
       state = State.CLOSING;
     } else if (state == State.OPEN) {
-      boolean owesFrame = tick;
-      while (!lane.isCongested() && (owesFrame || (budgetBytes() > 0 && outbox.hasUnsent()))) {
-        sendFrame(lane);
-        owesFrame = false;
+      sendOrAwaitReading(lane, tick);
+    }
+  }
+
+  /**
+   * Records are sealed by a reading that follows them, so a tick's frame waits for one. If none has
+   * come by the next tick, the frame goes without those records.
+   */
+  private void sendOrAwaitReading(LaneConnection lane, boolean tick) {
+    long nowNs = sender.nowNs();
+    if (tick && !owesFrame && needsReading(nowNs)) {
+      owesFrame = true;
+      awaitReading(isAwaited() ? nowNs : nowNs - RECENT_READING_NS);
+      return;
+    }
+    sendFrames(lane, tick);
+    if (isAwaited() && outbox.hasUnsent() && !outbox.hasSendable()) {
+      awaitReading(nowNs);
+    }
+  }
+
+  private boolean needsReading(long nowNs) {
+    ClusterTime time = sender.clusterTime();
+    return outbox.needsReadings()
+        && (outbox.hasUnsent() && budgetBytes() > 0
+            ? isAwaited() || !time.history().confirms(nowNs - RECENT_READING_NS)
+            : ring != null && !time.isFreshAt(nowNs));
+  }
+
+  private void awaitReading(long monotonicNs) {
+    wantsConfirmedNs = Math.max(wantsConfirmedNs, monotonicNs);
+    if (awaitsReading) {
+      askTime();
+    } else {
+      awaitsReading = true;
+      sender.readings().await(this, monotonicNs);
+    }
+  }
+
+  /** Asks its lane for the time, and returns whether it could. */
+  boolean askTime() {
+    return state == State.OPEN && connection != null && connection.askTime();
+  }
+
+  /** A reading that it waited for has come. */
+  void confirmed() {
+    awaitsReading = false;
+    if (state == State.OPEN && connection != null) {
+      sendFrames(connection, owesFrame);
+      if (!sender.clusterTime().history().confirms(wantsConfirmedNs)) {
+        awaitReading(wantsConfirmedNs);
       }
+    }
+  }
+
+  private void sendFrames(LaneConnection lane, boolean atLeastOne) {
+    boolean owes = atLeastOne;
+    owesFrame &= !atLeastOne;
+    while (!lane.isCongested() && (owes || (budgetBytes() > 0 && outbox.hasSendable()))) {
+      sendFrame(lane);
+      owes = false;
+    }
+  }
+
+  /** Reports a stretch in which its clock or the cluster's jumped, as a gap. */
+  void clockJumped(long earliestNs, long latestNs) {
+    if (ring != null && outbox.needsReadings() && !clock.isProvisional()) {
+      warn("its clock or the cluster's has jumped, which makes a gap");
+      int shape = Records.shape(Records.KEYLESS, -1, DropReason.CLOCK);
+      ring.append(shape, clock.latestStamp(), Math.max(1, earliestNs), latestNs, new byte[0], 0, 0);
     }
   }
 
@@ -319,7 +392,7 @@ public final class Session extends Party {
   private void onWelcome(Reply.Welcome welcome) {
     state = State.OPEN;
     problem = "";
-    clock.stayAbove(welcome.floorNs());
+    owesFrame = false;
     if (welcome.nextSequence() < outbox.acknowledgedSequence()) {
       warn("its lane no longer has events that it acknowledged");
     }

@@ -1,173 +1,195 @@
 package io.slicewatch.emitter.sender;
 
 import io.slicewatch.emitter.spool.Records;
-import io.slicewatch.emitter.spool.RingReader;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.Tags;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Gives one source's events their effective times, in two steps. A writer <em>stamps</em> an event
- * with the greatest of the time now and its tag plus 1 ns. The sender later <em>seals</em> it,
- * raising it to the record before and past any promise made while its {@code emit} was under way.
- * Neither can take it beyond what {@link #tag} returns after that {@code emit}.
+ * The writers' side of one source's times, for any thread. A writer <em>stamps</em> an event with
+ * the greatest of the time now, the source's last event and its tag plus 1 ns. It also records the
+ * event's <em>origin</em>, from which the {@link Sealer} later works out the error bounds: the
+ * moment on the monotonic clock, or the caller's own time.
  *
- * <p>Until the cluster first answers, stamps are <em>provisional</em>: negative numbers that hold a
- * reading of the monotonic clock, which sealing converts. A tag handed out then cannot be a time,
- * so it is a <em>lead</em>, a small number that means "this long after the receiver's now".
+ * <p>Until the cluster first answers, stamps are <em>provisional</em>: they hold the moment, and the
+ * origin is a guess at the time from the wall clock. Tags are guesses too, so that processes that
+ * start during an outage still order each other's events.
  */
 public final class SourceClock {
   /** In place of a stamp: the time or tag is too far ahead of the cluster. */
   public static final long FUTURE = Long.MIN_VALUE;
 
   /** In place of a time or a tag: none was given. */
-  public static final long NONE = 0;
+  public static final long NONE = Tags.NONE;
 
-  /** The least lead, which is meant to cover the clock error between two hosts. */
-  public static final long MIN_LEAD_NS = 2_000_000;
+  /**
+   * Signing a tag lifts the source's next events a little. One that is ahead by this much, beyond
+   * its clock's error, signs only once in {@link #SIGNING_PAUSE_NS}, so that it cannot run away.
+   */
+  private static final long MOST_SIGNING_LIFT_NS = 500_000;
 
-  private static final long MAX_LEAD_NS = 100_000_000;
-  private static final long PROVISIONAL = Long.MIN_VALUE / 2;
+  private static final long SIGNING_PAUSE_NS = 10_000_000;
 
   private final ClusterTime time;
   private final boolean ownTimes;
+  private final long incarnation;
 
   /** The greatest stamp that the clock alone does not account for. */
   private final AtomicLong aheadNs = new AtomicLong();
 
-  /** The same while stamps are provisional. With the caller's own times, it is one of those. */
-  private final AtomicLong provisionalAhead = new AtomicLong(Long.MIN_VALUE);
+  /** The greatest tag handed out. Later events are later, or it would prove them earlier. */
+  private final AtomicLong taggedNs = new AtomicLong();
 
+  private final AtomicLong guessedNs = new AtomicLong();
   private final AtomicLong ownPromiseNs = new AtomicLong();
   private volatile boolean provisional;
+  private volatile boolean gaveGuessedTag;
+  private volatile long signedAheadAtNs;
 
-  SourceClock(ClusterTime time, boolean ownTimes) {
+  // While the ring's activity is the one, the source's last event had the other as its time.
+  private volatile long quietActivity = -1;
+  private volatile long lastEventNs;
+
+  SourceClock(ClusterTime time, SourceInfo source) {
     this.time = time;
-    this.ownTimes = ownTimes;
+    this.ownTimes = source.ownTimes();
+    this.incarnation = source.incarnation();
     this.provisional = !time.isKnown();
   }
 
-  /** Returns the stamp of an event, or {@link #FUTURE}. Any thread. */
-  public long stamp(long ownNs, long tag) {
+  /** Returns the moment now, as {@link Records#moment} encodes it. */
+  public long moment() {
+    return Records.moment(time.monotonicNs());
+  }
+
+  /** Returns the stamp of an event at a moment that has just been read, or {@link #FUTURE}. */
+  public long stamp(long moment, long ownNs, long tag) {
     if (provisional) {
-      return provisionalStamp(ownNs, tag);
+      return moment;
     }
-    long nowNs = time.nowNs();
-    long causeNs = isLead(tag) ? nowNs + tag : tag;
-    if (Math.max(ownNs, causeNs) - nowNs > Protocol.MAX_AHEAD_NS) {
+    long nowNs = time.atNs(Records.monotonicNs(moment));
+    if (Math.max(ownNs, tag) - nowNs > Protocol.MAX_AHEAD_NS) {
       return FUTURE;
+    } else if (ownTimes) {
+      return raise(aheadNs, Math.max(ownNs, tag + 1));
     }
-    long stampNs = Math.max(ownNs == NONE ? nowNs : ownNs, causeNs + 1);
-    return ownTimes || stampNs > nowNs ? raise(aheadNs, stampNs) : Math.max(stampNs, aheadNs.get());
+    long afterNs = Math.max(tag, taggedNs.get());
+    return afterNs < nowNs ? Math.max(nowNs, aheadNs.get()) : raise(aheadNs, afterNs + 1);
   }
 
-  private long provisionalStamp(long ownNs, long tag) {
-    long stamp = PROVISIONAL + time.monotonicNs();
-    if (isLead(tag)) {
-      stamp += tag;
+  /** Returns the origin that goes with a stamp. */
+  public long origin(long stamp, long moment, long ownNs, long tag) {
+    if (stamp >= 0) {
+      return ownTimes ? (ownNs == NONE ? stamp : ownNs) : moment;
     }
-    if (ownNs != NONE) {
-      raise(provisionalAhead, deferredCause(ownNs, tag) + 1);
-    } else if (tag != NONE) {
-      raise(provisionalAhead, isLead(tag) ? stamp : stamp + MIN_LEAD_NS);
+    long wallNs = time.guessAt(Records.monotonicNs(moment));
+    long causeNs = tag - Math.max(wallNs, ownNs) > Protocol.MAX_AHEAD_NS ? NONE : tag;
+    if (ownTimes) {
+      raise(guessedNs, Math.max(ownNs, causeNs + 1));
+      return Math.min(ownNs, Records.MAX_ORIGIN_NS);
     }
-    return stamp;
+    long leastNs = Math.max(wallNs, causeNs + 1);
+    long seenNs = guessedNs.get();
+    while (!guessedNs.compareAndSet(seenNs, Math.max(leastNs, seenNs + 1))) {
+      seenNs = guessedNs.get();
+    }
+    return Math.min(Math.max(leastNs, seenNs + 1), Records.MAX_ORIGIN_NS);
   }
 
-  /** Returns what a record must keep, so that a provisional stamp can be sealed. */
-  public static long deferredCause(long ownNs, long tag) {
-    return Math.min(Math.max(ownNs - 1, isLead(tag) ? NONE : tag), Long.MAX_VALUE - 1);
+  /** Returns the stamp for a drop whose own time cannot be used. */
+  public long stampOfDrop(long moment) {
+    return ownTimes ? Math.max(ownPromiseNs.get() + 1, aheadNs.get()) : stamp(moment, NONE, NONE);
   }
 
-  /** Returns the stamp for a drop whose own time cannot be used. Any thread. */
-  public long stampOfDrop() {
-    if (!ownTimes) {
-      return stamp(NONE, NONE);
-    }
-    return Math.max(ownPromiseNs.get() + 1, aheadNs.get());
-  }
-
-  /** Returns a stamp that no event so far is later than. Any thread. */
+  /** Returns a stamp that no event so far is later than. */
   long latestStamp() {
     if (provisional) {
-      return Math.max(PROVISIONAL + time.monotonicNs(), provisionalAhead.get());
+      return moment();
     }
     return ownTimes ? aheadNs.get() : Math.max(time.latestNs(), aheadNs.get());
   }
 
-  /** Returns a tag that orders its bearer after every event so far. Any thread. */
+  /**
+   * Returns a tag that orders its bearer after every event so far. To prove that order, it is signed
+   * or else it is exactly the time of the last event.
+   */
   public long tag() {
-    long stamp = latestStamp();
-    if (stamp >= 0) {
-      return stamp;
+    if (provisional) {
+      gaveGuessedTag = true;
+      return guessedNs.get();
+    } else if (ownTimes) {
+      return aheadNs.get();
     }
-    long leadNs = Math.max(0, stamp - PROVISIONAL - time.monotonicNs());
-    return Math.min(leadNs + MIN_LEAD_NS, MAX_LEAD_NS);
+    long nowNs = time.latestNs();
+    long latestNs = Math.max(nowNs, aheadNs.get());
+    long signedNs = Tags.sign(latestNs, incarnation);
+    long tag = maySign(latestNs - nowNs, nowNs) ? signedNs : latestNs;
+    raise(taggedNs, tag);
+    return tag;
   }
 
-  /** Returns a tag that follows two others, either of which may be a lead. Any thread. */
-  public long latest(long one, long other) {
-    long greater = Math.max(one, other);
-    long lesser = Math.min(one, other);
-    if (!isLead(lesser) || isLead(greater)) {
-      return greater;
+  private boolean maySign(long liftNs, long nowNs) {
+    if (liftNs - MOST_SIGNING_LIFT_NS <= Math.min(time.errorNs(), SIGNING_PAUSE_NS)) {
+      return true;
+    } else if (nowNs - signedAheadAtNs < SIGNING_PAUSE_NS
+        || liftNs > Protocol.MAX_AHEAD_NS - SIGNING_PAUSE_NS) {
+      return false;
     }
-    return provisional
-        ? Math.min(lesser + MIN_LEAD_NS, MAX_LEAD_NS)
-        : Math.max(greater, time.nowNs() + lesser);
+    signedAheadAtNs = nowNs;
+    return true;
   }
 
-  /** Takes the caller's word that its later events are later than this. Any thread. */
+  /**
+   * Returns a tag that follows both a received one and every event so far. A tag can prove the order
+   * of only one source's events, so the received one is kept if this source's need no proof.
+   *
+   * @param activity the ring's, now
+   */
+  public long tagAfter(long received, long activity) {
+    boolean quiet = activity == quietActivity && (received - lastEventNs) / 2 > time.errorNs();
+    return received > 0 && quiet ? received : Math.max(received, tag());
+  }
+
+  /** Takes the caller's word that its later events are later than this. */
   public void promise(long timeNs) {
-    raise(ownPromiseNs, Math.min(timeNs, Long.MAX_VALUE - 1));
+    raise(ownPromiseNs, Math.min(timeNs, Records.MAX_ORIGIN_NS - 1));
   }
 
-  /** Returns a time that every {@code emit} that has not claimed its place will be later than. */
-  long promiseNs() {
-    long nowNs = time.nowNs();
-    return ownTimes ? Math.min(ownPromiseNs.get(), nowNs + Protocol.MAX_AHEAD_NS / 2) : nowNs - 1;
+  long ownPromiseNs() {
+    return ownPromiseNs.get();
+  }
+
+  long nowNs() {
+    return time.nowNs();
   }
 
   boolean isProvisional() {
     return provisional;
   }
 
-  /** Ends provisional stamps, once those made so far are sealed. */
+  /** Returns whether other sources' events may have been ordered after this one's guesses. */
+  boolean gaveGuessedTag() {
+    return gaveGuessedTag;
+  }
+
+  /** Ends provisional stamps, once those made so far have been converted. */
   void settle() {
+    if (gaveGuessedTag) {
+      raise(taggedNs, aheadNs.get());
+    }
     provisional = false;
   }
 
-  /** Keeps later events above a lane's floor, which clock error can put just ahead of now. */
-  void stayAbove(long floorNs) {
-    if (!ownTimes && floorNs < time.nowNs() + Protocol.MAX_AHEAD_NS) {
-      raise(aheadNs, floorNs + 1);
-    }
+  /** Notes that every record up to the ring's present activity is sealed. */
+  void quietSince(long timeNs, long activity) {
+    lastEventNs = timeNs;
+    quietActivity = activity;
   }
 
-  /**
-   * Returns a record's final time, which is at least {@code floorNs}. The cluster's time is known.
-   */
-  long finalTime(RingReader.Cursor record, long floorNs) {
-    long stamp = record.timeNs();
-    if (stamp >= 0) {
-      return Math.max(stamp, floorNs);
-    }
-    long emittedNs = time.fromMonotonic(stamp - PROVISIONAL);
-    long causeNs = record.causeNs();
-    long finalNs;
-    if (record.kind() == Records.BLIND) {
-      finalNs = emittedNs;
-    } else if (causeNs - emittedNs > Protocol.MAX_AHEAD_NS) {
-      record.markFuture();
-      finalNs = ownTimes ? ownPromiseNs.get() + 1 : emittedNs;
-    } else {
-      finalNs = ownTimes && causeNs > 0 ? causeNs + 1 : Math.max(emittedNs, causeNs + 1);
-    }
-    raise(aheadNs, finalNs);
-    return Math.max(finalNs, floorNs);
-  }
-
-  private static boolean isLead(long tag) {
-    return tag > 0 && tag <= MAX_LEAD_NS;
+  /** Keeps later stamps and tags from falling below a time. */
+  void stayFrom(long timeNs) {
+    raise(aheadNs, timeNs);
   }
 
   private static long raise(AtomicLong greatest, long value) {

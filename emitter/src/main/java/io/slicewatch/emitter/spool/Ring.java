@@ -2,6 +2,7 @@ package io.slicewatch.emitter.spool;
 
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -35,8 +36,10 @@ public final class Ring {
 
   private static final int BLIND_RECORD_BYTES = Records.HEADER_BYTES + Long.BYTES;
   private static final int HURRY_BYTES = 1 << 20;
-  private static final int LEAST_CHUNKS = 2;
   private static final long RESERVED_BYTES = 4 << 20;
+
+  /** With this much spare, nothing is likely to use it all up before the next tick. */
+  private static final long PLENTY_BYTES = 1 << 30;
 
   private final Spool spool;
   private final ByteBuffer buffer;
@@ -45,9 +48,15 @@ public final class Ring {
   private final int hurryChunks;
   private final ChunkPool pool;
   private final LongSupplier latestStamp;
+  private final LongSupplier moment;
   private final Runnable hurry;
   private final AtomicLong dropsInARow = new AtomicLong();
   private final AtomicLong blindDrops = new AtomicLong();
+
+  /** Which chunks are known to have memory. Only the thread that has taken a chunk sets its flag. */
+  private final boolean[] hasMemory;
+
+  private volatile boolean memoryIsShort;
   private volatile int eventChunks;
   private volatile boolean resting;
 
@@ -62,9 +71,10 @@ public final class Ring {
    * Starts writing to a new spool.
    *
    * @param latestStamp gives a stamp that no event so far is later than
+   * @param moment gives the origin that goes with it
    * @param hurry tells the sender not to wait for its next tick; it must not block
    */
-  public Ring(Spool spool, LongSupplier latestStamp, Runnable hurry) {
+  public Ring(Spool spool, LongSupplier latestStamp, LongSupplier moment, Runnable hurry) {
     this.spool = spool;
     this.buffer = spool.buffer;
     this.layout = spool.layout();
@@ -72,7 +82,10 @@ public final class Ring {
     this.hurryChunks =
         Math.max(2, Math.min(layout.eventChunks() / 4, HURRY_BYTES / layout.chunkBytes()));
     this.pool = new ChunkPool(layout.totalChunks());
+    this.hasMemory = new boolean[layout.totalChunks()];
+    Arrays.fill(hasMemory, 0, Spool.LEAST_CHUNKS, true);
     this.latestStamp = latestStamp;
+    this.moment = moment;
     this.hurry = hurry;
     pool.take();
     touchAhead();
@@ -125,13 +138,13 @@ public final class Ring {
 
   /** Appends a record for an event that {@link #hasRoom} turned away. */
   public Outcome appendOverflow(
-      int shape, long stamp, long causeNs, byte[] keys, int from, int to) {
+      int shape, long stamp, long origin, long causeNs, byte[] keys, int from, int to) {
     dropsInARow.incrementAndGet();
-    return append(shape, stamp, causeNs, keys, from, to);
+    return append(shape, stamp, origin, causeNs, keys, from, to);
   }
 
   /** Appends a record whose body is {@code body[from..to)}. */
-  public Outcome append(int shape, long stamp, long causeNs, byte[] body, int from, int to) {
+  public Outcome append(int shape, long stamp, long origin, long causeNs, byte[] body, int from, int to) {
     int length = Records.HEADER_BYTES + to - from;
     int claim = Records.align(length);
     while (true) {
@@ -139,7 +152,7 @@ public final class Ring {
       if (Tail.offset(tail) <= limit) {
         int at = claim(claim);
         if (at >= 0) {
-          begin(at, length, shape, stamp, causeNs);
+          begin(at, length, shape, stamp, origin, causeNs);
           Words.copy(body, from, to, buffer, at + Records.HEADER_BYTES);
           Words.publishInt(buffer, at, length);
           return Outcome.STORED;
@@ -175,17 +188,18 @@ public final class Ring {
     }
   }
 
-  private void begin(int at, int length, int shape, long stamp, long causeNs) {
+  private void begin(int at, int length, int shape, long stamp, long origin, long causeNs) {
     buffer.putInt(at, -length);
     VarHandle.storeStoreFence();
     buffer.putInt(at + Records.SHAPE, shape);
     buffer.putLong(at + Records.TIME, stamp).putLong(at + Records.CAUSE, causeNs);
+    buffer.putLong(at + Records.ORIGIN, origin);
   }
 
   /** Tries to move on from a full chunk. Returns false only if there is none to move to. */
   private boolean tryNextChunk(long tail) {
     boolean isForRecordAlone = owesRecord && Tail.has(tail, Tail.BLIND);
-    int chunk = hasRoom() || !hasDroppedBlindly() || isForRecordAlone ? pool.take() : -1;
+    int chunk = hasRoom() || !hasDroppedBlindly() || isForRecordAlone ? takeChunk() : -1;
     if (chunk < 0) {
       return false;
     }
@@ -195,7 +209,7 @@ public final class Ring {
     if (Tail.has(tail, Tail.BLIND)) {
       // A drop after this stamp changes the tail, and so fails the compare-and-set below.
       int shape = Records.shape(Records.BLIND, -1);
-      begin(address + offset, BLIND_RECORD_BYTES, shape, latestStamp.getAsLong(), 0);
+      begin(address + offset, BLIND_RECORD_BYTES, shape, latestStamp.getAsLong(), moment.getAsLong(), 0);
       buffer.putInt(address + offset, BLIND_RECORD_BYTES);
       offset += BLIND_RECORD_BYTES;
     }
@@ -214,6 +228,20 @@ public final class Ring {
       hurry.run();
     }
     return true;
+  }
+
+  /** Returns a free chunk that can be written without a fault, or -1. */
+  private int takeChunk() {
+    int chunk = pool.take();
+    if (chunk >= 0 && !hasMemory[chunk]) {
+      if (memoryIsShort && !spool.reserveChunk(chunk)) {
+        pool.limitTo(chunk);
+        pool.release(chunk);
+        return -1;
+      }
+      hasMemory[chunk] = true;
+    }
+    return chunk;
   }
 
   /** Refuses all records from now on. Those already claimed will still be finished. */
@@ -272,7 +300,7 @@ public final class Ring {
     endOverflow();
     int wanted = Math.min(usableChunks, used + 1 + Math.min(2 * growth, 4 * hurryChunks));
     chunksAtLastTouch = used;
-    for (; touchedChunks < wanted; touchedChunks++) {
+    for (; !memoryIsShort && touchedChunks < wanted; touchedChunks++) {
       for (int page = 0; page < layout.chunkBytes(); page += Spool.PAGE_BYTES) {
         Words.getAndAdd(buffer, spool.chunkAddress(touchedChunks) + page, 0);
       }
@@ -280,18 +308,18 @@ public final class Ring {
   }
 
   /**
-   * A mapped page that its file system has no room for fails in the thread that writes it. So until
-   * the next tick, this ring may grow by only a share of what is spare, and beyond that it drops.
+   * Until the next tick, this ring may grow by only a share of what is spare, and beyond that it
+   * drops. Other rings grow too, so unless there is plenty, each chunk's memory is reserved first.
    */
   private void limitToSpareMemory(int used) {
-    long growth = Math.max(0, spool.spareBytes() - RESERVED_BYTES) / 4 / layout.chunkBytes();
-    int owned = Math.max(LEAST_CHUNKS, Math.max(used, touchedChunks));
+    long spareBytes = spool.spareBytes();
+    memoryIsShort = spareBytes < PLENTY_BYTES;
+    long growth = Math.max(0, spareBytes - RESERVED_BYTES) / 4 / layout.chunkBytes();
+    int owned = Math.max(Spool.LEAST_CHUNKS, Math.max(used, touchedChunks));
     int usable = (int) Math.min(layout.totalChunks(), owned + growth);
-    if (usable != usableChunks) {
-      usableChunks = usable;
-      pool.limitTo(usable);
-      int forEvents = usable == layout.totalChunks() ? usable : usable - usable / 4;
-      eventChunks = Math.min(layout.eventChunks(), forEvents);
-    }
+    usableChunks = usable;
+    pool.limitTo(usable);
+    int forEvents = usable == layout.totalChunks() ? usable : usable - usable / 4;
+    eventChunks = Math.min(layout.eventChunks(), forEvents);
   }
 }

@@ -1,6 +1,7 @@
 package io.slicewatch.emitter.spool;
 
 import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.WireException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ public final class RingReader {
   private final Spool spool;
   private final ByteBuffer buffer;
   private final boolean writersAreDead;
+  private final int headerBytes;
 
   /** The chunks in use that have been seen so far, oldest first. */
   private final List<Integer> chain = new ArrayList<>();
@@ -37,6 +39,7 @@ public final class RingReader {
     this.spool = spool;
     this.buffer = spool.buffer;
     this.writersAreDead = writersAreDead;
+    this.headerBytes = spool.hasOrigins() ? Records.HEADER_BYTES : Records.V1_HEADER_BYTES;
     chain.add(requireChunk(spool.headChunk()));
     acknowledged.enter(0);
     acknowledged.sequence = spool.headSequence();
@@ -126,7 +129,7 @@ public final class RingReader {
         if (length == Records.END_OF_CHUNK) {
           offset = spool.layout().chunkBytes();
         } else if (Math.abs(length) > spool.chunkLimit() - offset
-            || (length > 0 && length < Records.HEADER_BYTES)) {
+            || (length > 0 && length < headerBytes)) {
           throw new WireException("the spool holds a damaged record");
         } else if (length > 0) {
           return true;
@@ -214,13 +217,38 @@ public final class RingReader {
       return buffer.getLong(at() + Records.TIME);
     }
 
-    /** Returns a tag that the writer could not apply, or the start of a sealed blind stretch. */
+    /** Returns the event's tag, or the start of a sealed blind stretch. */
     public long causeNs() {
       return buffer.getLong(at() + Records.CAUSE);
     }
 
+    /** Returns the time of a sealed record, or the start of its blind stretch. */
+    public long beganNs() {
+      return kind() == Records.BLIND ? causeNs() : timeNs();
+    }
+
+    /** Returns the origin of a record that is not sealed, or 0 if the spool has none. */
+    public long origin() {
+      return spool.hasOrigins() ? buffer.getLong(at() + Records.ORIGIN) : 0;
+    }
+
     public boolean isSealed() {
-      return (shape() & Records.SEALED) != 0;
+      return spool.hasOrigins()
+          ? origin() > Records.MAX_ORIGIN_NS
+          : (shape() & Records.V1_SEALED) != 0;
+    }
+
+    /** Returns a sealed record's early bound, without its lift. */
+    public long earlyNs() {
+      return spool.hasOrigins() ? Records.earlyNs(origin()) : Protocol.V2_ERROR_NS;
+    }
+
+    public long lateNs() {
+      return spool.hasOrigins() ? Records.lateNs(origin()) : Protocol.V2_ERROR_NS;
+    }
+
+    public long liftNs() {
+      return Records.liftNs(origin());
     }
 
     public boolean isFuture() {
@@ -228,31 +256,46 @@ public final class RingReader {
     }
 
     public int bodyLength() {
-      return length - Records.HEADER_BYTES;
+      return length - headerBytes;
     }
 
     /** Copies the body, and returns the offset after it. */
     public int copyBody(byte[] target, int to) {
-      buffer.get(at() + Records.HEADER_BYTES, target, to, bodyLength());
+      buffer.get(at() + headerBytes, target, to, bodyLength());
       return to + bodyLength();
     }
 
     public long blindDrops() {
-      return buffer.getLong(at() + Records.HEADER_BYTES);
+      return buffer.getLong(at() + headerBytes);
     }
 
     public void describeBlindStretch(long fromNs, long drops) {
-      buffer.putLong(at() + Records.CAUSE, fromNs).putLong(at() + Records.HEADER_BYTES, drops);
+      buffer.putLong(at() + Records.CAUSE, fromNs).putLong(at() + headerBytes, drops);
     }
 
     public void markFuture() {
       Words.publishInt(buffer, at() + Records.SHAPE, shape() | Records.FUTURE);
     }
 
-    /** Fixes the record's time. If the process dies midway, an adopter comes to the same time. */
-    public void seal(long finalNs) {
+    /** Replaces a provisional stamp. */
+    public void restamp(long stampNs, long origin) {
+      if (spool.hasOrigins()) {
+        Words.publishLong(buffer, at() + Records.ORIGIN, origin);
+      }
+      Words.publishLong(buffer, at() + Records.TIME, stampNs);
+    }
+
+    /**
+     * Fixes the record's time and its rounded bounds. If the process dies midway, an adopter comes
+     * to the same time.
+     */
+    public void seal(long finalNs, long earlyNs, long lateNs, long liftNs) {
       Words.publishLong(buffer, at() + Records.TIME, finalNs);
-      Words.publishInt(buffer, at() + Records.SHAPE, shape() | Records.SEALED);
+      if (spool.hasOrigins()) {
+        Words.publishLong(buffer, at() + Records.ORIGIN, Records.bounds(earlyNs, lateNs, liftNs));
+      } else {
+        Words.publishInt(buffer, at() + Records.SHAPE, shape() | Records.V1_SEALED);
+      }
     }
 
     private int shape() {

@@ -33,7 +33,11 @@ public final class Spool {
 
   static final int PAGE_BYTES = 4096;
 
-  private static final int MAGIC = 0x53575301;
+  /** A spool has the memory for these from the start: enough to report its drops, whatever comes. */
+  static final int LEAST_CHUNKS = 2;
+
+  private static final int MAGIC = 0x53575302;
+  private static final int V1_MAGIC = 0x53575301;
   private static final int CHECKSUM = 4;
   private static final int HEAD = 8;
   private static final int ACKNOWLEDGED = 16;
@@ -41,6 +45,9 @@ public final class Spool {
   private static final int CLUSTER = 32;
   private static final int LANE = 40;
   private static final int START = 48;
+  private static final int EARLIEST = 56;
+  private static final int OWN_ERROR = 64;
+  private static final int ANCHOR = 72;
   private static final int CONSTANTS = 256;
   private static final int SIZES_BYTES = 24;
   private static final byte[] ZEROS = new byte[SpoolLayout.MIN_CHUNK_BYTES];
@@ -52,6 +59,7 @@ public final class Spool {
   private final List<String> seeds;
   private final int chunksStart;
   private final int chunkBytes;
+  private final boolean hasOrigins;
 
   /** Makes the memory for a new spool. */
   public interface Allocator {
@@ -61,6 +69,7 @@ public final class Spool {
   private Spool(SpoolMemory memory, SpoolLayout layout, SourceInfo source, List<String> seeds) {
     this.memory = memory;
     this.buffer = memory.buffer().duplicate().order(ByteOrder.nativeOrder());
+    this.hasOrigins = buffer.getInt(0) != V1_MAGIC;
     this.layout = layout;
     this.source = source;
     this.seeds = seeds;
@@ -76,8 +85,12 @@ public final class Spool {
     int constantsBytes = SIZES_BYTES + description.length + addresses.length;
     int headerBytes = (CONSTANTS + constantsBytes + PAGE_BYTES - 1) & -PAGE_BYTES;
     int bytes = headerBytes + layout.totalChunks() * layout.chunkBytes();
-    Spool spool =
-        new Spool(allocator.allocate(bytes, layout.likelyPeakBytes()), layout, source, seeds);
+    SpoolMemory memory = allocator.allocate(bytes, layout.likelyPeakBytes());
+    if (!memory.reserve(0, headerBytes + LEAST_CHUNKS * layout.chunkBytes())) {
+      memory.delete();
+      memory = SpoolMemory.unshared(bytes);
+    }
+    Spool spool = new Spool(memory, layout, source, seeds);
     ByteBuffer out = spool.buffer.duplicate().position(CONSTANTS);
     out.putInt(description.length).putInt(addresses.length);
     out.putInt(layout.chunkBytes()).putInt(layout.eventChunks()).putInt(layout.totalChunks());
@@ -98,11 +111,12 @@ public final class Spool {
   public static Spool open(SpoolMemory memory) {
     ByteBuffer in = memory.buffer().duplicate().order(ByteOrder.BIG_ENDIAN);
     int magic = in.capacity() < PAGE_BYTES ? 0 : Words.getInt(in, 0);
-    if (magic != MAGIC && magic >>> 8 == MAGIC >>> 8) {
+    boolean readable = magic == MAGIC || magic == V1_MAGIC;
+    if (!readable && magic >>> 8 == MAGIC >>> 8) {
       throw new UnsupportedOperationException("a spool of version " + (magic & 0xFF));
     }
-    int descriptionBytes = magic == MAGIC ? in.position(CONSTANTS).getInt() : -1;
-    int addressBytes = magic == MAGIC ? in.getInt() : -1;
+    int descriptionBytes = readable ? in.position(CONSTANTS).getInt() : -1;
+    int addressBytes = readable ? in.getInt() : -1;
     long constantsBytes = (long) SIZES_BYTES + descriptionBytes + addressBytes;
     if ((descriptionBytes | addressBytes) < 0
         || constantsBytes > in.capacity() - CONSTANTS
@@ -164,7 +178,7 @@ public final class Spool {
   public static boolean isOfAnotherCluster(byte[] start, String clusterId) {
     ByteBuffer header = ByteBuffer.wrap(start).order(ByteOrder.nativeOrder());
     return start.length >= LANE + Long.BYTES
-        && header.getInt(0) == MAGIC
+        && (header.getInt(0) == MAGIC || header.getInt(0) == V1_MAGIC)
         && Visits.of(header.getLong(LANE)).lane() != NO_LANE
         && header.getLong(CLUSTER) != fingerprint(clusterId);
   }
@@ -185,10 +199,60 @@ public final class Spool {
     return Words.getLong(buffer, FLOOR);
   }
 
+  /** Returns the earliest that a record which is not yet sealed can be said to have happened. */
+  public long earliestNs() {
+    return hasOrigins ? Words.getLong(buffer, EARLIEST) : floorNs() - Protocol.V2_ERROR_NS;
+  }
+
+  public void raiseEarliest(long timeNs) {
+    if (timeNs > earliestNs()) {
+      Words.publishLong(buffer, EARLIEST, timeNs);
+    }
+  }
+
+  /** Takes back what was promised by a clock that has proved wrong. */
+  public void lowerEarliest(long timeNs) {
+    Words.publishLong(buffer, EARLIEST, Math.min(timeNs, earliestNs()));
+  }
+
+  /**
+   * Records the earliest that a moment can have been, for an adopter whose own readings of the clock
+   * all come later. No record that is not yet sealed is from before that moment.
+   */
+  public void anchor(long monotonicNs, long earliestNs) {
+    Words.publishLong(buffer, ANCHOR, earliestNs - slowest(monotonicNs));
+  }
+
+  /** Returns the earliest that a moment since the {@link #anchor} can have been, or 0 if none. */
+  public long anchoredEarliestNs(long monotonicNs) {
+    long anchor = Words.getLong(buffer, ANCHOR);
+    return anchor == 0 ? 0 : anchor + slowest(monotonicNs) - 1;
+  }
+
+  /** Runs as slowly as cluster time may, against the monotonic clock. */
+  private static long slowest(long monotonicNs) {
+    return monotonicNs - Long.signum(monotonicNs) * Protocol.driftNs(monotonicNs);
+  }
+
+  /** Returns whether records have origins and bounds, as they do from version 2 on. */
+  public boolean hasOrigins() {
+    return hasOrigins;
+  }
+
+  /** Returns the error bound that a source with its own times has stated. */
+  public long ownErrorNs() {
+    return Words.getLong(buffer, OWN_ERROR);
+  }
+
+  public void setOwnError(long errorNs) {
+    Words.publishLong(buffer, OWN_ERROR, errorNs);
+  }
+
   /** Records that no event of the source will be earlier than this. */
   public void startAt(long timeNs) {
     Words.publishLong(buffer, START, timeNs);
     raiseFloor(timeNs);
+    raiseEarliest(timeNs);
   }
 
   public void raiseFloor(long timeNs) {
@@ -219,7 +283,9 @@ public final class Spool {
     if (kind >= Records.BLIND) {
       return kind == Records.BLIND && type == -1 && record.bodyLength() == Long.BYTES;
     }
-    if (type < 0 || type >= source.schemas().size()) {
+    if (kind == Records.KEYLESS && type == -1) {
+      return record.bodyLength() == 0;
+    } else if (type < 0 || type >= source.schemas().size()) {
       return false;
     }
     int end = record.copyBody(body, 0);
@@ -242,6 +308,7 @@ public final class Spool {
    */
   public void discardRecords() {
     Words.publishLong(buffer, FLOOR, Words.getLong(buffer, START));
+    Words.publishLong(buffer, EARLIEST, Words.getLong(buffer, START));
     zeroChunk(0);
     Words.publishLong(
         buffer, TAIL, Tail.with(Tail.movedTo(0, 0, layout.chunkBytes()), Tail.BLIND | Tail.CLOSED));
@@ -254,6 +321,10 @@ public final class Spool {
 
   long spareBytes() {
     return memory.spareBytes();
+  }
+
+  boolean reserveChunk(int chunk) {
+    return memory.reserve(chunkAddress(chunk), chunkBytes);
   }
 
   long tail() {

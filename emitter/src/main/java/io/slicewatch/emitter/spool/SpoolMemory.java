@@ -12,6 +12,14 @@ public interface SpoolMemory {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * Takes memory for a range that holds only zeros, and returns whether there was any. Touching a
+   * page for which there is none would instead throw an error in whichever thread did it.
+   */
+  default boolean reserve(int offset, int bytes) {
+    return true;
+  }
+
   /** Forgets the spool, once its source is closed. The buffer must stay usable. */
   void delete();
 

@@ -1,0 +1,55 @@
+package io.slicewatch.emitter;
+
+import io.slicewatch.emitter.sender.Platform;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Reports the events that an emitter cannot take at all, because it did not declare their type or
+ * is closed. Each becomes a drop, and so a gap, of a second source with the same name that declares
+ * just that type. This is a mistake's path, which may lock and allocate.
+ */
+final class StrayEvents {
+  private static final int MOST_TYPES = 256;
+
+  /** Once the emitter is closed, a second source stays open this long for further strays. */
+  private static final long LINGER_NS = 1_000_000_000;
+
+  private final Platform platform;
+  private final Function<EventType, Emitter> opener;
+  private final Map<EventType, Emitter> sources = new HashMap<>();
+  private boolean closed;
+
+  StrayEvents(Platform platform, Function<EventType, Emitter> opener) {
+    this.platform = platform;
+    this.opener = opener;
+  }
+
+  synchronized void report(Event event) {
+    EventType type = event.values.type();
+    Emitter source = sources.get(type);
+    if (source != null ? source.recorder().dropStray(event) : sources.size() >= MOST_TYPES) {
+      return;
+    }
+    try {
+      Emitter opened = opener.apply(type);
+      sources.put(type, opened);
+      opened.recorder().dropStray(event);
+      if (closed) {
+        platform.execute(() -> platform.schedule(LINGER_NS, opened::closeAsync));
+      }
+    } catch (RuntimeException noSpool) {
+      platform.warn("could not report an event that an emitter cannot take: " + noSpool);
+    }
+  }
+
+  /** Completes when every second source so far is closed, or has been refused. */
+  synchronized CompletableFuture<?> close() {
+    closed = true;
+    return CompletableFuture.allOf(
+            sources.values().stream().map(Emitter::closeAsync).toArray(CompletableFuture<?>[]::new))
+        .exceptionally(refused -> null);
+  }
+}

@@ -1,0 +1,253 @@
+package io.slicewatch.emitter.sender;
+
+import static io.slicewatch.wire.Protocol.driftNs;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Readings of the cluster's clock, from which any moment on the host's monotonic clock gets an
+ * interval of cluster time. Only the sender's thread uses it.
+ *
+ * <p>A monotonic clock may drift, and may stop, as when its host is suspended. Either way, a reading
+ * from before a moment tells how early it can have been, and a reading from after it how late. So a
+ * moment is <em>confirmed</em> only once a later reading has come. Where those two readings leave no
+ * room for a stop, each narrows the other's end of the interval too.
+ *
+ * <p>An <em>offset</em> is cluster time less monotonic time.
+ */
+final class ClockHistory {
+  /** A clock that stops is taken to stop for at least this long, unless readings show less. */
+  static final long SHORTEST_STOP_NS = 20_000_000;
+
+  private static final long CLOSEST_READINGS_NS = 10_000_000;
+  private static final int MOST_READINGS = 1024;
+
+  /** A reading that is wider than this is worth retrying even if there is no better one. */
+  private static final long WIDE_NS = 500_000_000;
+
+  private static final long LONGEST_RETRY_NS = 10_000_000_000L;
+
+  /** A stretch of cluster time, which callers reuse. */
+  static final class Interval {
+    long earliestNs;
+    long latestNs;
+
+    /** Whether a later reading was behind an earlier one, so that neither can be trusted. */
+    boolean contradicted;
+  }
+
+  private static final class Reading {
+    final long askedNs;
+    final long answeredNs;
+
+    /** The least offset at the answer, going by all readings so far. */
+    final long lowNs;
+
+    /** The greatest offset at the question, going by all readings so far, if nothing stopped. */
+    final long likelyHighNs;
+
+    /** The greatest offset at the question, whether or not anything stopped. */
+    long highNs;
+
+    Reading(long askedNs, long answeredNs, long lowNs, long likelyHighNs, long highNs) {
+      this.askedNs = askedNs;
+      this.answeredNs = answeredNs;
+      this.lowNs = lowNs;
+      this.likelyHighNs = likelyHighNs;
+      this.highNs = highNs;
+    }
+
+    long lowAt(long monotonicNs) {
+      return lowNs - driftNs(monotonicNs - answeredNs);
+    }
+
+    long likelyHighAt(long monotonicNs) {
+      return likelyHighNs + driftNs(monotonicNs - askedNs);
+    }
+
+    long highAt(long monotonicNs) {
+      return highNs + driftNs(monotonicNs - askedNs);
+    }
+
+    /** Returns for how long to hope for a better reading: the looser this one, the longer. */
+    long retryNs() {
+      long excessNs = Math.max(highNs - likelyHighNs, highNs - lowNs - WIDE_NS);
+      return excessNs <= SHORTEST_STOP_NS ? 0 : Math.min(2 * excessNs, LONGEST_RETRY_NS);
+    }
+  }
+
+  private final List<Reading> readings = new ArrayList<>();
+  private long confirmedNs = Long.MIN_VALUE;
+
+  /** Where the last search ended. Records come nearly in order. */
+  private int foundIndex;
+
+  // How long the wall clock says that the host stood still before the first reading, and by when.
+  private long stoppedNs;
+  private long stoppedByNs = Long.MIN_VALUE;
+
+  boolean isEmpty() {
+    return readings.isEmpty();
+  }
+
+  void clear() {
+    readings.clear();
+    confirmedNs = Long.MIN_VALUE;
+    stoppedNs = 0;
+  }
+
+  /** Keeps only the last reading, which sums up the others. */
+  void forgetAllButLast() {
+    readings.subList(0, readings.size() - 1).clear();
+  }
+
+  /** Notes a stop before the first reading, which no reading can show. */
+  void stoppedBefore(long monotonicNs, long lengthNs) {
+    stoppedNs += lengthNs;
+    stoppedByNs = monotonicNs;
+  }
+
+  boolean confirms(long monotonicNs) {
+    return monotonicNs <= confirmedNs;
+  }
+
+  boolean hasReadingBefore(long monotonicNs) {
+    return readings.get(0).answeredNs <= monotonicNs;
+  }
+
+  long lastAskedNs() {
+    return last().askedNs;
+  }
+
+  long lastAnsweredNs() {
+    return last().answeredNs;
+  }
+
+  /** Returns the least offset at a moment since the last reading. */
+  long lowAt(long monotonicNs) {
+    return last().lowAt(monotonicNs);
+  }
+
+  /** Returns the greatest offset at a moment since the last reading, if nothing has stopped. */
+  long likelyHighAt(long monotonicNs) {
+    return last().likelyHighAt(monotonicNs);
+  }
+
+  /** Adds a reading that was asked for after all the others, and overrules any that it must. */
+  void add(long askedNs, long answeredNs, long lowNs, long highNs) {
+    boolean behind = !isEmpty() && highNs < lowAt(askedNs);
+    boolean agrees = !isEmpty() && !behind && lowNs <= likelyHighAt(answeredNs);
+    boolean ranOn = agrees && highNs - lowAt(askedNs) < SHORTEST_STOP_NS;
+    Reading reading =
+        new Reading(
+            askedNs,
+            answeredNs,
+            agrees ? Math.max(lowNs, lowAt(answeredNs)) : lowNs,
+            agrees ? Math.min(highNs, likelyHighAt(askedNs)) : Math.max(lowNs, highNs),
+            ranOn ? Math.min(highNs, last().highAt(askedNs)) : highNs);
+    int count = readings.size();
+    if (agrees
+        && count > 1
+        && reading.retryNs() == 0
+        && lastAskedNs() - readings.get(count - 2).askedNs < CLOSEST_READINGS_NS) {
+      readings.remove(count - 1);
+    }
+    narrowEarlierBy(reading);
+    readings.add(reading);
+    confirm(answeredNs);
+    if (readings.size() > MOST_READINGS) {
+      thinOut();
+    }
+  }
+
+  private void narrowEarlierBy(Reading later) {
+    for (int i = readings.size() - 1; i >= 0; i--) {
+      Reading earlier = readings.get(i);
+      long highNs = later.highAt(earlier.askedNs);
+      if (highNs >= earlier.highNs || highNs < earlier.lowAt(earlier.askedNs)) {
+        return;
+      }
+      earlier.highNs = highNs;
+    }
+  }
+
+  private void confirm(long nowNs) {
+    for (int i = readings.size() - 1; i >= 0 && !confirms(readings.get(i).askedNs); i--) {
+      if (nowNs - readings.get(i).askedNs >= readings.get(i).retryNs()) {
+        confirmedNs = readings.get(i).askedNs;
+      }
+    }
+  }
+
+  /** Drops every other reading of the older half, so that they get sparser with age. */
+  private void thinOut() {
+    for (int i = MOST_READINGS / 2; i > 0; i -= 2) {
+      readings.remove(i);
+    }
+  }
+
+  /** Returns the earliest that a moment can have been, whether or not it is confirmed. */
+  long earliestAt(long monotonicNs) {
+    int before = lastAnsweredBy(monotonicNs, firstAskedFrom(monotonicNs));
+    return monotonicNs
+        + (before < 0 ? lowBeforeAny(0, monotonicNs) : readings.get(before).lowAt(monotonicNs));
+  }
+
+  /** Finds when a confirmed moment truly was. */
+  void find(long monotonicNs, Interval into) {
+    int afterIndex = firstAskedFrom(monotonicNs);
+    int beforeIndex = lastAnsweredBy(monotonicNs, afterIndex);
+    Reading after = readings.get(afterIndex);
+    long highNs = after.highAt(monotonicNs);
+    long lowNs;
+    into.contradicted = false;
+    if (beforeIndex < 0) {
+      lowNs = lowBeforeAny(afterIndex, monotonicNs);
+    } else {
+      Reading before = readings.get(beforeIndex);
+      lowNs = before.lowAt(monotonicNs);
+      long narrowLowNs = Math.max(lowNs, after.lowAt(monotonicNs));
+      long narrowHighNs = Math.min(highNs, before.highAt(monotonicNs));
+      if (highNs < lowNs) {
+        into.contradicted = true;
+        lowNs = after.lowAt(monotonicNs);
+        highNs = before.likelyHighAt(monotonicNs);
+      } else if (highNs - lowNs < SHORTEST_STOP_NS && narrowLowNs <= narrowHighNs) {
+        lowNs = narrowLowNs;
+        highNs = narrowHighNs;
+      }
+    }
+    into.earliestNs = monotonicNs + Math.min(lowNs, highNs);
+    into.latestNs = monotonicNs + highNs;
+  }
+
+  private long lowBeforeAny(int index, long monotonicNs) {
+    return readings.get(index).lowAt(monotonicNs) - (monotonicNs <= stoppedByNs ? stoppedNs : 0);
+  }
+
+  /** Returns the first reading that was asked for from a moment on, or else the last. */
+  private int firstAskedFrom(long monotonicNs) {
+    int index = Math.min(foundIndex, readings.size() - 1);
+    while (index > 0 && readings.get(index - 1).askedNs >= monotonicNs) {
+      index--;
+    }
+    while (index < readings.size() - 1 && readings.get(index).askedNs < monotonicNs) {
+      index++;
+    }
+    foundIndex = index;
+    return index;
+  }
+
+  private int lastAnsweredBy(long monotonicNs, int fromIndex) {
+    int index = fromIndex;
+    while (index >= 0 && readings.get(index).answeredNs > monotonicNs) {
+      index--;
+    }
+    return index;
+  }
+
+  private Reading last() {
+    return readings.get(readings.size() - 1);
+  }
+}

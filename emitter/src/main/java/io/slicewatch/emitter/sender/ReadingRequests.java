@@ -1,0 +1,67 @@
+package io.slicewatch.emitter.sender;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/**
+ * The sessions whose records wait for a reading of the cluster's clock. Any reading serves them
+ * all, so a process with thousands of sources asks for few more than a process with one.
+ */
+final class ReadingRequests {
+  private static final long RETRY_NS = 10_000_000;
+  private static final int MOST_RETRIES_AT_ONCE = 4;
+
+  private record Waiter(Session session, long monotonicNs) {}
+
+  private final Platform platform;
+  private final ClockHistory history;
+  private final PriorityQueue<Waiter> waiters =
+      new PriorityQueue<>(Comparator.comparingLong(Waiter::monotonicNs));
+  private long askedNs = Long.MIN_VALUE;
+  private boolean retryIsDue;
+
+  ReadingRequests(Platform platform, ClockHistory history) {
+    this.platform = platform;
+    this.history = history;
+  }
+
+  /** Calls {@link Session#confirmed} once a reading confirms a moment. */
+  void await(Session session, long monotonicNs) {
+    waiters.add(new Waiter(session, monotonicNs));
+    if (askedNs < monotonicNs && session.askTime()) {
+      askedNs = platform.monotonicNs();
+    } else {
+      retrySoon();
+    }
+  }
+
+  /** Call this after every reading, even one that was of no use. */
+  void heard() {
+    while (!waiters.isEmpty() && history.confirms(waiters.element().monotonicNs())) {
+      waiters.remove().session().confirmed();
+    }
+    retrySoon();
+  }
+
+  private void retrySoon() {
+    if (!retryIsDue && !waiters.isEmpty()) {
+      retryIsDue = true;
+      platform.schedule(RETRY_NS, this::retry);
+    }
+  }
+
+  /** The question that these sessions relied on may have gone to a node that is cut off. */
+  private void retry() {
+    retryIsDue = false;
+    long overdueNs = platform.monotonicNs() - RETRY_NS;
+    int asked = 0;
+    for (Waiter waiter : waiters) {
+      if (waiter.monotonicNs() > overdueNs) {
+        retrySoon();
+      } else if (waiter.session().askTime() && ++asked == MOST_RETRIES_AT_ONCE) {
+        retrySoon();
+        return;
+      }
+    }
+  }
+}

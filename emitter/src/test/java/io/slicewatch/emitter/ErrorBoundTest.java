@@ -1,0 +1,236 @@
+package io.slicewatch.emitter;
+
+import static io.slicewatch.emitter.Holds.hold;
+import static io.slicewatch.emitter.VirtualHost.MS;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.emitter.FakeLane.Taken;
+import io.slicewatch.wire.Protocol;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the intervals that events are sent with against the times at which they truly happened. */
+class ErrorBoundTest {
+  private static final EmitterBuilder SOURCE = Holds.source().bufferBytes(1 << 20);
+
+  private final VirtualHost host = new VirtualHost(1);
+  private final Map<String, Long> trueNs = new HashMap<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1000, 0, 1000})
+  void onAQuietNetworkBoundsAreTrueAndWellUnderAMillisecond(long driftPerMillion) {
+    host.driftPerMillion = driftPerMillion;
+    host.hopNs = 50_000;
+    host.lane.errorNs = 100_000;
+    emitEvery(host.connect(SOURCE), 7, 2000);
+    List<Taken> events = checked(host);
+    assertThat(events).allMatch(event -> Math.max(event.earlyNs(), event.lateNs()) < MS);
+    assertThat(events.stream().mapToLong(e -> e.earlyNs() + e.lateNs()).average().orElseThrow())
+        .isLessThan(0.8 * MS);
+  }
+
+  @Test
+  void theNodesOwnErrorIsPartOfTheBound() {
+    host.lane.aheadNs = 30 * MS;
+    host.lane.errorNs = 30 * MS;
+    emitEvery(host.connect(SOURCE), 100, 20);
+    assertThat(checked(host)).allMatch(event -> event.earlyNs() > 30 * MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1000, -100, 1000})
+  void aCutOfFiveMinutesWidensBoundsButMakesNoGap(long driftPerMillion) {
+    host.driftPerMillion = driftPerMillion;
+    Emitter emitter = host.connect(SOURCE);
+    host.silent.addAll(VirtualHost.NODES);
+    emitEvery(emitter, 500, 600);
+    host.silent.clear();
+    host.resetConnections();
+    emitEvery(emitter, 500, 20);
+    assertThat(checked(host)).noneMatch(ErrorBoundTest::isGap);
+  }
+
+  @Test
+  void eventsJustAfterASuspensionAreAGapAndLaterOnesAreExactAgain() {
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 10, 100);
+    host.suspend(20_000);
+    emitEvery(emitter, 10, 100);
+    List<Taken> events = checked(host);
+    assertThat(events.subList(0, 70)).noneMatch(ErrorBoundTest::isGap);
+    assertThat(events.get(100)).matches(ErrorBoundTest::isGap);
+    assertThat(events.subList(130, 200)).allMatch(event -> event.lateNs() < MS);
+    assertThat(host.lane.only().texts()).containsOnlyOnce("CLOCK x0");
+  }
+
+  @Test
+  void aSuspensionBeforeTheFirstContactShowsOnTheWallClock() {
+    host.silent.addAll(VirtualHost.NODES);
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 100, 10);
+    host.suspend(20_000);
+    emitEvery(emitter, 100, 10);
+    host.silent.clear();
+    host.run(6000);
+    assertThat(checked(host).subList(15, 20)).noneMatch(ErrorBoundTest::isGap);
+  }
+
+  @Test
+  void aNodeWhoseClockStoppedIsNotBelievedWhileItCatchesUp() {
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 10, 100);
+    host.lane.aheadNs = -500 * MS;
+    emitEvery(emitter, 10, 150);
+    host.lane.aheadNs = 0;
+    emitEvery(emitter, 10, 100);
+    assertThat(checked(host)).allMatch(event -> event.earlyNs() + event.lateNs() < 5 * MS);
+    assertThat(host.lane.only().records).hasSize(350);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-5_000, 60_000})
+  void aJumpOfTheClustersClockIsAGapThatCoversItEvenForAnIdleSource(long jumpMs) {
+    host.connect(SOURCE);
+    long beforeNs = host.trueTimeNs();
+    host.lane.aheadNs = jumpMs * MS;
+    host.run(10_000);
+    Taken gap = host.lane.only().records.get(0);
+    assertThat(gap.text()).isEqualTo("CLOCK x0");
+    assertThat(gap.latestNs() - gap.earliestNs()).isGreaterThanOrEqualTo(Math.abs(jumpMs) * MS);
+    assertThat(gap.earliestNs()).isLessThan(beforeNs + 2000 * MS);
+  }
+
+  @Test
+  void aTagAheadWidensTheBoundsOfTheEventsThatItLifts() {
+    Emitter emitter = host.connect(SOURCE);
+    long tag = emitter.clusterTimeNs() + 900 * MS;
+    emit(host, emitter, tag);
+    emitEvery(emitter, 300, 5);
+    List<Taken> events = checked(host);
+    assertThat(events).map(Taken::tagNs).containsExactly(tag, 0L, 0L, 0L, 0L, 0L);
+    assertThat(events)
+        .map(event -> event.earlyNs() / (10 * MS))
+        .containsExactly(90L, 90L, 60L, 30L, 0L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-40, 0, 40})
+  void processesBornInAnOutageProveTheOrderOfTheirHandOffs(long wallErrorMs) {
+    VirtualHost far = new VirtualHost(2, wallErrorMs * MS);
+    far.hopNs = 5 * MS;
+    far.driftPerMillion = -500;
+    List<VirtualHost> hosts = List.of(host, far);
+    hosts.forEach(each -> each.silent.addAll(VirtualHost.NODES));
+    List<Emitter> emitters = hosts.stream().map(each -> each.connect(SOURCE)).toList();
+    long tag = CausalTag.NONE;
+    for (int i = 0; i < 10; i++) {
+      emit(hosts.get(i % 2), emitters.get(i % 2), CausalTag.parse(CausalTag.format(tag)));
+      tag = emitters.get(i % 2).tag();
+      hosts.forEach(each -> each.run(1));
+    }
+    hosts.forEach(each -> each.run(20_000));
+    hosts.forEach(each -> each.silent.clear());
+    hosts.forEach(each -> each.run(6000));
+    List<List<Taken>> events = List.of(checked(host), checked(far));
+    for (int i = 1; i < 10; i++) {
+      Taken cause = events.get((i - 1) % 2).get((i - 1) / 2);
+      Taken effect = events.get(i % 2).get(i / 2);
+      assertThat(effect.tagNs()).isEqualTo(cause.timeNs()).isLessThan(effect.timeNs());
+    }
+  }
+
+  @Test
+  void ownTimesHaveTheBoundThatWasStatedAndPromisesAllowForIt() {
+    Emitter emitter = host.connect(Holds.source().ownTimes(Duration.ofNanos(1 << 20)));
+    long baseNs = emitter.clusterTimeNs() - 100 * MS;
+    hold(emitter, "a").at(baseNs).emit();
+    hold(emitter, "b").at(baseNs + 10).after(baseNs + 39).emit();
+    emitter.promise(baseNs + 50);
+    host.run(1000);
+    assertThat(host.lane.only().records)
+        .map(event -> List.of(event.earlyNs() - (1 << 20), event.lateNs() - (1 << 20)))
+        .containsExactly(List.of(0L, 0L), List.of(30L, 0L));
+    assertThat(host.lane.only().promiseNs).isEqualTo(baseNs + 50 - (1 << 20));
+  }
+
+  @Test
+  void everyIntervalHoldsItsEventWhateverHappens() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 100); seed++) {
+      try {
+        runWithFaults(new VirtualHost(seed), new Random(seed));
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  private void runWithFaults(VirtualHost faulty, Random random) {
+    trueNs.clear();
+    faulty.driftPerMillion = random.nextInt(-1000, 1001);
+    faulty.lane.errorNs = random.nextLong(5 * MS);
+    Emitter emitter = faulty.connect(SOURCE);
+    for (int step = 0; step < 300; step++) {
+      switch (random.nextInt(40)) {
+        case 0 -> faulty.suspend(20 + random.nextInt(1 << random.nextInt(15)));
+        case 1 -> faulty.silent.addAll(VirtualHost.NODES);
+        case 2, 3, 4 -> faulty.silent.clear();
+        case 5 -> faulty.resetConnections();
+        case 6, 7 -> {
+          faulty.resetConnections();
+          faulty.hopNs = 1000 + random.nextLong(1L << random.nextInt(14, 28));
+        }
+        case 8, 9 -> faulty.lane.aheadNs = random.nextLong(-faulty.lane.errorNs, faulty.lane.errorNs);
+        case 10 -> faulty.lane.overloaded = random.nextBoolean();
+        case 11 -> emit(faulty, emitter, emitter.tag() + random.nextLong(100 * MS));
+        default -> emit(faulty, emitter, CausalTag.NONE);
+      }
+      faulty.run(random.nextInt(1 << random.nextInt(10)));
+    }
+    if (random.nextBoolean()) {
+      faulty.killAndAdopt();
+    }
+    faulty.silent.clear();
+    faulty.lane.overloaded = false;
+    faulty.resetConnections();
+    faulty.run(30_000);
+    assertThat(checked(faulty)).hasSameSizeAs(trueNs.values());
+  }
+
+  private void emitEvery(Emitter emitter, long ms, int count) {
+    for (int i = 0; i < count; i++) {
+      emit(host, emitter, CausalTag.NONE);
+      host.run(ms);
+    }
+  }
+
+  private void emit(VirtualHost where, Emitter emitter, long tag) {
+    String id = "h" + trueNs.size();
+    trueNs.put(id + " 1", where.trueTimeNs());
+    assertThat(hold(emitter, id).after(tag).emit()).isEqualTo(EmitStatus.BUFFERED);
+  }
+
+  /** Returns a host's events, once sure that each truly happened within its interval. */
+  private List<Taken> checked(VirtualHost where) {
+    where.run(1500);
+    List<Taken> events =
+        where.lane.only().records.stream().filter(e -> trueNs.containsKey(e.text())).toList();
+    assertThat(events).isNotEmpty();
+    for (Taken event : events) {
+      assertThat(requireNonNull(trueNs.get(event.text())))
+          .as("%s", event)
+          .isBetween(event.earliestNs(), event.latestNs());
+    }
+    return events;
+  }
+
+  private static boolean isGap(Taken event) {
+    return Math.max(event.earlyNs(), event.lateNs()) > Protocol.MAX_ERROR_NS;
+  }
+}
