@@ -1,71 +1,75 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Comparator;
 
 /**
- * Keeps a node's clock on the leader's, from the round trips of its heartbeats. A reading can be
- * wrong by half of its round trip, and a busy node or a pause makes some very long, so of the last
- * few only the tightest counts.
+ * Keeps a node's clock on the leader's. Each round trip proves that the offset is in an interval,
+ * and the node keeps the intersection of them all, so a slow one does no harm.
+ *
+ * <p>A clock that stops only ever falls behind. So a leader that is ahead is believed at once. One
+ * that is behind is given time to catch up, which this node's probes make it do.
  */
 public final class ClockFollower {
-  private static final int READINGS_KEPT = 8;
-
-  private static final long GOOD_AT_ONCE_NS = Duration.ofMillis(1).toNanos();
-
-  /** Two quartz clocks drift apart by up to one part in this many. */
-  private static final int DRIFT_DIVISOR = 10_000;
-
-  private record Reading(long offsetNs, long halfTripNs, long atNs) {
-    long errorNs(long nowNs) {
-      return halfTripNs + (nowNs - atNs) / DRIFT_DIVISOR;
-    }
-  }
+  private static final long TIGHT_NS = Duration.ofMillis(1).toNanos();
+  private static final long BELIEVED_AT_ONCE_NS = Duration.ofMillis(2).toNanos();
+  private static final long PATIENCE_NS = Duration.ofSeconds(3).toNanos();
 
   private final SlewedClock clock;
-  private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+  private final long bootId;
   private long taken;
+  private boolean disputes;
+  private long disputesSinceNs;
 
-  public ClockFollower(SlewedClock clock) {
+  public ClockFollower(SlewedClock clock, long bootId) {
     this.clock = clock;
+    this.bootId = bootId;
   }
 
-  /** Takes the leader's time, which it read between these two monotonic times. */
-  public void read(long sentNs, long leaderNs, long receivedNs) {
-    long halfTripNs = (receivedNs - sentNs) / 2;
-    readings.add(new Reading(leaderNs - (sentNs + halfTripNs), halfTripNs, receivedNs));
-    if (readings.size() > READINGS_KEPT) {
-      readings.remove();
+  public ClockMessage.Probe probe(long nowNs) {
+    return new ClockMessage.Probe(bootId, nowNs, clock.isSet() ? nowNs + clock.lowOffsetNs() : 0);
+  }
+
+  /** Takes the leader's answer, which has just arrived. */
+  public void read(ClockMessage.Reading reading, long nowNs) {
+    if (reading.bootId() != bootId) {
+      return;
     }
-    Reading best = best(receivedNs);
-    // On a slow network, a node that has no time yet asks ever less of a reading.
-    taken++;
-    if (clock.isSet() || best.halfTripNs <= GOOD_AT_ONCE_NS * taken) {
-      // The clock moves only as far as the reading proves it wrong, unless the reading is tight.
-      long slackNs = best.halfTripNs <= GOOD_AT_ONCE_NS || !clock.isSet() ? 0 : best.halfTripNs;
-      clock.aimAt(
-          Math.clamp(clock.targetOffsetNs(), best.offsetNs - slackNs, best.offsetNs + slackNs));
+    clock.setCalendarSkew(reading.calendarSkewNs());
+    long tripNs = nowNs - reading.sentNs();
+    long errorNs = reading.errorNs() + Protocol.driftNs(tripNs);
+    long lowNs = reading.clusterNs() - errorNs - nowNs;
+    long highNs = reading.clusterNs() + errorNs - reading.sentNs();
+    if (clock.isBounded()) {
+      long ownLowNs = clock.lowOffsetNs();
+      long ownHighNs = clock.highOffsetNs();
+      if (clock.isSet() && keepsDisputing(ownLowNs - highNs, nowNs)) {
+        clock.dispute(ownLowNs - lowNs);
+        return;
+      } else if (lowNs <= ownHighNs && highNs >= ownLowNs) {
+        lowNs = Math.max(lowNs, ownLowNs);
+        highNs = Math.min(highNs, ownHighNs);
+      }
     }
+    steer(lowNs, highNs, tripNs / 2);
+    clock.bound(lowNs, highNs, reading.sentNs());
   }
 
-  /** This node has become the reference. */
-  public void forget() {
-    readings.clear();
+  private boolean keepsDisputing(long behindNs, long nowNs) {
+    disputesSinceNs = disputes ? disputesSinceNs : nowNs;
+    disputes = behindNs > BELIEVED_AT_ONCE_NS && nowNs - disputesSinceNs < PATIENCE_NS;
+    return disputes;
   }
 
-  /** A bound on the difference from the leader's clock. */
-  public long errorNs(long nowNs) {
-    if (readings.isEmpty()) {
-      return clock.remainingNs();
+  /** A loose reading moves the clock only as far as it proves it wrong. */
+  private void steer(long lowNs, long highNs, long halfTripNs) {
+    long middleNs = lowNs + (highNs - lowNs) / 2;
+    if (clock.isSet()) {
+      boolean tight = halfTripNs <= TIGHT_NS && highNs - lowNs <= 4 * TIGHT_NS;
+      clock.aimAt(tight ? middleNs : Math.clamp(clock.targetOffsetNs(), lowNs, highNs));
+    } else if (halfTripNs <= TIGHT_NS * ++taken) {
+      // On a slow network, a node that has no time yet asks ever less of a reading.
+      clock.aimAt(middleNs);
     }
-    Reading best = best(nowNs);
-    return best.errorNs(nowNs)
-        + Math.abs(best.offsetNs - clock.targetOffsetNs())
-        + clock.remainingNs();
-  }
-
-  private Reading best(long nowNs) {
-    return readings.stream().min(Comparator.comparingLong(r -> r.errorNs(nowNs))).orElseThrow();
   }
 }

@@ -1,115 +1,133 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's care of cluster time, for which its own clock is the reference. A leader that was a
- * follower just runs on. One that has only now started asks the others what time it is.
+ * follower runs on, and states the error that it had until the others have come over to its clock.
+ * One that has only now started holds a {@link ClockElection}.
  *
- * <p>No one wall clock is ever believed. After a whole-cluster outage the time is the median of
- * what the nodes work out, and while the cluster runs, it leans towards their median wall clock so
- * slowly that even a wrong majority does no harm.
+ * <p>If the leader's clock stops, the others' probes show it to be behind, and it catches up. No
+ * wall clock is believed: time leans towards their median so slowly that even a wrong majority does
+ * no harm.
  */
 public final class ClockKeeper {
-  private static final long VOTING_NS = Duration.ofSeconds(2).toNanos();
-  private static final long SLOWEST_NS = Duration.ofSeconds(1).toNanos();
-  private static final long NEAR_NS = Duration.ofMinutes(1).toNanos();
+  /** Wall clocks that are nearer than this to cluster time are not worth leaning towards. */
   private static final long CLOSE_TO_WALL_NS = Duration.ofMillis(50).toNanos();
 
   /** The lean is one part in this many: about two seconds a day. */
   private static final int LEAN_DIVISOR = 40_000;
 
-  /** A vote may take this long to come, and on a slow network ever longer. */
-  private static final long PROMPT_NS = Duration.ofMillis(10).toNanos();
+  private static final double ERROR_HALF_LIFE_NS = Duration.ofSeconds(1).toNanos();
 
-  private static final int PATIENCE_DIVISOR = 25;
+  /** Having caught up with the others, it may still be behind by their error. */
+  private static final long ERROR_AFTER_CATCHING_UP_NS = Duration.ofMillis(5).toNanos();
 
-  /** A vote as offsets from this node's monotonic clock. */
-  private record Counted(ClockVote vote, long offsetNs, long wallOffsetNs) {}
+  /** After this long without a probe or a tick, this node may not have been the reference. */
+  private static final long ABSENCE_NS = Duration.ofMillis(1500).toNanos();
+
+  private static final int PROBES_THAT_A_CLAIM_LASTS = 5;
+
+  /** The least offset that a node's last probe allows. */
+  private record Claim(long lowOffsetNs, long atNs) {}
 
   private final SlewedClock clock;
-  private final int self;
-  private final long startedNs;
-  private final Map<Integer, Counted> votes = new TreeMap<>();
+  private final ClockElection election;
+  private final Map<Integer, Claim> claims = new TreeMap<>();
   private long leanedNs;
+  private long keptNs;
+  private long errorNs;
 
   public ClockKeeper(SlewedClock clock, int self, long nowNs) {
     this.clock = clock;
-    this.self = self;
-    this.startedNs = nowNs;
+    this.election = new ClockElection(self, nowNs);
     this.leanedNs = nowNs;
+    this.keptNs = nowNs - 2 * ABSENCE_NS;
+  }
+
+  /** Counts a vote that was cast between two monotonic times, and sets the clock once it can. */
+  public void count(
+      int node, ClockVote vote, long notBeforeNs, long nowNs, Collection<Integer> voters) {
+    election.count(node, vote, notBeforeNs, nowNs);
+    ClockElection.Result result = clock.isSet() ? null : election.result(voters, nowNs);
+    if (result != null) {
+      clock.aimAt(result.offsetNs());
+      errorNs = result.errorNs();
+      keptNs = nowNs;
+      keep(nowNs, 0);
+    }
+  }
+
+  /** Answers another node's probe, or returns null while this one has no time. */
+  public ClockMessage.@Nullable Reading answer(
+      int node, ClockMessage.Probe probe, long nowNs, int members) {
+    if (!clock.isSet()) {
+      return null;
+    }
+    long periodNs = ClockMessage.probePeriodNs(members);
+    if (probe.earliestNs() != 0) {
+      claims.put(node, new Claim(probe.earliestNs() - nowNs, nowNs));
+      if (probe.earliestNs() - nowNs > clock.targetOffsetNs()) {
+        catchUp(nowNs, PROBES_THAT_A_CLAIM_LASTS * periodNs);
+      }
+    }
+    keep(nowNs, periodNs);
+    return new ClockMessage.Reading(
+        probe.bootId(), probe.sentNs(), clock.nowNs(), clock.errorNs(), clock.calendarSkewNs());
+  }
+
+  /** It takes most of the nodes, so that one whose clock has jumped ahead moves nobody. */
+  private void catchUp(long nowNs, long claimLastsNs) {
+    claims.values().removeIf(claim -> nowNs - claim.atNs() > claimLastsNs);
+    List<Long> lows =
+        claims.values().stream()
+            .map(claim -> claim.lowOffsetNs() - Protocol.driftNs(nowNs - claim.atNs()))
+            .toList();
+    long behindNs = ClockElection.median(lows) - clock.targetOffsetNs();
+    if (behindNs > 0) {
+      keep(nowNs, ABSENCE_NS);
+      clock.aimAt(clock.targetOffsetNs() + behindNs);
+      errorNs = Math.max(errorNs, Math.min(behindNs, ERROR_AFTER_CATCHING_UP_NS));
+    }
+  }
+
+  /** Call this about once a second. */
+  public void tick(long nowNs) {
+    long reachNs = (nowNs - leanedNs) / LEAN_DIVISOR;
+    leanedNs = nowNs;
+    if (!clock.isSet()) {
+      return;
+    }
+    Long wallOffsetNs = election.wallOffsetNs(nowNs);
+    if (wallOffsetNs != null) {
+      long skewNs = clock.targetOffsetNs() - wallOffsetNs;
+      clock.setCalendarSkew(skewNs);
+      if (Math.abs(skewNs) > CLOSE_TO_WALL_NS) {
+        clock.aimAt(clock.targetOffsetNs() - Math.clamp(skewNs, -reachNs, reachNs));
+      }
+    }
+    keep(nowNs, ABSENCE_NS / 2);
   }
 
   /**
-   * Counts a vote that was cast between two monotonic times, unless they are too far apart. Sets
-   * the clock once every voter has been heard, or most have and the others have been waited for.
+   * Renews the clock's bound.
+   *
+   * @param periodNs within about this long, the others' probes would have shown a stop
    */
-  public void count(
-      int node, ClockVote vote, long notBeforeNs, long nowNs, Collection<Integer> voters) {
-    long waitedNs = nowNs - startedNs;
-    if (nowNs - notBeforeNs > Math.clamp(waitedNs / PATIENCE_DIVISOR, PROMPT_NS, SLOWEST_NS)) {
-      return;
+  private void keep(long nowNs, long periodNs) {
+    long offsetNs = clock.targetOffsetNs();
+    if (nowNs - keptNs > ABSENCE_NS) {
+      errorNs = Math.max(clock.highOffsetNs() - offsetNs, offsetNs - clock.lowOffsetNs());
+    } else {
+      errorNs = (long) (errorNs * StrictMath.pow(0.5, (nowNs - keptNs) / ERROR_HALF_LIFE_NS));
     }
-    long castNs = notBeforeNs + (nowNs - notBeforeNs) / 2;
-    votes.put(node, new Counted(vote, vote.nowNs() - castNs, vote.wallNs() - castNs));
-    if (!clock.isSet()) {
-      long heard = voters.stream().filter(votes::containsKey).count();
-      if (heard == voters.size() || (heard > voters.size() / 2 && waitedNs > VOTING_NS)) {
-        clock.aimAt(decide(nowNs));
-      }
-    }
-  }
-
-  public void lean(long nowNs) {
-    long reachNs = (nowNs - leanedNs) / LEAN_DIVISOR;
-    leanedNs = nowNs;
-    if (clock.isSet() && !votes.isEmpty()) {
-      long wallNs = median(votes.values().stream().map(Counted::wallOffsetNs).toList());
-      long errorNs = wallNs - clock.targetOffsetNs();
-      if (Math.abs(errorNs) > CLOSE_TO_WALL_NS) {
-        clock.aimAt(clock.targetOffsetNs() + Math.clamp(errorNs, -reachNs, reachNs));
-      }
-    }
-  }
-
-  private long decide(long nowNs) {
-    List<Long> running = offsets(ClockVote.Basis.RUNNING);
-    if (!running.isEmpty()) {
-      return median(running);
-    }
-    long floorNs = votes.values().stream().mapToLong(c -> c.vote.floorNs()).max().orElseThrow();
-    List<Long> possible =
-        votes.values().stream().map(Counted::offsetNs).filter(o -> nowNs + o >= floorNs).toList();
-    if (possible.isEmpty()) {
-      return floorNs + 2 * ClockMemory.SAVE_PERIOD_NS - nowNs;
-    }
-    // A bare wall clock can outvote one that has jumped, but a remembered one near it is more
-    // exact.
-    long roughNs = median(possible);
-    List<Long> near =
-        offsets(ClockVote.Basis.REMEMBERED).stream()
-            .filter(offset -> possible.contains(offset) && Math.abs(offset - roughNs) < NEAR_NS)
-            .toList();
-    long chosenNs = near.isEmpty() || near.contains(roughNs) ? roughNs : median(near);
-    // This node's own vote did not cross the network, so it is the most exact of those that agree.
-    Counted own = votes.get(self);
-    boolean ownAgrees = own != null && Math.abs(own.offsetNs - chosenNs) < PROMPT_NS;
-    return own != null && ownAgrees ? own.offsetNs : chosenNs;
-  }
-
-  private List<Long> offsets(ClockVote.Basis basis) {
-    return votes.values().stream()
-        .filter(c -> c.vote.basis() == basis)
-        .map(Counted::offsetNs)
-        .toList();
-  }
-
-  /** The lower of two middle values: a clock that is behind can catch up, but cannot go back. */
-  private static long median(List<Long> values) {
-    return values.stream().sorted().toList().get((values.size() - 1) / 2);
+    keptNs = nowNs;
+    clock.bound(offsetNs - errorNs, offsetNs + errorNs, nowNs - 2 * periodNs);
   }
 }

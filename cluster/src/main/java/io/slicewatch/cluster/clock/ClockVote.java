@@ -3,16 +3,24 @@ package io.slicewatch.cluster.clock;
 /**
  * What one node takes the cluster's time to be.
  *
+ * @param errorNs the most that this is wrong by, if its basis is right
  * @param floorNs cluster time has certainly been this late
  * @param wallNs the node's wall clock at the same moment
  */
-public record ClockVote(Basis basis, long nowNs, long floorNs, long wallNs) {
-  /** What a vote rests on, weakest first. */
+public record ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs) {
+  /**
+   * What a vote rests on, weakest first. A <em>witness</em> is a clock that ran on while the node
+   * was down: its machine's uptime, or an emitter's.
+   */
   public enum Basis {
     /** The wall clock alone. */
     WALL,
     /** The wall clock, and how far that was from cluster time before the node stopped. */
     REMEMBERED,
+    /** Witnesses, all of which contradict the wall clock. */
+    CORRECTED,
+    /** The wall clock, which a witness bears out. */
+    CONFIRMED,
     /** A cluster clock that is still running. */
     RUNNING
   }

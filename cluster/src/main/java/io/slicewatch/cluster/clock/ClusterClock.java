@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.clock;
 
 import io.slicewatch.wire.ClockReading;
+import io.slicewatch.wire.Protocol;
 
 /** A node's view of cluster time. Any of the node's actors may read it. */
 public interface ClusterClock {
@@ -13,6 +14,19 @@ public interface ClusterClock {
    */
   default long errorNs() {
     return 0;
+  }
+
+  /**
+   * How far cluster time is ahead of the median of the nodes' wall clocks. Durations do not depend on
+   * it, but comparisons with dates in events do.
+   */
+  default long calendarSkewNs() {
+    return 0;
+  }
+
+  /** Whether cluster time and the wall clocks disagree so much that dates cannot be judged. */
+  default boolean doubtsCalendar() {
+    return Math.abs(calendarSkewNs()) > Protocol.MAX_ERROR_NS;
   }
 
   /** Answers an emitter's stamp, which arrived at {@code receivedNs} by this clock. */

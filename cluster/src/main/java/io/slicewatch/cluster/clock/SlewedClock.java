@@ -1,26 +1,50 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Cluster time as an offset from the machine's monotonic clock. The offset moves towards its target
- * at a bounded rate, so time never goes back. It jumps only forwards, and only when far behind.
+ * Cluster time as an offset from the machine's monotonic clock, with a bound on its error. The
+ * offset moves towards its target at a bounded rate, so time never goes back. It jumps only
+ * forwards.
+ *
+ * <p>The bound comes from the last interval that the true offset was known to be in, widened for
+ * drift. A monotonic clock may also stop. Until other nodes show that, only the wall clock can, so
+ * when it gains on this clock the bound widens by as much.
  */
 public final class SlewedClock implements ClusterClock {
+  private static final long JUMP_NS = Duration.ofMillis(5).toNanos();
   private static final long FAR_NS = Duration.ofMillis(250).toNanos();
   private static final int NEAR_RATE_DIVISOR = 20;
   private static final int FAR_RATE_DIVISOR = 2;
 
+  // A gain of the wall clock outside this range is taken for noise, or for its being set.
+  private static final long SHORTEST_STOP_NS = Duration.ofMillis(10).toNanos();
+  private static final long LONGEST_STOP_NS = Duration.ofMinutes(1).toNanos();
+
   private final LongSupplier monotonicNs;
+  private final LongSupplier wallNs;
   private boolean set;
   private long sinceNs;
   private long offsetThenNs;
   private long targetOffsetNs;
 
-  /** Takes a monotonic clock that every thread may read. */
-  public SlewedClock(LongSupplier monotonicNs) {
+  private boolean bounded;
+  private long boundedAtNs;
+  private long lowOffsetNs;
+  private long highOffsetNs;
+  private long disputeNs;
+
+  private long wallAheadNs;
+  private boolean mayHaveStopped;
+  private long stopNoticedNs;
+  private volatile long calendarSkewNs;
+
+  /** Takes clocks that every thread may read. */
+  public SlewedClock(LongSupplier monotonicNs, LongSupplier wallNs) {
     this.monotonicNs = monotonicNs;
+    this.wallNs = wallNs;
   }
 
   /** Until it is set, this clock has no meaning, and the agent gives it to nobody. */
@@ -35,28 +59,92 @@ public final class SlewedClock implements ClusterClock {
   }
 
   @Override
-  public long errorNs() {
-    return remainingNs();
+  public synchronized long errorNs() {
+    long stoppedNs = stoppedNs();
+    long offsetNs = offsetAt(monotonicNs.getAsLong());
+    return Math.max(highOffsetNs() + stoppedNs - offsetNs, offsetNs - lowOffsetNs() + disputeNs);
+  }
+
+  @Override
+  public long calendarSkewNs() {
+    return calendarSkewNs;
+  }
+
+  void setCalendarSkew(long skewNs) {
+    calendarSkewNs = skewNs;
   }
 
   /** Cluster time less monotonic time, once the slewing is done. */
-  public synchronized long targetOffsetNs() {
+  synchronized long targetOffsetNs() {
     return targetOffsetNs;
   }
 
-  /** How far the clock still has to slew. */
-  public synchronized long remainingNs() {
-    return Math.abs(targetOffsetNs - offsetAt(monotonicNs.getAsLong()));
+  synchronized boolean isBounded() {
+    return bounded;
+  }
+
+  /** The least that the true offset can be now, even if this clock has stopped. */
+  synchronized long lowOffsetNs() {
+    return lowOffsetNs - Protocol.driftNs(monotonicNs.getAsLong() - boundedAtNs);
+  }
+
+  /** The most that the true offset can be now, unless this clock has stopped. */
+  synchronized long highOffsetNs() {
+    return highOffsetNs + Protocol.driftNs(monotonicNs.getAsLong() - boundedAtNs);
   }
 
   /** Sets the clock the first time, and after that steers it. */
-  public synchronized void aimAt(long offsetNs) {
+  synchronized void aimAt(long offsetNs) {
     long atNs = monotonicNs.getAsLong();
     long presentNs = offsetAt(atNs);
-    offsetThenNs = !set || offsetNs - presentNs > FAR_NS ? offsetNs : presentNs;
+    offsetThenNs = !set || offsetNs - presentNs > JUMP_NS ? offsetNs : presentNs;
     sinceNs = atNs;
     targetOffsetNs = offsetNs;
+    if (!set) {
+      compareWithWall();
+    }
     set = true;
+  }
+
+  /**
+   * Says where the true offset is now.
+   *
+   * @param evidenceNs the monotonic time from which on other nodes' clocks have shown that
+   */
+  synchronized void bound(long lowNs, long highNs, long evidenceNs) {
+    bounded = true;
+    boundedAtNs = monotonicNs.getAsLong();
+    lowOffsetNs = lowNs;
+    highOffsetNs = highNs;
+    disputeNs = 0;
+    if (stoppedNs() == 0 || evidenceNs - stopNoticedNs >= 0) {
+      compareWithWall();
+    }
+  }
+
+  /** Widens the error until the next {@link #bound}, for a leader that is this much earlier. */
+  synchronized void dispute(long behindNs) {
+    disputeNs = behindNs;
+  }
+
+  // These two read the clocks in opposite orders, so that a delay in between looks like no stop.
+
+  private void compareWithWall() {
+    long clusterNs = monotonicNs.getAsLong() + targetOffsetNs;
+    wallAheadNs = wallNs.getAsLong() - clusterNs;
+    mayHaveStopped = false;
+  }
+
+  private long stoppedNs() {
+    long wallNowNs = wallNs.getAsLong();
+    long atNs = monotonicNs.getAsLong();
+    long gainedNs = wallNowNs - atNs - targetOffsetNs - wallAheadNs;
+    if (!set || gainedNs < SHORTEST_STOP_NS || gainedNs > LONGEST_STOP_NS) {
+      return 0;
+    }
+    stopNoticedNs = mayHaveStopped ? stopNoticedNs : atNs;
+    mayHaveStopped = true;
+    return gainedNs;
   }
 
   private long offsetAt(long atNs) {

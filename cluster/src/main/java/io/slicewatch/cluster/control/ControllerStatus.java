@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.clock.CalendarSkew;
+import io.slicewatch.cluster.clock.ClusterClock;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -8,7 +11,7 @@ import java.util.List;
  * @param leader the leader's node, or {@link #NO_LEADER}, and then only {@code waits} is filled
  * @param waits what the cluster is waiting for; empty when all is well
  * @param moves the balancer's latest decisions in words, oldest first
- * @param clockErrorNs how far the answering node's clock can be from the leader's
+ * @param clockErrorNs how far the answering node's clock can be from cluster time
  */
 public record ControllerStatus(
     int leader,
@@ -40,7 +43,12 @@ public record ControllerStatus(
     }
   }
 
-  public ControllerStatus withClockError(long errorNs) {
-    return new ControllerStatus(leader, term, waits, nodes, moves, errorNs);
+  /** Adds what the answering node knows of its clock. */
+  public ControllerStatus withClock(ClusterClock clock) {
+    List<Wait> all = new ArrayList<>(waits);
+    if (clock.doubtsCalendar()) {
+      all.add(new Wait(List.of(), CalendarSkew.describe(clock.calendarSkewNs()), ""));
+    }
+    return new ControllerStatus(leader, term, all, nodes, moves, clock.errorNs());
   }
 }

@@ -2,6 +2,8 @@ package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
+import io.slicewatch.cluster.clock.ClockMessage;
+import io.slicewatch.cluster.clock.EmitterWitnesses;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Echo;
@@ -60,6 +62,7 @@ public final class NodeAgent implements Actor {
   private final Member self;
   private final SlewedClock clock;
   private final ClockFollower follower;
+  private final EmitterWitnesses witnesses;
   private final ClockMemory memory;
   private final NodeServices services;
   private final Peers peers;
@@ -84,9 +87,10 @@ public final class NodeAgent implements Actor {
     this.context = context;
     this.config = config;
     this.self = config.self().withBoot(bootId);
-    this.clock = new SlewedClock(context::monotonicNs);
-    this.follower = new ClockFollower(clock);
-    this.memory = new ClockMemory(context, clock);
+    this.clock = new SlewedClock(context::monotonicNs, context::wallNs);
+    this.follower = new ClockFollower(clock, bootId);
+    this.witnesses = new EmitterWitnesses(context, clock, config.clusterId());
+    this.memory = new ClockMemory(context, clock, witnesses);
     this.services =
         new NodeServices(bootId, clock, self.cores(), self.memoryBytes(), new Programs());
     this.peers = new Peers(context, config);
@@ -97,7 +101,8 @@ public final class NodeAgent implements Actor {
 
   @Override
   public void start() {
-    context.listen(ClientListener.DIRECTORY, new Directory(this::served, clock, context.random()));
+    context.listen(ClientListener.DIRECTORY, witnesses.before(new Directory(this::served, clock, context.random())));
+    keepProbingClock();
     context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services.programs()));
     NodeConfig.Founding founding = config.founding();
     ClusterMap first = founding == null ? null : founding.firstMapFor(self.id());
@@ -121,6 +126,7 @@ public final class NodeAgent implements Actor {
   public void receive(Address from, Message message) {
     switch (message) {
       case Pulse pulse -> takePulse(pulse);
+      case ClockMessage.Reading reading -> follower.read(reading, context.monotonicNs());
       case Push push -> takePush(push);
       case Redirect redirect -> link.redirected(from.node(), redirect);
       case Answer answer -> errands.answered(answer);
@@ -138,9 +144,21 @@ public final class NodeAgent implements Actor {
       case Command command -> link.send(command);
       case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
       case Request request -> takeRequest(from, request, context.monotonicNs());
-      case ControllerStatus leaderless -> answerAll(statusCallers, withClockError(leaderless));
+      case ControllerStatus leaderless -> answerAll(statusCallers, withClock(leaderless));
       case Reply overridden -> answerAll(overrideCallers, overridden);
       default -> {}
+    }
+  }
+
+  private void keepProbingClock() {
+    probeClock();
+    context.schedule(ClockMessage.probePeriodNs(peers.count()), this::keepProbingClock);
+  }
+
+  private void probeClock() {
+    Leadership leadership = link.leadership();
+    if (leadership != null && leadership.node() != self.id()) {
+      link.sendOnce(follower.probe(context.monotonicNs()));
     }
   }
 
@@ -189,10 +207,8 @@ public final class NodeAgent implements Actor {
       services.diskBudget().setClusterIsLow(pulse.disksAreLow());
       lastPulse = pulse;
       lastPulseNs = context.monotonicNs();
-      if (pulse.leadership().node() == self.id()) {
-        follower.forget();
-      } else if (pulse.clusterNs() != 0) {
-        follower.read(pulse.sentNs(), pulse.clusterNs(), context.monotonicNs());
+      if (pulse.clusterNs() != 0 && !clock.isSet()) {
+        probeClock();
       }
     }
     boolean newer =
@@ -305,7 +321,7 @@ public final class NodeAgent implements Actor {
 
   private void answerStatus(Address caller, Reply reply) {
     if (reply instanceof ControllerStatus status) {
-      context.send(caller, withClockError(status));
+      context.send(caller, withClock(status));
     } else {
       askOwnController(statusCallers, caller, new Request.GetStatus());
     }
@@ -327,8 +343,8 @@ public final class NodeAgent implements Actor {
     callers.clear();
   }
 
-  private ControllerStatus withClockError(ControllerStatus status) {
-    return status.withClockError(follower.errorNs(context.monotonicNs()));
+  private ControllerStatus withClock(ControllerStatus status) {
+    return clock.isSet() ? status.withClock(clock) : status;
   }
 
   private Reply.NodeView view() {

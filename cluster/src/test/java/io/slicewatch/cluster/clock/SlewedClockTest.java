@@ -9,7 +9,7 @@ class SlewedClockTest {
   private static final long MS = 1_000_000;
 
   private long monotonicNs;
-  private final SlewedClock clock = new SlewedClock(() -> monotonicNs);
+  private final SlewedClock clock = new SlewedClock(() -> monotonicNs, () -> monotonicNs);
 
   @Test
   void neverGoesBackWhereverItIsAimed() {
@@ -25,13 +25,13 @@ class SlewedClockTest {
 
   @Test
   void aReadingThatWasHeldUpOneWayDoesNotMoveIt() {
-    ClockFollower follower = new ClockFollower(clock);
+    ClockFollower follower = new ClockFollower(clock, 1);
     monotonicNs = MS;
-    follower.read(0, 500 * MS + MS / 2, monotonicNs);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0), monotonicNs);
     for (int i = 0; i < 20; i++) {
       long sentNs = monotonicNs;
       monotonicNs += 800 * MS;
-      follower.read(sentNs, 500 * MS + monotonicNs - MS, monotonicNs);
+      follower.read(new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0), monotonicNs);
     }
     assertThat(clock.nowNs() - monotonicNs).isEqualTo(500 * MS);
   }

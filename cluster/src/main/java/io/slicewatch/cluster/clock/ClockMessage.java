@@ -1,0 +1,28 @@
+package io.slicewatch.cluster.clock;
+
+import io.slicewatch.cluster.runtime.Message;
+import java.time.Duration;
+
+/** How each node measures its clock against the leader's, and the leader its own against theirs. */
+public sealed interface ClockMessage extends Message {
+  /** The time between a node's probes. The leader gets at most some 660 a second. */
+  static long probePeriodNs(int members) {
+    return Duration.ofMillis(Math.max(200, 3L * members / 2)).toNanos();
+  }
+
+  /**
+   * Asks the leader for the time.
+   *
+   * @param sentNs on the sender's monotonic clock
+   * @param earliestNs a cluster time that the sender knows to be past, or 0
+   */
+  record Probe(long bootId, long sentNs, long earliestNs) implements ClockMessage {}
+
+  /**
+   * Answers a probe, whose first two fields it repeats.
+   *
+   * @param calendarSkewNs as {@link ClusterClock#calendarSkewNs} gives it
+   */
+  record Reading(long bootId, long sentNs, long clusterNs, long errorNs, long calendarSkewNs)
+      implements ClockMessage {}
+}

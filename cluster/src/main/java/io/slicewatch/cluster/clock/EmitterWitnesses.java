@@ -1,0 +1,93 @@
+package io.slicewatch.cluster.clock;
+
+import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.wire.DataFrame;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.WireException;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Asks the emitters that find a node before it has the time. Those that ran on through an outage
+ * still know it, whatever has happened to the wall clocks.
+ */
+public final class EmitterWitnesses {
+  private static final int MOST_KEPT = 64;
+
+  /** Cluster time as an offset from this node's monotonic clock. */
+  private record Answer(long offsetNs, long errorNs, long atNs) {}
+
+  private final Context context;
+  private final SlewedClock clock;
+  private final String clusterId;
+  private final ArrayDeque<Answer> answers = new ArrayDeque<>();
+
+  public EmitterWitnesses(Context context, SlewedClock clock, long clusterId) {
+    this.context = context;
+    this.clock = clock;
+    this.clusterId = Long.toHexString(clusterId);
+  }
+
+  /** Returns a listener that leaves connections to the directory once the clock is set. */
+  public ClientListener before(ClientListener directory) {
+    return client -> clock.isSet() ? directory.accept(client) : new Interview(client);
+  }
+
+  List<Witness> heard() {
+    long nowNs = context.monotonicNs();
+    return answers.stream()
+        .map(a -> new Witness(nowNs + a.offsetNs, a.errorNs + Protocol.driftNs(nowNs - a.atNs)))
+        .toList();
+  }
+
+  /** One question and its answer, after which the emitter tries another node. */
+  private final class Interview implements ClientListener.Connection {
+    private final ClientListener.Client client;
+    private boolean asked;
+    private long askedNs;
+
+    Interview(ClientListener.Client client) {
+      this.client = client;
+    }
+
+    @Override
+    public void frame(byte[] bytes, int offset, int length) {
+      long nowNs = context.monotonicNs();
+      try {
+        if (DataFrame.isData(bytes, offset, length) || Request.opensV2(bytes, offset, length)) {
+          client.close();
+        } else if (!asked) {
+          asked = true;
+          askedNs = nowNs;
+          client.send(new Reply.AskTime(nowNs).encode());
+        } else if (Request.decode(bytes, offset, length) instanceof Request.Time time) {
+          take(time, nowNs);
+          client.close();
+        }
+      } catch (WireException damaged) {
+        client.close();
+      }
+    }
+
+    private void take(Request.Time time, long nowNs) {
+      long halfTripNs = (nowNs - askedNs) / 2;
+      if (time.clusterId().equals(clusterId)
+          && time.stampNs() == askedNs
+          && time.errorNs() <= Protocol.MAX_ERROR_NS - halfTripNs) {
+        answers.add(
+            new Answer(time.nowNs() - (nowNs - halfTripNs), time.errorNs() + halfTripNs, nowNs));
+        if (answers.size() > MOST_KEPT) {
+          answers.remove();
+        }
+      }
+    }
+
+    @Override
+    public void closed() {
+      // Nothing is kept about a connection.
+    }
+  }
+}
