@@ -57,14 +57,17 @@ final class ClockElection {
     }
   }
 
-  /** Returns the median of the wall clocks heard lately, as an offset, or null if none was. */
+  /**
+   * Returns the median of the wall clocks heard lately, as an offset. Until every node has had time
+   * to be heard, it takes three, so that one wrong clock cannot be the median. Otherwise it is null.
+   */
   @Nullable Long wallOffsetNs(long nowNs) {
     List<Long> offsets =
         votes.values().stream()
             .filter(counted -> nowNs - counted.atNs() < WALL_VOTE_LASTS_NS)
             .map(Counted::wallOffsetNs)
             .toList();
-    return offsets.isEmpty() ? null : median(offsets);
+    return offsets.size() < (nowNs - startedNs > VOTING_NS ? 1 : 3) ? null : median(offsets);
   }
 
   /**

@@ -21,8 +21,8 @@ public final class ClockKeeper {
   /** Wall clocks that are nearer than this to cluster time are not worth leaning towards. */
   private static final long CLOSE_TO_WALL_NS = Duration.ofMillis(50).toNanos();
 
-  /** The lean is one part in this many: about two seconds a day. */
-  private static final int LEAN_DIVISOR = 40_000;
+  /** The lean is one part in this many: about nine seconds a day. */
+  private static final int LEAN_DIVISOR = 10_000;
 
   private static final double ERROR_HALF_LIFE_NS = Duration.ofSeconds(1).toNanos();
 
@@ -61,6 +61,9 @@ public final class ClockKeeper {
       errorNs = result.errorNs();
       keptNs = nowNs;
       keep(nowNs, 0);
+    }
+    if (clock.isSet() && CalendarSkew.matters(vote.nowNs() - vote.wallNs() - clock.calendarSkewNs())) {
+      measureSkew(nowNs);
     }
   }
 
@@ -104,15 +107,19 @@ public final class ClockKeeper {
     if (!clock.isSet()) {
       return;
     }
-    Long wallOffsetNs = election.wallOffsetNs(nowNs);
-    if (wallOffsetNs != null) {
-      long skewNs = clock.targetOffsetNs() - wallOffsetNs;
-      clock.setCalendarSkew(skewNs);
-      if (Math.abs(skewNs) > CLOSE_TO_WALL_NS) {
-        clock.aimAt(clock.targetOffsetNs() - Math.clamp(skewNs, -reachNs, reachNs));
-      }
+    measureSkew(nowNs);
+    long skewNs = clock.calendarSkewNs();
+    if (Math.abs(skewNs) > CLOSE_TO_WALL_NS) {
+      clock.aimAt(clock.targetOffsetNs() - Math.clamp(skewNs, -reachNs, reachNs));
     }
     keep(nowNs, ABSENCE_NS / 2);
+  }
+
+  private void measureSkew(long nowNs) {
+    Long wallOffsetNs = election.wallOffsetNs(nowNs);
+    if (wallOffsetNs != null) {
+      clock.setCalendarSkew(clock.targetOffsetNs() - wallOffsetNs);
+    }
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.clock;
 
 import io.slicewatch.wire.ClockReading;
-import io.slicewatch.wire.Protocol;
 
 /** A node's view of cluster time. Any of the node's actors may read it. */
 public interface ClusterClock {
@@ -22,11 +21,6 @@ public interface ClusterClock {
    */
   default long calendarSkewNs() {
     return 0;
-  }
-
-  /** Whether cluster time and the wall clocks disagree so much that dates cannot be judged. */
-  default boolean doubtsCalendar() {
-    return Math.abs(calendarSkewNs()) > Protocol.MAX_ERROR_NS;
   }
 
   /** Answers an emitter's stamp, which arrived at {@code receivedNs} by this clock. */

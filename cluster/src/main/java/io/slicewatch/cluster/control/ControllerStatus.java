@@ -46,7 +46,7 @@ public record ControllerStatus(
   /** Adds what the answering node knows of its clock. */
   public ControllerStatus withClock(ClusterClock clock) {
     List<Wait> all = new ArrayList<>(waits);
-    if (clock.doubtsCalendar()) {
+    if (CalendarSkew.matters(clock.calendarSkewNs())) {
       all.add(new Wait(List.of(), CalendarSkew.describe(clock.calendarSkewNs()), ""));
     }
     return new ControllerStatus(leader, term, all, nodes, moves, clock.errorNs());

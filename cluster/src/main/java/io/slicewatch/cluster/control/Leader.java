@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.clock.ClockKeeper;
+import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
@@ -105,6 +106,14 @@ final class Leader {
       case Command.LaneMarked mark -> draft.set(changes.record(map, mark));
       case Command.LanePast past -> draft.set(changes.record(map, past, history.loads()));
       case LogCommand command -> apply(command);
+      case ClockMessage.Probe probe -> {
+        ClockMessage.Reading reading =
+            keeper.answer(from.node(), probe, context.monotonicNs(), map.members().size());
+        if (reading != null) {
+          context.send(from, reading);
+        }
+        return;
+      }
       case RouteSample sample -> {
         hear(sample);
         return;
@@ -204,7 +213,7 @@ final class Leader {
 
   private void tick() {
     long nowNs = context.monotonicNs();
-    keeper.lean(nowNs);
+    keeper.tick(nowNs);
     draft.set(upkeep.run(liveness.review(draft.map(), nowNs, TICK_NS)));
     for (LaneLeveller.Order order : lanes.advance(feed.map())) {
       context.send(feed.map().log(order.lane()).primary(), order.shed());

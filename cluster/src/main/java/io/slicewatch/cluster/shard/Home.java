@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.NodeServices;
@@ -100,7 +101,7 @@ final class Home {
 
   void publish(Verdict verdict) {
     storms.raised(verdict.rule().name());
-    publisher.publish(verdict);
+    publisher.publish(CalendarSkew.judge(verdict, program, services.clock().calendarSkewNs()));
   }
 
   /** Whether so much waits for the verdict log that the copy must take no more input. */

@@ -3,6 +3,7 @@ package io.slicewatch.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,14 +48,16 @@ class ClusterTimeTest {
   }
 
   @Test
-  void timeDoesNotGoBackWhenEveryWallClockDoesDuringAnOutage() {
+  void timeGoesNeitherBackNorAheadWhenEveryWallClockDoesDuringAnOutage() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       rig.run(20);
+      long usedNs = rig.world.trueTimeNs();
       NODES.forEach(node -> rig.host(node).losePower());
       NODES.forEach(node -> rig.host(node).setWallError(Duration.ofDays(-1)));
       NODES.forEach(rig::boot);
       rig.await("the cluster is back", 5, rig::allReady);
-      assertThat(rig.clockError(0)).isBetween(Duration.ZERO, Duration.ofMinutes(1));
+      Duration sinceUsed = Duration.ofNanos(rig.world.trueTimeNs() - usedNs);
+      assertThat(rig.clockError(0)).isBetween(sinceUsed.negated(), Duration.ZERO);
     }
   }
 
@@ -82,6 +85,65 @@ class ClusterTimeTest {
         rig.boot(leader);
         rig.run(3);
         assertClose(rig);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,50", "0,500", "0,8000", "1,50", "1,500", "1,8000"})
+  void aNodeWhoseClockStopsAdmitsItAndCatchesUpEvenIfItLeads(int afterLeader, int stopMs) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      Host stopped = rig.host((rig.status(0).leader() + afterLeader) % 3);
+      stopped.suspend();
+      rig.run(stopMs / 1000.0);
+      stopped.resume();
+      for (int step = 0; step < 300; step++) {
+        assertIntervalsOverlap(rig);
+        rig.run(0.01);
+      }
+      assertClose(rig);
+    }
+  }
+
+  @Test
+  void aLeaderCatchesUpEvenIfItsWallClockStoppedToo() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      Host leader = rig.host(rig.status(0).leader());
+      leader.suspend();
+      rig.run(0.5);
+      leader.setWallError(Duration.ofMillis(-500));
+      leader.resume();
+      rig.run(0.5);
+      assertClose(rig);
+    }
+  }
+
+  @Test
+  void theIntervalsOfAllNodesAlwaysOverlapThroughDriftAndChangesOfLeader() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      NODES.forEach(node -> rig.host(node).setDrift(500 * (node - 1)));
+      for (int round = 0; round < 6; round++) {
+        int leader = rig.status(0).leader();
+        rig.world.network().isolate(leader);
+        for (int step = 0; step < 400; step++) {
+          if (step == 200) {
+            rig.world.network().healAll();
+          }
+          rig.run(0.05);
+          assertIntervalsOverlap(rig);
+        }
+        NODES.forEach(node -> assertThat(rig.clockBound(node)).isLessThan(Duration.ofMillis(1)));
+      }
+    }
+  }
+
+  private static void assertIntervalsOverlap(ControlRig rig) {
+    for (int one : NODES) {
+      for (int other : NODES) {
+        assertThat(rig.clockError(one).minus(rig.clockError(other)))
+            .isLessThanOrEqualTo(rig.clockBound(one).plus(rig.clockBound(other)));
       }
     }
   }

@@ -132,6 +132,11 @@ final class ControlRig implements AutoCloseable {
     return Duration.ofNanos(nowNs - world.trueTimeNs());
   }
 
+  /** The error that a node admits to. */
+  Duration clockBound(int node) {
+    return Duration.ofNanos(Objects.requireNonNull(agent(node)).services().clock().errorNs());
+  }
+
   /** Whether every running node has a map in which every log is open on running nodes. */
   boolean allReady() {
     return configs.keySet().stream().allMatch(node -> !host(node).running() || isReady(node));

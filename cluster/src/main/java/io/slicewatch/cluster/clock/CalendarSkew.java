@@ -1,0 +1,54 @@
+package io.slicewatch.cluster.clock;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.ast.Dates;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Protocol;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What follows when cluster time and the nodes' wall clocks disagree, as after a founding with clocks
+ * that were wrong. Nothing can tell which is right, and cluster time cannot jump without spoiling
+ * every duration. So violations of the rules that compare it with dates are only suspects.
+ */
+public final class CalendarSkew {
+  private CalendarSkew() {}
+
+  public static boolean matters(long skewNs) {
+    return Math.abs(skewNs) > Protocol.MAX_ERROR_NS;
+  }
+
+  /** Says what is wrong, for an operator. */
+  public static String describe(long skewNs) {
+    return "cluster time is %d s %s the nodes' wall clocks, so rules that read dates can only suspect"
+        .formatted(Duration.ofNanos(Math.abs(skewNs)).toSeconds(), skewNs > 0 ? "ahead of" : "behind");
+  }
+
+  /**
+   * Returns a verdict as it may be reported. It keeps its ID, so if twins differ for a moment, the
+   * verdict log takes whichever comes first.
+   */
+  public static Verdict judge(Verdict verdict, Program program, long skewNs) {
+    if (!matters(skewNs)
+        || !verdict.isViolation()
+        || program.rulesNamed(verdict.rule().name()).stream()
+            .noneMatch(version -> Dates.areReadBy(version.written()))) {
+      return verdict;
+    }
+    return new Verdict(
+        verdict.id(),
+        Verdict.Kind.INCONCLUSIVE,
+        verdict.rule(),
+        verdict.binding(),
+        verdict.timeNs(),
+        verdict.decidedNs(),
+        verdict.message(),
+        verdict.evidence(),
+        describe(skewNs),
+        List.of(),
+        true,
+        null,
+        0);
+  }
+}
