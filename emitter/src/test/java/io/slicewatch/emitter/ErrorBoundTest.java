@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.FakeLane.Taken;
 import io.slicewatch.wire.Protocol;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,6 +161,24 @@ class ErrorBoundTest {
         .map(event -> List.of(event.earlyNs() - (1 << 20), event.lateNs() - (1 << 20)))
         .containsExactly(List.of(0L, 0L), List.of(30L, 0L));
     assertThat(host.lane.only().promiseNs).isEqualTo(baseNs + 50 - (1 << 20));
+  }
+
+  /** The spool is one that release 0.1.0 left, with one record sealed and two only stamped. */
+  @Test
+  void aSpoolOfVersion1IsAdoptedWithFiftyMillisecondsEachWay() throws IOException {
+    try (InputStream in = new GZIPInputStream(getClass().getResourceAsStream("/released.spool.gz"))) {
+      byte[] bytes = in.readAllBytes();
+      host.allocate(bytes.length, 0).buffer().put(0, bytes);
+    }
+    host.killAndAdopt();
+    host.run(2000);
+    assertThat(host.lane.only().texts())
+        .containsExactly("sealed 1", "stamped 1 00000000000000010000000000000002", "OVERFLOW lost");
+    assertThat(host.lane.only().records)
+        .allMatch(record -> record.earlyNs() == 50 * MS && record.lateNs() == 50 * MS)
+        .map(record -> (record.timeNs() - VirtualHost.EPOCH_NS + MS) / (10 * MS))
+        .containsExactly(30L, 60L, 60L);
+    assertThat(host.spools).isEmpty();
   }
 
   @Test

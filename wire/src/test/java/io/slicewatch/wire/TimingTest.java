@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,24 @@ class TimingTest {
         List.of("", "soon", "0" + Tags.format(tag).substring(1), "9999-01-01T00:00Z")) {
       assertThatIllegalArgumentException().isThrownBy(() -> Tags.parse(bad));
     }
+  }
+
+  /** The bytes are what release 0.1.0 encodes. */
+  @Test
+  void anEmitterOfProtocol2IsUnderstoodAndAnsweredAsItExpects() {
+    HexFormat hex = HexFormat.of();
+    byte[] hello = hex.parseHex("03000000000000000203017300000000000000040168050000080607927360e7");
+    assertThat(Request.opensV2(hello, 0, hello.length)).isTrue();
+    Request.Hello read = (Request.Hello) Request.decode(hello, 0, hello.length);
+    assertThat(List.of(read.earliestNs(), read.unstatedErrorNs())).containsExactly(7L, 50_000_000L);
+
+    ClockReading clock = new ClockReading(-5, 6, 7, 8);
+    assertThat(Reply.forV2(new Reply.Ack(1, 2, 3, clock).encode()))
+        .isEqualTo(hex.parseHex("23010203fffffffffffffffb00000000000000060000000000000007cd37f96d"));
+    assertThat(Reply.forV2(new Reply.Directory("c", 9, List.of(), List.of("a:1"), clock).encode()))
+        .isEqualTo(
+            hex.parseHex(
+                "27016309000103613a31fffffffffffffffb000000000000000600000000000000078784da58"));
   }
 
   private int timedBlock() {
