@@ -31,7 +31,12 @@ final class Recorder {
   private volatile BiFunction<Event, Boolean, EmitStatus> onceClosed =
       (event, lost) -> EmitStatus.CLOSED;
 
-  Recorder(Session session, List<EventType> types, int maxEventBytes, boolean ownTimes, @Nullable StrayEvents strays) {
+  Recorder(
+      Session session,
+      List<EventType> types,
+      int maxEventBytes,
+      boolean ownTimes,
+      @Nullable StrayEvents strays) {
     this.session = session;
     this.clock = session.clock();
     this.ring = session.ring();
@@ -105,7 +110,8 @@ final class Recorder {
       BigEndian.putLong(values.bytes(), from + Long.BYTES, event.traceLow);
     }
     int shape = Records.shape(kind, index);
-    return switch (ring.append(shape, stamp, origin, event.tag, values.bytes(), from, values.to())) {
+    return switch (ring.append(
+        shape, stamp, origin, event.tag, values.bytes(), from, values.to())) {
       case STORED -> EmitStatus.BUFFERED;
       case BLIND -> EmitStatus.DROPPED;
       case CLOSED -> EmitStatus.CLOSED;
@@ -128,7 +134,8 @@ final class Recorder {
     Ring.Outcome outcome =
         ring.hasRoom()
             ? ring.append(shape, stamp, origin, event.tag, values.bytes(), from, values.to())
-            : ring.appendOverflow(shape, stamp, origin, event.tag, values.bytes(), from, values.to());
+            : ring.appendOverflow(
+                shape, stamp, origin, event.tag, values.bytes(), from, values.to());
     if (outcome == Ring.Outcome.CLOSED) {
       return EmitStatus.CLOSED;
     } else if (reason == DropReason.OVERFLOW) {

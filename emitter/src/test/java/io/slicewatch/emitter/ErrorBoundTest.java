@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks the intervals that events are sent with against the times at which they truly happened. */
+/**
+ * Checks the intervals that events are sent with against the times at which they truly happened.
+ */
 class ErrorBoundTest {
   private static final EmitterBuilder SOURCE = Holds.source().bufferBytes(1 << 20);
 
@@ -166,7 +168,8 @@ class ErrorBoundTest {
   /** The spool is one that release 0.1.0 left, with one record sealed and two only stamped. */
   @Test
   void aSpoolOfVersion1IsAdoptedWithFiftyMillisecondsEachWay() throws IOException {
-    try (InputStream in = new GZIPInputStream(getClass().getResourceAsStream("/released.spool.gz"))) {
+    try (InputStream in =
+        new GZIPInputStream(getClass().getResourceAsStream("/released.spool.gz"))) {
       byte[] bytes = in.readAllBytes();
       host.allocate(bytes.length, 0).buffer().put(0, bytes);
     }
@@ -207,7 +210,8 @@ class ErrorBoundTest {
           faulty.resetConnections();
           faulty.hopNs = 1000 + random.nextLong(1L << random.nextInt(14, 28));
         }
-        case 8, 9 -> faulty.lane.aheadNs = random.nextLong(-faulty.lane.errorNs, faulty.lane.errorNs);
+        case 8, 9 ->
+            faulty.lane.aheadNs = random.nextLong(-faulty.lane.errorNs, faulty.lane.errorNs);
         case 10 -> faulty.lane.overloaded = random.nextBoolean();
         case 11 -> emit(faulty, emitter, emitter.tag() + random.nextLong(100 * MS));
         default -> emit(faulty, emitter, CausalTag.NONE);

@@ -160,7 +160,14 @@ final class FakeLane {
           frame.blockLength());
       int sequence = (int) frame.firstSequence();
       for (; cursor.nextChecked(); sequence++) {
-        Taken taken = new Taken(describe(source.info, cursor), cursor.timeNs(), cursor.untilNs(), cursor.earlyNs(), cursor.lateNs(), cursor.tagNs());
+        Taken taken =
+            new Taken(
+                describe(source.info, cursor),
+                cursor.timeNs(),
+                cursor.untilNs(),
+                cursor.earlyNs(),
+                cursor.lateNs(),
+                cursor.tagNs());
         if (sequence < source.records.size()) {
           assertThat(taken)
               .as("a record that is sent again")
@@ -194,10 +201,7 @@ final class FakeLane {
       throw new AssertionError(taken + " follows a close, a later promise or a later record");
     }
     source.refused += late ? 1 : 0;
-    source.records.add(
-        late
-            ? taken.as(DropReason.LATE + " " + taken.text())
-            : taken);
+    source.records.add(late ? taken.as(DropReason.LATE + " " + taken.text()) : taken);
   }
 
   private static String describe(SourceInfo info, EventCursor cursor) {

@@ -85,7 +85,8 @@ class TimingTest {
 
     ClockReading clock = new ClockReading(-5, 6, 7, 8);
     assertThat(Reply.forV2(new Reply.Ack(1, 2, 3, clock).encode()))
-        .isEqualTo(hex.parseHex("23010203fffffffffffffffb00000000000000060000000000000007cd37f96d"));
+        .isEqualTo(
+            hex.parseHex("23010203fffffffffffffffb00000000000000060000000000000007cd37f96d"));
     assertThat(Reply.forV2(new Reply.Directory("c", 9, List.of(), List.of("a:1"), clock).encode()))
         .isEqualTo(
             hex.parseHex(

@@ -103,7 +103,9 @@ final class SpoolFiles {
         failures.add(root + ": " + e);
       }
     }
-    if (roots.stream().anyMatch(root -> Files.isWritable(root) && root.toFile().getUsableSpace() < likelyPeakBytes)) {
+    if (roots.stream()
+        .anyMatch(
+            root -> Files.isWritable(root) && root.toFile().getUsableSpace() < likelyPeakBytes)) {
       Warnings.warn("no room for a spool, so a crash will lose events. Tried " + failures, null);
       return SpoolMemory.unshared(bytes);
     }

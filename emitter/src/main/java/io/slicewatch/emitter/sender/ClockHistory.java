@@ -9,10 +9,10 @@ import java.util.List;
  * Readings of the cluster's clock, from which any moment on the host's monotonic clock gets an
  * interval of cluster time. Only the sender's thread uses it.
  *
- * <p>A monotonic clock may drift, and may stop, as when its host is suspended. Either way, a reading
- * from before a moment tells how early it can have been, and a reading from after it how late. So a
- * moment is <em>confirmed</em> only once a later reading has come. Where those two readings leave no
- * room for a stop, each narrows the other's end of the interval too.
+ * <p>A monotonic clock may drift, and may stop, as when its host is suspended. Either way, a
+ * reading from before a moment tells how early it can have been, and a reading from after it how
+ * late. So a moment is <em>confirmed</em> only once a later reading has come. Where those two
+ * readings leave no room for a stop, each narrows the other's end of the interval too.
  *
  * <p>An <em>offset</em> is cluster time less monotonic time.
  */

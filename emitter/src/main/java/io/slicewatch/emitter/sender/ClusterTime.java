@@ -191,7 +191,9 @@ public final class ClusterTime {
     return true;
   }
 
-  /** A wide interval says little about its middle, so it moves the offset only as far as it must. */
+  /**
+   * A wide interval says little about its middle, so it moves the offset only as far as it must.
+   */
   private void steer(long lowNs, long highNs) {
     long widthNs = highNs - lowNs;
     long insetNs = !known ? widthNs / 2 : widthNs < ClockHistory.SHORTEST_STOP_NS ? widthNs / 3 : 0;

@@ -149,7 +149,8 @@ final class Outbox {
       return block.unknown(
           target, at, type, next.causeNs(), timeNs, next.blindDrops(), DropReason.OVERFLOW);
     } else if (kind == Records.KEYLESS) {
-      return block.unknown(target, at, type, timeNs, timeNs, Sealer.isJump(next) ? 0 : 1, next.reason());
+      return block.unknown(
+          target, at, type, timeNs, timeNs, Sealer.isJump(next) ? 0 : 1, next.reason());
     } else if (kind == Records.LOST) {
       return next.copyBody(target, block.lost(target, at, type, timeNs, next.reason()));
     } else if (next.isFuture()) {

@@ -7,8 +7,8 @@ import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 
 /**
- * The sender's side of one source's times. It <em>seals</em> each record in turn, by making its time
- * final and giving it error bounds, and says what can be promised.
+ * The sender's side of one source's times. It <em>seals</em> each record in turn, by making its
+ * time final and giving it error bounds, and says what can be promised.
  *
  * <p>Sealing raises a stamp to the record before it, and past any promise made while its {@code
  * emit} was under way. The event then counts as happening at that later moment, which is still

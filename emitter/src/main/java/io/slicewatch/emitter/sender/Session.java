@@ -260,7 +260,7 @@ public final class Session extends Party {
   private boolean needsReading(long nowNs) {
     ClusterTime time = sender.clusterTime();
     return outbox.needsReadings()
-        && (outbox.hasUnsent() && budgetBytes() > 0
+        && ((outbox.hasUnsent() && budgetBytes() > 0)
             ? isAwaited() || !time.history().confirms(nowNs - RECENT_READING_NS)
             : ring != null && !time.isFreshAt(nowNs));
   }

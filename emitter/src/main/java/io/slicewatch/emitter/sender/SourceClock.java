@@ -12,9 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * event's <em>origin</em>, from which the {@link Sealer} later works out the error bounds: the
  * moment on the monotonic clock, or the caller's own time.
  *
- * <p>Until the cluster first answers, stamps are <em>provisional</em>: they hold the moment, and the
- * origin is a guess at the time from the wall clock. Tags are guesses too, so that processes that
- * start during an outage still order each other's events.
+ * <p>Until the cluster first answers, stamps are <em>provisional</em>: they hold the moment, and
+ * the origin is a guess at the time from the wall clock. Tags are guesses too, so that processes
+ * that start during an outage still order each other's events.
  */
 public final class SourceClock {
   /** In place of a stamp: the time or tag is too far ahead of the cluster. */
@@ -111,8 +111,8 @@ public final class SourceClock {
   }
 
   /**
-   * Returns a tag that orders its bearer after every event so far. To prove that order, it is signed
-   * or else it is exactly the time of the last event.
+   * Returns a tag that orders its bearer after every event so far. To prove that order, it is
+   * signed or else it is exactly the time of the last event.
    */
   public long tag() {
     if (provisional) {
@@ -141,8 +141,8 @@ public final class SourceClock {
   }
 
   /**
-   * Returns a tag that follows both a received one and every event so far. A tag can prove the order
-   * of only one source's events, so the received one is kept if this source's need no proof.
+   * Returns a tag that follows both a received one and every event so far. A tag can prove the
+   * order of only one source's events, so the received one is kept if this source's need no proof.
    *
    * @param activity the ring's, now
    */

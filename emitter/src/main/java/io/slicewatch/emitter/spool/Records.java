@@ -54,7 +54,8 @@ public final class Records {
 
   private static final long MOMENT = Long.MIN_VALUE / 2;
 
-  // A sealed origin, from the top: 01, the early bound's code, the late bound's, the lift. A code is
+  // A sealed origin, from the top: 01, the early bound's code, the late bound's, the lift. A code
+  // is
   // a 6-bit exponent and a 4-bit mantissa.
   private static final int MANTISSA_BITS = 4;
   private static final int CODE_BITS = 10;

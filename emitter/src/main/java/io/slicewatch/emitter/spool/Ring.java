@@ -53,7 +53,9 @@ public final class Ring {
   private final AtomicLong dropsInARow = new AtomicLong();
   private final AtomicLong blindDrops = new AtomicLong();
 
-  /** Which chunks are known to have memory. Only the thread that has taken a chunk sets its flag. */
+  /**
+   * Which chunks are known to have memory. Only the thread that has taken a chunk sets its flag.
+   */
   private final boolean[] hasMemory;
 
   private volatile boolean memoryIsShort;
@@ -144,7 +146,8 @@ public final class Ring {
   }
 
   /** Appends a record whose body is {@code body[from..to)}. */
-  public Outcome append(int shape, long stamp, long origin, long causeNs, byte[] body, int from, int to) {
+  public Outcome append(
+      int shape, long stamp, long origin, long causeNs, byte[] body, int from, int to) {
     int length = Records.HEADER_BYTES + to - from;
     int claim = Records.align(length);
     while (true) {
@@ -209,7 +212,13 @@ public final class Ring {
     if (Tail.has(tail, Tail.BLIND)) {
       // A drop after this stamp changes the tail, and so fails the compare-and-set below.
       int shape = Records.shape(Records.BLIND, -1);
-      begin(address + offset, BLIND_RECORD_BYTES, shape, latestStamp.getAsLong(), moment.getAsLong(), 0);
+      begin(
+          address + offset,
+          BLIND_RECORD_BYTES,
+          shape,
+          latestStamp.getAsLong(),
+          moment.getAsLong(),
+          0);
       buffer.putInt(address + offset, BLIND_RECORD_BYTES);
       offset += BLIND_RECORD_BYTES;
     }

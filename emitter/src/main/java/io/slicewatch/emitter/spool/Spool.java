@@ -33,7 +33,9 @@ public final class Spool {
 
   static final int PAGE_BYTES = 4096;
 
-  /** A spool has the memory for these from the start: enough to report its drops, whatever comes. */
+  /**
+   * A spool has the memory for these from the start: enough to report its drops, whatever comes.
+   */
   static final int LEAST_CHUNKS = 2;
 
   private static final int MAGIC = 0x53575302;
@@ -216,8 +218,8 @@ public final class Spool {
   }
 
   /**
-   * Records the earliest that a moment can have been, for an adopter whose own readings of the clock
-   * all come later. No record that is not yet sealed is from before that moment.
+   * Records the earliest that a moment can have been, for an adopter whose own readings of the
+   * clock all come later. No record that is not yet sealed is from before that moment.
    */
   public void anchor(long monotonicNs, long earliestNs) {
     Words.publishLong(buffer, ANCHOR, earliestNs - slowest(monotonicNs));
