@@ -38,11 +38,15 @@ final class StrayEvents {
       sources.put(type, opened);
       opened.recorder().dropStray(event);
       if (closed) {
-        platform.execute(() -> platform.schedule(LINGER_NS, opened::closeAsync));
+        platform.execute(() -> platform.schedule(LINGER_NS, () -> closeQuietly(opened)));
       }
     } catch (RuntimeException noSpool) {
       platform.warn("could not report an event that an emitter cannot take: " + noSpool);
     }
+  }
+
+  private static void closeQuietly(Emitter source) {
+    CompletableFuture<?> unused = source.closeAsync();
   }
 
   /** Completes when every second source so far is closed, or has been refused. */
