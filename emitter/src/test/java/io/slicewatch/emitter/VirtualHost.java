@@ -92,9 +92,9 @@ final class VirtualHost implements Platform {
   void suspend(long ms) {
     List<Due> waiting = List.copyOf(agenda);
     agenda.clear();
-    waiting.forEach(due -> agenda.add(new Due(due.atNs() + ms * MS, due.order(), due.task())));
-    elapsedNs += ms * MS;
     suspendedNs += ms * MS;
+    run(ms);
+    waiting.forEach(due -> agenda.add(new Due(due.atNs() + ms * MS, due.order(), due.task())));
   }
 
   void resetConnections() {
