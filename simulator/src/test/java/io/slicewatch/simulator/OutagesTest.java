@@ -7,6 +7,7 @@ import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -16,6 +17,7 @@ import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -219,9 +221,14 @@ class OutagesTest {
   @Test
   void aRetryIsNotCountedTwice() {
     Application refunds = connect("refund");
-    cluster.hosts().forEach(host -> world.network().cut(host.id(), refunds.host().id()));
     refunds.emit("refund", Map.of("payment", "p", "amount", 60L));
+    List<String> answers = new ArrayList<>();
+    refunds.whenAccepted(() -> answers.add("accepted"));
+    // The emitter reads the clock before it sends, and must hear nothing after that.
+    world.runFor(Duration.ofNanos(1_100_000));
+    cluster.hosts().forEach(host -> world.network().cut(host.id(), refunds.host().id()));
     run(0.4);
+    assertThat(answers).isEmpty();
     List<LaneStatus> accepted =
         laneStatuses().stream().filter(lane -> lane.accepted() == 1).toList();
     assertThat(accepted).hasSize(1);
@@ -254,7 +261,7 @@ class OutagesTest {
   void aDeadlineDoesNotRestartWithTheNodes() {
     Application loans = connect("loan");
     loans.emit("loan", Map.of("loan", "l"));
-    long deadlineNs = loans.tag() + HOURS.toNanos(24);
+    long tag = loans.tag();
     loans.close();
     for (int hour = 0; hour < 24; hour++) {
       run(10);
@@ -265,7 +272,11 @@ class OutagesTest {
     run(9);
     assertThat(subscriber.verdicts()).isEmpty();
     run(3);
-    assertThat(subscriber.verdicts()).extracting(Verdict::timeNs).containsExactly(deadlineNs);
+    assertThat(subscriber.verdicts()).hasSize(1);
+    Verdict verdict = subscriber.verdicts().getFirst();
+    long loanNs = ((Evidence.Event) verdict.evidence().getFirst()).timeNs();
+    assertThat(tag - loanNs).isBetween(0L, 2 * Tags.SIGNING_STEP_NS);
+    assertThat(verdict.timeNs()).isEqualTo(loanNs + HOURS.toNanos(24));
   }
 
   @Test

@@ -64,7 +64,8 @@ class WrongClocksTest {
     emit(settles, "settle", "timely");
     run(12);
     emit(settles, "settle", "late");
-    run(5);
+    // After an outage of every node, rules wait for newcomers.
+    run(20);
     assertThat(subscriber.verdicts())
         .extracting(Verdict::isViolation, Verdict::binding)
         .containsExactly(tuple(true, Map.of("id", "late")));
@@ -101,6 +102,7 @@ class WrongClocksTest {
     long tag = orders.tag();
     run(13);
     settles.emit("settle", Map.of("id", "woken"), tag);
+    run(15);
     emit(orders, "order", "forgotten");
     run(30);
     assertThat(subscriber.violations())
