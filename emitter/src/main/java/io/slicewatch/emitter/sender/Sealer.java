@@ -148,7 +148,7 @@ final class Sealer {
   /** Keeps a bound while it is enough and not far too much, since each change takes bytes. */
   private static long steady(long boundNs, long neededNs) {
     boolean fits = boundNs >= neededNs && boundNs <= neededNs + neededNs / 2 + BOUND_SLACK_NS;
-    return fits ? boundNs : Records.roundUp(neededNs + neededNs / 8);
+    return fits ? boundNs : Records.roundUp(neededNs + Math.min(neededNs / 8, BOUND_SLACK_NS));
   }
 
   /** Rounding must not take a record back past what earlier ones allowed to be promised. */
