@@ -8,9 +8,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * What follows when cluster time and the nodes' wall clocks disagree, as after a founding with clocks
- * that were wrong. Nothing can tell which is right, and cluster time cannot jump without spoiling
- * every duration. So violations of the rules that compare it with dates are only suspects.
+ * What follows when cluster time and the nodes' wall clocks disagree, as after a founding with
+ * clocks that were wrong. Nothing can tell which is right, and cluster time cannot jump without
+ * spoiling every duration. So violations of the rules that compare it with dates are only suspects.
  */
 public final class CalendarSkew {
   private CalendarSkew() {}
@@ -22,7 +22,8 @@ public final class CalendarSkew {
   /** Says what is wrong, for an operator. */
   public static String describe(long skewNs) {
     return "cluster time is %d s %s the nodes' wall clocks, so rules that read dates can only suspect"
-        .formatted(Duration.ofNanos(Math.abs(skewNs)).toSeconds(), skewNs > 0 ? "ahead of" : "behind");
+        .formatted(
+            Duration.ofNanos(Math.abs(skewNs)).toSeconds(), skewNs > 0 ? "ahead of" : "behind");
   }
 
   /**

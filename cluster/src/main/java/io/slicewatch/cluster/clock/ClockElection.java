@@ -59,7 +59,8 @@ final class ClockElection {
 
   /**
    * Returns the median of the wall clocks heard lately, as an offset. Until every node has had time
-   * to be heard, it takes three, so that one wrong clock cannot be the median. Otherwise it is null.
+   * to be heard, it takes three, so that one wrong clock cannot be the median. Otherwise it is
+   * null.
    */
   @Nullable Long wallOffsetNs(long nowNs) {
     List<Long> offsets =
@@ -105,7 +106,9 @@ final class ClockElection {
         : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS);
   }
 
-  /** A bare wall clock can outvote one that has jumped, but a remembered one near it is more exact. */
+  /**
+   * A bare wall clock can outvote one that has jumped, but a remembered one near it is more exact.
+   */
   private static Counted byWallClocks(List<Counted> possible) {
     Counted rough = middleOf(possible);
     List<Counted> near =
@@ -115,7 +118,9 @@ final class ClockElection {
     return near.isEmpty() || near.contains(rough) ? rough : middleOf(near);
   }
 
-  /** This node's own vote did not cross the network, so it is the most exact of those that agree. */
+  /**
+   * This node's own vote did not cross the network, so it is the most exact of those that agree.
+   */
   private Result mostExactOf(Counted chosen) {
     Counted own = votes.get(self);
     return own != null && Math.abs(own.offsetNs() - chosen.offsetNs()) < PROMPT_NS

@@ -62,7 +62,8 @@ public final class ClockKeeper {
       keptNs = nowNs;
       keep(nowNs, 0);
     }
-    if (clock.isSet() && CalendarSkew.matters(vote.nowNs() - vote.wallNs() - clock.calendarSkewNs())) {
+    if (clock.isSet()
+        && CalendarSkew.matters(vote.nowNs() - vote.wallNs() - clock.calendarSkewNs())) {
       measureSkew(nowNs);
     }
   }

@@ -12,9 +12,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries cluster time over a restart, by keeping on disk how far it is from the wall clock and from
- * the machine's uptime. A wall clock that jumps while the node runs changes that distance, and so
- * does no harm later. One that jumps while the node is down is found out by a {@link Witness}.
+ * Carries cluster time over a restart, by keeping on disk how far it is from the wall clock and
+ * from the machine's uptime. A wall clock that jumps while the node runs changes that distance, and
+ * so does no harm later. One that jumps while the node is down is found out by a {@link Witness}.
  */
 public final class ClockMemory {
   /** The time on disk is at most about this old, since heartbeats prompt each save. */
@@ -102,7 +102,8 @@ public final class ClockMemory {
           ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs)
           : new ClockVote(Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs);
     } else if (witnesses.stream()
-        .anyMatch(witness -> Math.abs(byWallNs - witness.nowNs()) <= witness.errorNs() + ERROR_NS)) {
+        .anyMatch(
+            witness -> Math.abs(byWallNs - witness.nowNs()) <= witness.errorNs() + ERROR_NS)) {
       return new ClockVote(Basis.CONFIRMED, byWallNs, ERROR_NS, floorNs, wallNs);
     }
     // A witness that is wrong has most likely been suspended, so of two the later one counts.
@@ -114,7 +115,10 @@ public final class ClockMemory {
   private List<Witness> witnesses() {
     Uptime now = context.uptime();
     List<Witness> witnesses = new ArrayList<>(emitters.heard());
-    if (saved != null && saved.uptime != null && now != null && now.boot().equals(saved.uptime.boot())) {
+    if (saved != null
+        && saved.uptime != null
+        && now != null
+        && now.boot().equals(saved.uptime.boot())) {
       long elapsedNs = now.elapsedNs() - saved.uptime.elapsedNs();
       witnesses.add(
           new Witness(saved.clusterNs + elapsedNs, Uptime.GRAIN_NS + Protocol.driftNs(elapsedNs)));

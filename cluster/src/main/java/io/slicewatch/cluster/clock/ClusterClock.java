@@ -16,8 +16,8 @@ public interface ClusterClock {
   }
 
   /**
-   * How far cluster time is ahead of the median of the nodes' wall clocks. Durations do not depend on
-   * it, but comparisons with dates in events do.
+   * How far cluster time is ahead of the median of the nodes' wall clocks. Durations do not depend
+   * on it, but comparisons with dates in events do.
    */
   default long calendarSkewNs() {
     return 0;

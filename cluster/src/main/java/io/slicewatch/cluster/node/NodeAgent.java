@@ -101,7 +101,9 @@ public final class NodeAgent implements Actor {
 
   @Override
   public void start() {
-    context.listen(ClientListener.DIRECTORY, witnesses.before(new Directory(this::served, clock, context.random())));
+    context.listen(
+        ClientListener.DIRECTORY,
+        witnesses.before(new Directory(this::served, clock, context.random())));
     keepProbingClock();
     context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services.programs()));
     NodeConfig.Founding founding = config.founding();

@@ -31,7 +31,8 @@ class SlewedClockTest {
     for (int i = 0; i < 20; i++) {
       long sentNs = monotonicNs;
       monotonicNs += 800 * MS;
-      follower.read(new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0), monotonicNs);
+      follower.read(
+          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0), monotonicNs);
     }
     assertThat(clock.nowNs() - monotonicNs).isEqualTo(500 * MS);
   }

@@ -40,6 +40,10 @@ final class Lookout {
   private final Camp camp;
   private final Rehearsal rehearsal;
   private final EarlyJudge races;
+
+  /** Suspects whose own error bounds reach past what is known, so that they must wait. */
+  private final List<Suspect> tooRecent = new ArrayList<>();
+
   private final RoutesByType routes;
   private final Replay replay;
   private final List<String> types;
@@ -184,6 +188,8 @@ final class Lookout {
       lookAtTimers(timeNs + prospects.foresightNs());
     }
     upcoming.takeUntil(Times.plus(knownNs, -races.reachNs()), this::rehearse);
+    tooRecent.forEach(upcoming::add);
+    tooRecent.clear();
   }
 
   /** Finding what is due reads many rows that are not, so it is done seldom and a little early. */
@@ -301,8 +307,12 @@ final class Lookout {
     if (allowance.isSpent() || !isAhead(timeNs) || !reports(binding, route) || !gather(binding)) {
       return;
     }
-    allowance.spend(Allowance.REHEARSAL);
     EventBlock event = suspect.event();
+    if (event != null && event.latestNs(0) > knownNs) {
+      tooRecent.add(suspect);
+      return;
+    }
+    allowance.spend(Allowance.REHEARSAL);
     EventBlock history =
         event == null ? camp.history.until(timeNs) : camp.history.endingWith(event, 0);
     // An overdue event may truly have come before a step that is a little earlier in the trace.
