@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.Optional;
 import static io.slicewatch.cli.TraceFileOptions.note;
 
 import io.slicewatch.engine.VerdictJson;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Parameters;
 final class CheckCommand implements Callable<Integer> {
   private static final long PROGRESS_EVERY_MS = 5000;
   private static final int NAMES_SHOWN = 5;
+  private static final int NAMES_COMPARED = 200;
 
   @Parameters(paramLabel = "RULES", arity = "1..*", description = "The rule files.")
   List<Path> ruleFiles = List.of();
@@ -151,14 +153,17 @@ final class CheckCommand implements Callable<Integer> {
     if (ignored.events() > 0) {
       List<String> spellings =
           Declarations.typesOf(rules).stream().map(EventDeclaration::spelling).toList();
-      List<String> types =
-          ignored.linesByType().keySet().stream()
-              .limit(NAMES_SHOWN + 1)
-              .map(name ->
-                  Spelling.nearest(name, spellings)
-                      .map(near -> name + " (did you mean " + near + "?)")
-                      .orElse(name))
-              .toList();
+      // Near misses come first, since only a few names are shown.
+      List<String> types = new ArrayList<>();
+      int misspelt = 0;
+      for (String name : ignored.linesByType().keySet().stream().limit(NAMES_COMPARED).toList()) {
+        Optional<String> near = Spelling.nearest(name, spellings);
+        if (near.isPresent()) {
+          types.add(misspelt++, name + " (did you mean " + near.get() + "?)");
+        } else {
+          types.add(name);
+        }
+      }
       note("ignored " + count(ignored.events(), "event") + " of undeclared types: " + some(types));
     }
     if (ignored.fields() > 0) {
@@ -168,6 +173,7 @@ final class CheckCommand implements Callable<Integer> {
       note("ignored " + count(ignored.traceIds(), "value") + " of 'trace' with no W3C trace ID");
     }
     TraceFileOptions.printNotes(result.trace());
+ result.lookAlikes().forEach(TraceFileOptions::note);
     if (result.eventsAfterEnd() > 0) {
       note("did not check " + count(result.eventsAfterEnd(), "event") + " later than --until");
     }

@@ -1,5 +1,6 @@
 package io.slicewatch.traces.check;
 
+import io.slicewatch.rules.ast.Rule;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.Engine;
@@ -53,13 +54,14 @@ public final class TraceCheck {
    *
    * @param eventsAfterEnd lines later than the time at which the check was told to stop
    * @param idleRules the rules that no event of the trace could reach
+   * @param lookAlikes a note for each value that may be a mistyped form of another
    */
   public record Result(
       TraceSummary trace,
       long violations,
       long inconclusive,
       long eventsAfterEnd,
-      List<String> idleRules) {}
+      List<String> idleRules, List<String> lookAlikes) {}
 
   private final Program program;
   private final TraceOptions options;
@@ -74,7 +76,9 @@ public final class TraceCheck {
   private final LongAdder eventsRead = new LongAdder();
   private final Set<VerdictId> gapReports = ConcurrentHashMap.newKeySet();
   private final AtomicLongArray permilleByRange = new AtomicLongArray(MAX_RANGES);
-  private volatile int rangeCount;
+  private final List<Rule> rules;
+ private List<String> lookAlikes = List.of();
+ private volatile int rangeCount;
   private @Nullable TraceSorter sorter;
 
   /** Prepares a check that stops at {@code untilNs}, or else at the last effective time. */
@@ -82,7 +86,8 @@ public final class TraceCheck {
       RuleSet rules, TraceOptions options, OptionalLong untilNs, Resources resources) {
 
     this.program = Program.of(rules);
-    this.options = options;
+    this.rules = rules.rules();
+ this.options = options;
     this.untilNs = untilNs;
     this.resources = resources;
     this.typeWasSeen = new boolean[program.types().size()];
@@ -105,8 +110,8 @@ public final class TraceCheck {
         runEngines(requireNonNull(sorter), trace, sink);
       }
       return new Result(
-          trace, violations.sum(), inconclusive.sum(), eventsAfterEnd.sum(), idleRules());
-    } finally {
+          trace, violations.sum(), inconclusive.sum(), eventsAfterEnd.sum(), idleRules(), lookAlikes);
+ } finally {
       if (sorter != null) {
         sorter.close();
       }
@@ -137,7 +142,8 @@ public final class TraceCheck {
 
     @Override
     public void start(Events sample, boolean isLarge) {
-      long bytes = input.expectedBytes();
+      lookAlikes = LookAlikes.in(sample, program.types().stream().map(EventType::schema).toList(), rules);
+ long bytes = input.expectedBytes();
       long rangeBytes = BYTES_FOR_A_RANGE + BYTES_FOR_A_RULE * program.rules().size();
       long wanted = bytes == 0 ? RANGES_FOR_A_PIPE : Math.min(bytes / rangeBytes, MAX_RANGES);
       // Each range is one more copy of every broadcast. Let those add a quarter to the work at

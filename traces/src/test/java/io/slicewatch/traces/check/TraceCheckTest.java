@@ -1,5 +1,6 @@
 package io.slicewatch.traces.check;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -160,6 +161,30 @@ class TraceCheckTest {
         .containsExactly(deadlineNs);
     String undeclared = "{\"event\":\"tick\",\"time\":1799056830000}";
     assertThat(check(SETTLED, hold + undeclared, OptionalLong.empty(), 1, 1 << 20)).hasSize(1);
+  }
+
+  @Test
+  void valuesThatOnlyLookAlikeArePointedOut() {
+    RuleSet rules =
+        RuleSet.compile(
+            """
+            event trip(id: key, to: text)
+            rule far per id { state s { on trip if to == "São Paulo" fail "Oslo" } }
+            """);
+    String trace =
+        Stream.of("p1,São Paulo", "p2,OSLO", "P1,Rome", "p3,Sa\u0303o\u00A0Paulo", "p4,são paulo.")
+            .collect(Collectors.joining("\ntrip,1799056800,", "event,time,id,to\ntrip,1799056800,", ""));
+
+    TraceCheck.Result result =
+        new TraceCheck(rules, TraceOptions.DEFAULT, OptionalLong.empty(), new Resources(1, 1 << 20, temp))
+            .run(new TraceInput(new ByteArrayInputStream(trace.getBytes(UTF_8))), _ -> {});
+
+    assertThat(result.violations()).isOne();
+    assertThat(result.lookAlikes())
+        .satisfiesExactly(
+            note -> assertThat(note).startsWith("line 4: field 'id' is \"P1\", which looks like \"p1\" on line 2"),
+            note -> assertThat(note).startsWith("line 5: field 'to'").contains("in the rules"),
+            note -> assertThat(note).startsWith("line 6: field 'to'").contains("in the rules"));
   }
 
   @Test
