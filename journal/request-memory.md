@@ -1,0 +1,48 @@
+# Memory for requests and connections
+
+## The problem
+
+Three nodes with `--memory 1g` have heaps of 256 MB. Eight clients that each posted 3.9 MB in a loop ended one with
+`OutOfMemoryError`. Each path could hold 64 MiB of bodies, counted before parsing and whatever the heap, and each thread could hold
+40 MiB for slow clients.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| Lower the limit on a body | It breaks released clients, and bounds nothing when there are many |
+| Reserve by `Content-Length` before reading | A client that sends only a head holds memory that nobody uses |
+| One pool, and refuse whoever finds it full | Arriving bodies can fill it, so that none has room to be parsed |
+| One budget, in a share for each stage | Chosen |
+
+Where a client decides how long memory is held, the oldest holder gives way. Where the node decides, the newest request is refused.
+[The shares](../docs/security.md#bounds-on-clients) are in the manual. Pipelined requests wait as bytes, and are not decoded ahead.
+
+## Measured
+
+Three such nodes and the clients shared two cores. All traffic went to one node, and a client waited 0.3 s after a 429.
+
+| Clients | Result |
+|---|---|
+| 8 posting 3.9 MB, for 5 s | 13 accepted, 62 refused with 429 |
+| 100 doing so | 37 accepted, 278 refused. The one full collection of these posts left 75 MB |
+| 15,000 that stop inside a head of 3,000 lines | At most 44 MB after a collection |
+| 3,000 that stop after 300 KB of a body | At most 109 MB |
+| 3,000 emitters that stop after 300 KB of a frame | One full collection, which left 46 MB |
+| 19,000 silent connections, or idle emitters | The node answered `/healthz` |
+| 1,000 asking for `status`, for 4 s | 1,124 answered, 1,691 refused |
+
+## What failed on the way
+
+- **The emitters' bound was kept on paper only.** An evicted connection freed its buffer in a later task, and a loop reads thousands of
+  sockets before it runs one. The 3,000 half frames ended the node. Buffers now go at once, and a loop carries out the evictions that
+  other loops have chosen for it before it takes more.
+- **Rules were charged like events.** A body with 3.7 MB of rules ended the node. 10,000 rules of 58 tokens need a heap of between 60
+  and 80 MB to compile, and 10,000 of 20 tokens between 40 and 60 MB. So they are charged by tokens and blocks.
+- **3,000 clients that pipelined requests and read nothing** kept `/healthz` from answering for 20 s, with the heap in bounds. We
+  suspected the kernel's send buffers, and limited them to 128 KiB. The cause was not proved.
+
+## Left
+
+Costs are estimates from a body's bytes, not measurements of allocation. The bounds on HTTP, emitters, links and shards each hold alone,
+but their sum is more than the heap. TLS sessions live outside the heap, and only the limit on connections bounds them.
