@@ -68,7 +68,20 @@ final class EventDecoder {
     }
     events.starts[event] = offset;
     events.ends[event] = type < 0 ? offset : fields(type, events.lost[event], offset);
+    if (checksKeys && type >= 0 && line.kind(name) == Kind.CELL) {
+      checkKeys(type, lineOffset);
+    }
     events.size++;
+  }
+
+  private void checkKeys(int type, int lineOffset) {
+    int[] ids = declared.membersByType[type];
+    for (int field = 0; field < ids.length; field++) {
+      if (declared.fieldTypesByType[type][field] == FieldType.KEY) {
+        EventSchema.Field key = declared.schemas().get(type).fields().get(field);
+        events.tableKeys.see(key, line, line.find(ids[field]), lineOffset);
+      }
+    }
   }
 
   private int required(int id, String option) {
@@ -169,10 +182,6 @@ final class EventDecoder {
           types[field] == FieldType.TEXT && member >= 0 && line.kind(member) == Kind.CELL;
       if (!given && !emptyText) {
         throw missing(ids[field], member, "; '" + declared.events.name(type) + "' declares it");
-      }
-      if (types[field] == FieldType.KEY && line.kind(member) == Kind.CELL && checksKeys) {
-        EventSchema.Field key = declared.schemas().get(type).fields().get(field);
-        events.tableKeys.see(key, line, member, events.lines[events.size]);
       }
       int room = line.ends[member] - line.starts[member] + FieldValues.MAX_GROWTH;
       offset =

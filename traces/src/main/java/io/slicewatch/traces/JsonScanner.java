@@ -106,7 +106,7 @@ final class JsonScanner extends Format.Scanner {
     } else if (escapes) {
       unescape();
     }
-    if (line.hasPaths()) {
+    if (line.hasPaths) {
       addNestedMembers();
     }
     return i;

@@ -11,8 +11,8 @@ import java.util.HexFormat;
 final class JsonText {
   static final int UNUSUAL = -1;
 
-  private static final long ONES = 0x0101_0101_0101_0101L;
-  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+  static final long ONES = 0x0101_0101_0101_0101L;
+  static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
   private static final int UNICODE_ESCAPE_BYTES = 6;

@@ -49,6 +49,9 @@ final class Members {
   /** Which members hold the source, the tag and the mark of a drop, in this line's format. */
   Declarations.Optionals optionals;
 
+  /** Whether any declared name has dots, so that nested objects matter. */
+  final boolean hasPaths;
+
   int[] starts = new int[16];
   int[] ends = new int[16];
   private byte[] kinds = new byte[16];
@@ -70,6 +73,7 @@ final class Members {
     this.reservedCount = declared.reservedCount;
     this.memberById = new int[names.size()];
     this.parents = declared.parents;
+ this.hasPaths = !parents.isEmpty();
     this.depthById = new int[names.size()];
     this.optionals = declared.inJson;
     Arrays.fill(memberById, ABSENT);
@@ -79,10 +83,14 @@ final class Members {
     for (int member = 0; member < count; member++) {
       if (ids[member] >= 0) {
         memberById[ids[member]] = ABSENT;
+      }
+    }
+    for (int member = 0; hasPaths && member < count; member++) {
+      if (ids[member] >= 0) {
         depthById[ids[member]] = 0;
       }
     }
-    this.count = 0;
+ this.count = 0;
     this.values = 0;
     this.nameBytes = nameBytes;
     this.bytes = bytes;
@@ -110,10 +118,7 @@ final class Members {
     values += kind == Kind.NULL || (kind == Kind.CELL && start == end) || isReserved(id) ? 0 : 1;
   }
 
-  /** Whether any declared name has dots, so that nested objects matter. */
-  boolean hasPaths() {
-    return !parents.isEmpty();
-  }
+  
 
   /** Whether a declared name leads into the object with this name. */
   boolean isParent(int id) {

@@ -161,8 +161,8 @@ final class TableFormat implements Format {
     boolean quoted = false;
     // A quote opens a cell only at its start, or straight after the quote that seemed to close it.
     boolean mayOpen = true;
-    for (int at = 0; !last && at < length; at++) {
-      byte c = bytes[at];
+    for (int at = last ? length : lineBeforeFirstQuote(bytes, length); at < length; at++) {
+ byte c = bytes[at];
       if (c == '"') {
         quoted = !quoted && mayOpen;
       } else if (!quoted) {
@@ -173,6 +173,23 @@ final class TableFormat implements Format {
       }
     }
     return last ? length : cut;
+  }
+
+  /** The line break before the first quote, up to which a row cannot go on in another line. */
+  private static int lineBeforeFirstQuote(byte[] bytes, int length) {
+    int at = 0;
+    while (at + Long.BYTES <= length && !hasQuote((long) NameTable.LONG.get(bytes, at))) {
+      at += Long.BYTES;
+    }
+    do {
+      at--;
+    } while (at > 0 && bytes[at] != '\n');
+    return Math.max(at, 0);
+  }
+
+  private static boolean hasQuote(long eightBytes) {
+    long zeroWhereQuote = eightBytes ^ (JsonText.ONES * '"');
+    return ((zeroWhereQuote - JsonText.ONES) & ~zeroWhereQuote & JsonText.HIGH_BITS) != 0;
   }
 
   @Override
