@@ -34,3 +34,15 @@ otherwise as a look-alike. The search covers only the first 1,000 events, so tha
 Dots could be followed by parsing each line into a tree. Instead a line is scanned as before, and only the objects that a declared
 name leads into are gone through again. Rules without dots pay one test a line. Paths are looked up as joined text, so names with
 dots of their own, such as Kubernetes labels, need no escaping.
+
+## What it cost
+
+Reading alone, on one thread, as the best of 50 passes over 200,000 lines in each of four processes:
+
+| | Before | After |
+|---|---|---|
+| JSON lines | 224 to 245 ns a line | 240 to 252 |
+| CSV | 324 to 380 | 294 to 307 |
+
+CSV was at first 351 to 458. Looking for quotes eight bytes at a time, when cutting a file into pieces, more than paid that back. A whole
+`check` of 6M lines of JSON on two busy cores took 6.1 s before and after, as the median of five runs that ranged from 4.9 to 6.7 s.

@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.Optional;
 import static io.slicewatch.cli.TraceFileOptions.note;
 
 import io.slicewatch.engine.VerdictJson;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Timer;
 import java.util.TimerTask;
@@ -173,7 +173,7 @@ final class CheckCommand implements Callable<Integer> {
       note("ignored " + count(ignored.traceIds(), "value") + " of 'trace' with no W3C trace ID");
     }
     TraceFileOptions.printNotes(result.trace());
- result.lookAlikes().forEach(TraceFileOptions::note);
+    result.lookAlikes().forEach(TraceFileOptions::note);
     if (result.eventsAfterEnd() > 0) {
       note("did not check " + count(result.eventsAfterEnd(), "event") + " later than --until");
     }

@@ -73,7 +73,7 @@ final class Members {
     this.reservedCount = declared.reservedCount;
     this.memberById = new int[names.size()];
     this.parents = declared.parents;
- this.hasPaths = !parents.isEmpty();
+    this.hasPaths = !parents.isEmpty();
     this.depthById = new int[names.size()];
     this.optionals = declared.inJson;
     Arrays.fill(memberById, ABSENT);
@@ -90,7 +90,7 @@ final class Members {
         depthById[ids[member]] = 0;
       }
     }
- this.count = 0;
+    this.count = 0;
     this.values = 0;
     this.nameBytes = nameBytes;
     this.bytes = bytes;
@@ -117,8 +117,6 @@ final class Members {
     count++;
     values += kind == Kind.NULL || (kind == Kind.CELL && start == end) || isReserved(id) ? 0 : 1;
   }
-
-  
 
   /** Whether a declared name leads into the object with this name. */
   boolean isParent(int id) {

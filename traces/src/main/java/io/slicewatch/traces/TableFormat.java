@@ -162,7 +162,7 @@ final class TableFormat implements Format {
     // A quote opens a cell only at its start, or straight after the quote that seemed to close it.
     boolean mayOpen = true;
     for (int at = last ? length : lineBeforeFirstQuote(bytes, length); at < length; at++) {
- byte c = bytes[at];
+      byte c = bytes[at];
       if (c == '"') {
         quoted = !quoted && mayOpen;
       } else if (!quoted) {

@@ -29,9 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One actor, with its thread and its view of the real world. */
 final class ActorContext implements Context {
-  /** Messages from other nodes are dropped while this much of them waits for the actor. */
-  private static final long MAX_WAITING_BYTES =
-      Math.max(64L << 20, Runtime.getRuntime().maxMemory() / 8);
+  // Messages from other nodes are dropped while this much of them waits for one actor, or for all.
+  // An actor with next to none waiting still gets them, so slow actors cannot silence the rest.
+  private static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long MAX_WAITING_FOR_ALL_BYTES = 2 * MAX_WAITING_BYTES;
+  private static final long ALWAYS_ALLOWED_BYTES = 64 << 10;
+  private static final AtomicLong WAITING_FOR_ALL_BYTES = new AtomicLong();
 
   private final NodeRuntime runtime;
   private final Address self;
@@ -63,13 +66,14 @@ final class ActorContext implements Context {
 
   /** Delivers a message from another node, or returns false if too many wait. */
   boolean offer(Address from, Message message, int sizeBytes) {
-    if (waitingBytes.get() > MAX_WAITING_BYTES) {
+    boolean crowded = WAITING_FOR_ALL_BYTES.get() > MAX_WAITING_FOR_ALL_BYTES;
+    if (waitingBytes.get() > (crowded ? ALWAYS_ALLOWED_BYTES : MAX_WAITING_BYTES)) {
       return false;
     }
-    waitingBytes.addAndGet(sizeBytes);
-    post(() -> {
-      waitingBytes.addAndGet(-sizeBytes);
-      started().receive(from, message);
+    countWaiting(sizeBytes);
+    execute(() -> {
+      countWaiting(-sizeBytes);
+      takeTurn(() -> started().receive(from, message));
     });
     return true;
   }
@@ -98,9 +102,18 @@ final class ActorContext implements Context {
     return actor;
   }
 
+  private void countWaiting(long bytes) {
+    waitingBytes.addAndGet(bytes);
+    WAITING_FOR_ALL_BYTES.addAndGet(bytes);
+  }
+
   private void post(Runnable task) {
+    execute(() -> takeTurn(task));
+  }
+
+  private void execute(Runnable task) {
     try {
-      thread.execute(() -> takeTurn(task));
+      thread.execute(task);
     } catch (RejectedExecutionException threadIsGone) {
       if (!ended) {
         throw threadIsGone;

@@ -1,7 +1,7 @@
 package io.slicewatch.traces.check;
 
-import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.traces.Events;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -31,7 +31,8 @@ final class LookAlikes {
   private static final int EVENTS_SEEN = 1000;
   private static final int MAX_NOTES = 5;
   private static final String STRING = "\"(?:[^\"\\\\]|\\\\.)*+\"";
-  private static final Pattern STRING_IN_RULE = Pattern.compile("([=!]= )?(" + STRING + ")( [=!]=)?");
+  private static final Pattern STRING_IN_RULE =
+      Pattern.compile("([=!]= )?(" + STRING + ")( [=!]=)?");
 
   private record Key(String text, long line) {}
 
@@ -93,7 +94,14 @@ final class LookAlikes {
     if (notesByValue.size() < MAX_NOTES) {
       notesByValue.putIfAbsent(
           quoted,
-          "line " + line + ": field '" + field.name() + "' is " + quoted + ", which looks like " + other
+          "line "
+              + line
+              + ": field '"
+              + field.name()
+              + "' is "
+              + quoted
+              + ", which looks like "
+              + other
               + ". They are compared byte for byte, and differ");
     }
   }
@@ -103,7 +111,8 @@ final class LookAlikes {
     String text = quoted.substring(1, quoted.length() - 1);
     for (int i = 0; i < text.length(); i++) {
       if (text.charAt(i) > '~' || text.charAt(i) == '\\') {
-        text = Normalizer.normalize(text, Normalizer.Form.NFKC).replaceAll("\\p{Cf}|\\\\u00[01].", "");
+        text =
+            Normalizer.normalize(text, Normalizer.Form.NFKC).replaceAll("\\p{Cf}|\\\\u00[01].", "");
         break;
       }
     }

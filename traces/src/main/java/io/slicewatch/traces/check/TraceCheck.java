@@ -1,6 +1,5 @@
 package io.slicewatch.traces.check;
 
-import io.slicewatch.rules.ast.Rule;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.Engine;
@@ -10,6 +9,7 @@ import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -61,7 +61,8 @@ public final class TraceCheck {
       long violations,
       long inconclusive,
       long eventsAfterEnd,
-      List<String> idleRules, List<String> lookAlikes) {}
+      List<String> idleRules,
+      List<String> lookAlikes) {}
 
   private final Program program;
   private final TraceOptions options;
@@ -77,8 +78,8 @@ public final class TraceCheck {
   private final Set<VerdictId> gapReports = ConcurrentHashMap.newKeySet();
   private final AtomicLongArray permilleByRange = new AtomicLongArray(MAX_RANGES);
   private final List<Rule> rules;
- private List<String> lookAlikes = List.of();
- private volatile int rangeCount;
+  private List<String> lookAlikes = List.of();
+  private volatile int rangeCount;
   private @Nullable TraceSorter sorter;
 
   /** Prepares a check that stops at {@code untilNs}, or else at the last effective time. */
@@ -87,7 +88,7 @@ public final class TraceCheck {
 
     this.program = Program.of(rules);
     this.rules = rules.rules();
- this.options = options;
+    this.options = options;
     this.untilNs = untilNs;
     this.resources = resources;
     this.typeWasSeen = new boolean[program.types().size()];
@@ -110,8 +111,13 @@ public final class TraceCheck {
         runEngines(requireNonNull(sorter), trace, sink);
       }
       return new Result(
-          trace, violations.sum(), inconclusive.sum(), eventsAfterEnd.sum(), idleRules(), lookAlikes);
- } finally {
+          trace,
+          violations.sum(),
+          inconclusive.sum(),
+          eventsAfterEnd.sum(),
+          idleRules(),
+          lookAlikes);
+    } finally {
       if (sorter != null) {
         sorter.close();
       }
@@ -142,8 +148,9 @@ public final class TraceCheck {
 
     @Override
     public void start(Events sample, boolean isLarge) {
-      lookAlikes = LookAlikes.in(sample, program.types().stream().map(EventType::schema).toList(), rules);
- long bytes = input.expectedBytes();
+      lookAlikes =
+          LookAlikes.in(sample, program.types().stream().map(EventType::schema).toList(), rules);
+      long bytes = input.expectedBytes();
       long rangeBytes = BYTES_FOR_A_RANGE + BYTES_FOR_A_RULE * program.rules().size();
       long wanted = bytes == 0 ? RANGES_FOR_A_PIPE : Math.min(bytes / rangeBytes, MAX_RANGES);
       // Each range is one more copy of every broadcast. Let those add a quarter to the work at

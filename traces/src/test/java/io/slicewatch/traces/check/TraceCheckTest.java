@@ -1,6 +1,5 @@
 package io.slicewatch.traces.check;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,16 +173,20 @@ class TraceCheckTest {
             """);
     String trace =
         Stream.of("p1,São Paulo", "p2,OSLO", "P1,Rome", "p3,Sa\u0303o\u00A0Paulo", "p4,são paulo.")
-            .collect(Collectors.joining("\ntrip,1799056800,", "event,time,id,to\ntrip,1799056800,", ""));
+            .collect(
+                Collectors.joining("\ntrip,1799056800,", "event,time,id,to\ntrip,1799056800,", ""));
 
     TraceCheck.Result result =
-        new TraceCheck(rules, TraceOptions.DEFAULT, OptionalLong.empty(), new Resources(1, 1 << 20, temp))
+        new TraceCheck(
+                rules, TraceOptions.DEFAULT, OptionalLong.empty(), new Resources(1, 1 << 20, temp))
             .run(new TraceInput(new ByteArrayInputStream(trace.getBytes(UTF_8))), _ -> {});
 
     assertThat(result.violations()).isOne();
     assertThat(result.lookAlikes())
         .satisfiesExactly(
-            note -> assertThat(note).startsWith("line 4: field 'id' is \"P1\", which looks like \"p1\" on line 2"),
+            note ->
+                assertThat(note)
+                    .startsWith("line 4: field 'id' is \"P1\", which looks like \"p1\" on line 2"),
             note -> assertThat(note).startsWith("line 5: field 'to'").contains("in the rules"),
             note -> assertThat(note).startsWith("line 6: field 'to'").contains("in the rules"));
   }
