@@ -89,7 +89,7 @@ final class Subscriber implements AutoCloseable {
     if (!rules.contains(rule) || timeNs < earliestNs) {
       return;
     }
-    if (keys.isEmpty() && verdict.has("dropped")) {
+    if (keys.isEmpty() && verdict.has("lost_events")) {
       expectations.massLoss(rule, timeNs);
     }
     if (Ids.ownerOf(owning, parts) != part) {
