@@ -165,7 +165,7 @@ final class Leader {
   }
 
   private void hear(RouteSample sample) {
-    history.demand().record(sample);
+    history.record(sample);
     if (!gathering) {
       gathering = true;
       context.schedule(

@@ -4,10 +4,8 @@ import io.slicewatch.cluster.control.balance.Balancer;
 import io.slicewatch.cluster.control.balance.Heirs;
 import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.balance.Plan;
-import io.slicewatch.cluster.control.balance.Relief;
 import io.slicewatch.cluster.control.balance.Repair;
 import io.slicewatch.cluster.control.balance.Sizing;
-import io.slicewatch.cluster.control.balance.Surges;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
@@ -80,12 +78,11 @@ final class Upkeep {
 
   /** The one decision that cannot wait for the next second. Gives null if there is none. */
   @Nullable ClusterMap cutSurges(ClusterMap map) {
-    Surges surges = new Surges(map, history.demand());
-    if (surges.isEmpty() || !history.lowDisks().isEmpty()) {
+    if (!history.foreseesAJump(map) || !history.lowDisks().isEmpty()) {
       return null;
     }
     Plan plan = new Plan(map, history.loads());
-    surges.cut(plan);
+    Balancer.cutOversized(plan);
     return accept(plan);
   }
 
@@ -146,9 +143,6 @@ final class Upkeep {
     Plan plan = new Plan(map, history.loads());
     Repair.finishMoves(plan, checkpoints::isProven);
     Heirs.tend(plan);
-    if (history.lowDisks().isEmpty()) {
-      Relief.relieve(plan);
-    }
     boolean repairsLeft = Repair.replaceCopies(plan, node -> liveness.isLost(map, node));
     // A new copy pins the log and needs a checkpoint of its own, so low disks allow only repairs.
     if (!repairsLeft && history.lowDisks().isEmpty() && knowsLoads()) {
@@ -158,7 +152,7 @@ final class Upkeep {
   }
 
   private boolean knowsLoads() {
-    return round > Balancer.SECONDS_TO_JUDGE && liveness.hasListened();
+    return round > LoadHistory.SECONDS_TO_MEASURE && liveness.hasListened();
   }
 
   /** Lanes are never removed, so a passing burst must not add any. New nodes get theirs at once. */

@@ -3,12 +3,12 @@ package io.slicewatch.cluster.node;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets the copies that alerts depend on have a node's cores before those that are being rebuilt. A
- * thread's priority cannot do this, since it could not be raised again when the copy becomes live.
+ * Lets the copies that alerts depend on have a node's cores before the redundant ones. A
+ * thread's priority cannot do this, since it could not be raised again when a copy takes the lead.
  * Any of the node's threads may call this.
  */
 public final class RightOfWay {
-  /** A live copy with less than this to work off is keeping up. */
+  /** A leading copy with less than this to work off is keeping up. */
   private static final long BEHIND_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** A copy that gets this much would gain nothing if others rested. */
@@ -22,7 +22,7 @@ public final class RightOfWay {
   private volatile boolean everClaimed;
   private volatile long claimedNs;
 
-  /** Takes the event time that a live copy has left undone, and the share of a core that it got. */
+  /** Takes the event time that a leading copy has left undone, and the share of a core that it got. */
   public void leftOver(long backlogNs, double cores, long nowNs) {
     if (backlogNs > BEHIND_NS && cores < WHOLE_CORE) {
       claimedNs = nowNs;
@@ -30,9 +30,13 @@ public final class RightOfWay {
     }
   }
 
+  /** Whether a leading copy has just been short of CPU. */
+  public boolean isClaimed(long nowNs) {
+    return everClaimed && nowNs - claimedNs < CLAIM_NS;
+  }
+
   /** How long a copy that can wait should rest, after a turn that took so long. */
   public long restNs(long turnNs, long nowNs) {
-    boolean claimed = everClaimed && nowNs - claimedNs < CLAIM_NS;
-    return claimed ? Math.min(RESTS_A_TURN * turnNs, 2 * CLAIM_NS) : 0;
+    return isClaimed(nowNs) ? Math.min(RESTS_A_TURN * turnNs, 2 * CLAIM_NS) : 0;
   }
 }

@@ -133,7 +133,7 @@ final class Checker {
     }
     scouting.turned(leastCutNs(), frontiers.commonNs(), lagNs > STEP_NS && !full);
     intake.worked(parts::cutNs, frontiers.commonNs(), isOutOfMemory() ? 0 : progressNs);
-    pace.turned(startNs, more ? lagNs : 0);
+    pace.turned(startNs, more ? lagNs : 0, Math.max(0, frontiers.commonNs()) - lagNs);
     if (more) {
       turnAfter(0);
     } else if (isOutOfMemory()) {
@@ -251,6 +251,10 @@ final class Checker {
     return intake;
   }
 
+  Pace pace() {
+    return pace;
+  }
+
   Parts parts() {
     return parts;
   }
@@ -270,7 +274,7 @@ final class Checker {
 
   /** Whether the copy is as far as any other could be. */
   boolean isCaughtUp() {
-    return !isOutOfMemory() && parts.isWhole() && lagNs <= STEP_NS && turnedAtEnd;
+    return !isOutOfMemory() && parts.isWhole() && ((lagNs <= STEP_NS && turnedAtEnd) || pace.isLevel());
   }
 
   void close() {

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
 import io.slicewatch.cluster.feed.EventSample;
 import io.slicewatch.cluster.feed.Step;
 import io.slicewatch.cluster.feed.WorkProfile;
@@ -17,10 +19,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A sample of a copy's recent steps, from which come its best split and its hot keys. */
+/** A sample of a copy's recent steps, from which come its best cuts and its hot keys. */
 final class LoadSample {
   private static final int MAX_EVENTS = 256;
-  private static final int PIECES = 8;
   private static final int MIN_STEPS = 16;
   private static final double HOT_SHARE = 0.1;
 
@@ -30,12 +31,7 @@ final class LoadSample {
   private record Sampled(long[] positions, List<Key> keys) {}
 
   /** What the sample says. See {@link ShardLoad}. */
-  record Summary(
-      long split,
-      List<Long> cuts,
-      long hotPosition,
-      double hotPositionShare,
-      List<HotKey> hotKeys) {}
+  record Summary(List<Long> work, List<HotKey> hotKeys) {}
 
   private final Home home;
   private final EventSample<Sampled> sample;
@@ -80,16 +76,11 @@ final class LoadSample {
   /** Sums up the sample, and starts a new one. */
   Summary summarize(double eventsPerSecond) {
     List<Sampled> events = sample.take(MAX_EVENTS);
-    WorkProfile work =
-        WorkProfile.of(
-            events.stream().flatMapToLong(each -> Arrays.stream(each.positions)).toArray());
-    boolean enough = work.samples() >= MIN_STEPS;
-    return new Summary(
-        split(work, home.range),
-        enough ? work.cuts(PIECES) : List.of(),
-        enough ? work.heaviest().position() : home.range.first(),
-        enough ? work.heaviest().weight() / work.weight() : 0,
-        hotKeys(events, eventsPerSecond));
+    List<Long> steps =
+        events.stream().flatMap(each -> Arrays.stream(each.positions).boxed()).collect(Collectors.toList());
+    Collections.shuffle(steps, home.context.random());
+    List<Long> work = List.copyOf(steps.subList(0, Math.min(steps.size(), MAX_EVENTS)));
+    return new Summary(work, hotKeys(events, eventsPerSecond));
   }
 
   private static List<HotKey> hotKeys(List<Sampled> events, double eventsPerSecond) {
@@ -111,10 +102,7 @@ final class LoadSample {
 
   /** The last position of the lower half of some, or the range's last if no split halves them. */
   static long split(long[] positions, PositionRange range) {
-    return split(WorkProfile.of(positions), range);
-  }
-
-  private static long split(WorkProfile work, PositionRange range) {
+    WorkProfile work = WorkProfile.of(positions);
     List<Long> cuts = work.cuts(2);
     return cuts.isEmpty() || work.samples() < MIN_STEPS ? range.last() : cuts.getFirst();
   }

@@ -2,56 +2,104 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.RightOfWay;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.shard.ShardMessage.Standing;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
- * A copy's part in its node's {@link RightOfWay}. A live copy claims it. A new copy gives way while
- * a live twin serves its range; the pieces of a split do not, since they may be the cure.
+ * Decides when a copy may take its next turn. A copy that alerts wait for claims its node's {@link
+ * RightOfWay} when it is short of CPU, and the node's redundant copies then rest. Which kind a copy
+ * is follows from its {@link Rank}, for which it tells the other copies of its range how far it is.
  */
 final class Pace {
+  private static final long TELL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final Home home;
-  private boolean claims;
-  private boolean givesWay;
-  private boolean busy;
+  private final RightOfWay rightOfWay;
+  private final Rank rank = new Rank();
+  private List<ShardCopy> others = List.of();
+  private boolean live;
+  private long reachedNs = Long.MIN_VALUE / 2;
+  private boolean backlogged;
+  private long backloggedNs;
   private long lastNs;
   private long lastCpuNs;
+  private long toldNs;
   private long restsUntilNs;
 
   Pace(Home home) {
     this.home = home;
+    this.rightOfWay = home.services.rightOfWay();
     this.restsUntilNs = home.context.monotonicNs();
+    this.toldNs = restsUntilNs - TELL_NS;
     mapChanged();
   }
 
   void mapChanged() {
     ShardCopy own = home.map().shard(home.copy.id());
-    claims = own != null && serves(own);
-    givesWay = own != null && !own.live() && home.twins().stream().anyMatch(this::serves);
+    live = own != null && own.live();
+    others =
+        home.map().shards().stream()
+            .filter(other -> other.id() != home.copy.id() && Home.rangeOf(other).overlaps(home.range))
+            .toList();
   }
 
-  private boolean serves(ShardCopy copy) {
-    return copy.live() && !copy.leaving() && home.map().isUp(copy.node());
+  void heard(long copy, Standing standing) {
+    ShardCopy other = home.map().shard(copy);
+    if (other != null) {
+      boolean covers = Home.rangeOf(other).contains(home.range);
+      boolean winsTies = other.live() == live ? Rank.winsTies(copy, home.copy.id()) : other.live();
+      rank.hear(copy, standing, covers, winsTies, home.context.monotonicNs());
+    }
   }
 
-  /** Takes the start of a turn that has just ended, and the event time that it left undone. */
-  void turned(long startNs, long backlogNs) {
+  /**
+   * Takes a turn that has just ended.
+   *
+   * @param backlogNs the event time that it left undone and could have done
+   * @param newReachedNs see {@link Standing}
+   */
+  void turned(long startNs, long backlogNs, long newReachedNs) {
     long nowNs = home.context.monotonicNs();
-    RightOfWay rightOfWay = home.services.rightOfWay();
-    boolean wasBusy = busy;
-    busy = claims && backlogNs > 0;
-    if (busy) {
+    reachedNs = newReachedNs;
+    Rank.Role role = rank.role(reachedNs, home.services.clock().nowNs(), nowNs);
+    backloggedNs += nowNs - (backlogged ? lastNs : startNs);
+    if (backlogNs > 0) {
       long cpuNs = home.context.cpuNs();
-      if (wasBusy) {
-        rightOfWay.leftOver(
-            backlogNs, (double) (cpuNs - lastCpuNs) / (double) Math.max(1, nowNs - lastNs), nowNs);
+      if (backlogged && role == Rank.Role.LEADS) {
+        rightOfWay.leftOver(backlogNs, (double) (cpuNs - lastCpuNs) / (double) Math.max(1, nowNs - lastNs), nowNs);
       }
       lastCpuNs = cpuNs;
-      lastNs = nowNs;
     }
-    restsUntilNs = nowNs + (givesWay ? rightOfWay.restNs(nowNs - startNs, nowNs) : 0);
+    backlogged = backlogNs > 0;
+    lastNs = nowNs;
+    restsUntilNs = nowNs + (role == Rank.Role.GIVES_WAY ? rightOfWay.restNs(nowNs - startNs, nowNs) : 0);
+    tell(nowNs);
+  }
+
+  /** Copies that all keep up have nothing to settle, and say nothing. */
+  private void tell(long nowNs) {
+    boolean asks = !live || backlogged || rightOfWay.isClaimed(nowNs);
+    if ((asks || rank.isAsked(nowNs)) && nowNs - toldNs >= TELL_NS) {
+      toldNs = nowNs;
+      Standing standing = new Standing(reachedNs, asks);
+      others.forEach(other -> home.context.send(Address.shard(other.node(), other.id()), standing));
+    }
   }
 
   /** The time until the next turn may start. */
   long restNs() {
     return Math.max(0, restsUntilNs - home.context.monotonicNs());
+  }
+
+  /** Whether it is known to be about as far as every other copy that is getting on. */
+  boolean isLevel() {
+    return rank.isLevel(reachedNs, home.context.monotonicNs());
+  }
+
+  /** For how long, in all, the copy has been working or had work waiting. */
+  long backloggedNs() {
+    return backloggedNs;
   }
 }

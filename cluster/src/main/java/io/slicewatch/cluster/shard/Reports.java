@@ -26,6 +26,8 @@ final class Reports {
   private long lastNs;
   private long lastCpuNs;
   private long lastEvents;
+  private long lastLagNs;
+  private long lastBackloggedNs;
   private List<HotKey> hotKeys = List.of();
 
   Reports(Home home, Checker checker, LoadSample sample) {
@@ -34,6 +36,7 @@ final class Reports {
     this.sample = sample;
     this.lastNs = home.context.monotonicNs();
     this.lastCpuNs = home.cpuNs();
+    this.lastBackloggedNs = checker.pace().backloggedNs();
   }
 
   /** The load since the last call. */
@@ -42,6 +45,11 @@ final class Reports {
     double elapsedNs = Math.max(1, nowNs - lastNs);
     double cores = (home.cpuNs() - lastCpuNs) / elapsedNs;
     double eventsPerSecond = (checker.intake().events() - lastEvents) * 1e9 / elapsedNs;
+    long lagNs = lagNs();
+    double speed = 1 - (lagNs - lastLagNs) / elapsedNs;
+    double backlogShare = (checker.pace().backloggedNs() - lastBackloggedNs) / elapsedNs;
+    lastLagNs = lagNs;
+    lastBackloggedNs = checker.pace().backloggedNs();
     lastNs = nowNs;
     lastCpuNs = home.cpuNs();
     lastEvents = checker.intake().events();
@@ -55,12 +63,11 @@ final class Reports {
         eventsPerSecond,
         parts.rows(),
         parts.stateBytes(),
-        lagNs(),
-        steps.split(),
-        steps.cuts(),
+        lagNs,
+        speed,
+        backlogShare,
+        steps.work(),
         LoadSample.split(rows, home.range),
-        steps.hotPosition(),
-        steps.hotPositionShare(),
         hotKeys,
         parts.isWhole() ? drained(parts.whole()) : List.of());
   }

@@ -101,6 +101,7 @@ public final class Shard implements Actor {
         recoverIfTrimmed(now);
       }
       case ShardMessage.Progress progress -> now.checker.twinProgressed(progress);
+      case ShardMessage.Standing standing -> now.checker.pace().heard(from.id(), standing);
       case FetchState request -> home.context.send(from, now.donations.answer(request));
       case ShardStatus.Query _ ->
           home.context.send(from, now.reports.status(now.checkpoints, digests));

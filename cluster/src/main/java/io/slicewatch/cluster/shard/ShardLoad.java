@@ -11,11 +11,10 @@ import java.util.List;
  * @param cores the share of one core that the copy used since its last report
  * @param bytes the size of its state, idle rows on disk included
  * @param lagNs how far the copy is behind the lanes, apart from waiting for sources
- * @param loadSplit the split that halves the steps, or the last position if none would help
- * @param loadCuts up to seven splits, in order, that share the steps out evenly
+ * @param speed the seconds of events that it got through in a second, so 1 if it kept pace
+ * @param backlogShare the share of that time in which it had work waiting
+ * @param work the positions of a sample of its steps, in no order
  * @param rowSplit the split that about halves the rows, or the last position if none would help
- * @param hotPosition the one position with the most steps, which no split can spread
- * @param hotPositionShare its share of the steps, from 0 to 1
  * @param drainedRules the indexes of replaced rule versions that have nothing left in this copy
  */
 public record ShardLoad(
@@ -25,15 +24,34 @@ public record ShardLoad(
     long rows,
     long bytes,
     long lagNs,
-    long loadSplit,
-    List<Long> loadCuts,
+    double speed,
+    double backlogShare,
+    List<Long> work,
     long rowSplit,
-    long hotPosition,
-    double hotPositionShare,
     List<HotKey> hotKeys,
     List<Integer> drainedRules)
     implements Message {
 
   /** A value of a rule's leading parameter that has a large share of this copy's events. */
   public record HotKey(String parameter, String key, double eventsPerSecond) {}
+
+  /** The cores that it needs to keep pace. */
+  public double demand() {
+    return cores / speed;
+  }
+
+  /** Whether {@link #demand} means anything. It does not around a stall, when time leaps. */
+  public boolean showsDemand() {
+    return speed > 0.05 && speed < 1.25;
+  }
+
+  /** Whether it nearly always had work waiting. */
+  public boolean isBacklogged() {
+    return backlogShare > 0.8;
+  }
+
+  /** Whether it is not gaining on its backlog, and its node gave it much less than a thread. */
+  public boolean isStarved() {
+    return isBacklogged() && speed < 1.05 && cores < 0.75 * backlogShare;
+  }
 }

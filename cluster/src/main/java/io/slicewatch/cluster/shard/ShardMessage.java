@@ -46,6 +46,14 @@ public interface ShardMessage extends Message {
   record Progress(long cutNs, boolean isCatchingUp, boolean isChosen, boolean isScouting)
       implements ShardMessage {}
 
+  /**
+   * How far a copy is, for the others that share its positions. See {@link Rank}.
+   *
+   * @param reachedNs the lanes' frontier as it has it, less what it has left to do
+   * @param asks whether it wants to hear the same from them
+   */
+  record Standing(long reachedNs, boolean asks) implements ShardMessage {}
+
   /** The digest of a range's state with every rule's cut at one time. */
   record Digest(long cutNs, long digest) implements ShardMessage {}
 }

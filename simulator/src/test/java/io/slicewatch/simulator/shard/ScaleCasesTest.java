@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.shard;
 
+import io.slicewatch.cluster.feed.WorkProfile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request.Shuffle.Move;
@@ -151,7 +152,8 @@ class ScaleCasesTest {
       ShardLoad busiest =
           loads.stream().max(Comparator.comparingDouble(ShardLoad::eventsPerSecond)).orElseThrow();
       assertThat(busiest.hotKeys()).extracting(ShardLoad.HotKey::key).containsExactly("hot");
-      assertThat(account.contains(busiest.loadSplit())).isTrue();
+      long[] work = busiest.work().stream().mapToLong(Long::longValue).toArray();
+      assertThat(account.contains(WorkProfile.of(work).cuts(2).getFirst())).isTrue();
       assertThat(account.contains(busiest.rowSplit())).isTrue();
     }
   }

@@ -1,69 +1,68 @@
 package io.slicewatch.cluster.control.balance;
 
-import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
-import io.slicewatch.cluster.map.Member;
-import io.slicewatch.engine.PositionRange;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 
 /**
- * Decides which shards to split and merge, and then has {@link Leveller} even out the nodes.
+ * Decides which ranges to cut, move and merge.
  *
- * <p>It knows nothing of keys. A shard reports where a split would halve its work, and if one
- * account has most of that work, that position is inside the account. If one slice has, no cut can
- * share it out, so that slice gets a shard, and with it a thread, to itself.
- *
- * <p>A merged shard is far below every limit at which it would split, so the two cannot alternate.
+ * <p>Each range has a {@link Demand}. One that is too large for a shard is {@linkplain Cuts cut}. Any
+ * other step is taken if it lowers the nodes' {@link Cost} by more than its price, as often as {@link
+ * Steadiness} allows. Every step must fit the {@link Budget}, except the cut of a range that no thread can carry. Lag is never a reason for a step: it
+ * shows only as a range's demand, or as a node's {@linkplain Capacities capacity}.
  */
 public final class Balancer {
+  /** A move must leave the taker this much less loaded than the giver was, in mean nodes' loads. */
+  private static final double MARGIN = 0.12;
 
-  /** A shard has one thread, and needs room to catch up after a stall. */
-  static final double MOST_CORES = 0.55;
+  /** Nodes that are closer than this are even enough, however small the pieces that could move. */
+  private static final double LEAST_DIFFERENCE = 0.25;
 
-  /** How long a load is watched before anything is done about it. */
-  public static final int SECONDS_TO_JUDGE = 4;
+  /** Moving a log stalls its sources, so it costs this many moves, and follows a calm minute. */
+  private static final double LOG_PRICE = 2;
 
-  static final int SECONDS_COLD_TO_MERGE = 60;
+  private static final int CALM_SECONDS = 55;
+  private static final int SECONDS_SMALL_TO_MERGE = 40;
 
-  /** A node holds half a dozen full shards, so that it has room to split or take in a few. */
-  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 512;
+  /** A range of this size cannot wait for other steps to end: its thread may never catch up. */
+  private static final double URGENT_SIZE = 1.8;
 
-  /** Each of its twins needs a whole core while it catches up. */
-  private static final int CORES_FOR_A_PIECE = 2;
-
-  /** Sockets, the compiler and the collector take CPU that no shard or lane reports. */
-  static final double USABLE_SHARE = 0.75;
-
-  private static final int LEAST_HALVES_AT_ONCE = 4;
-  private static final int NODES_FOR_A_HALF = 4;
   private static final long FEW_BYTES = 16 << 20;
-  private static final int MOST_PIECES_FOR_NEW_NODES = 16;
-  private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
-  private static final double LEAST_CORES_TO_SPLIT = 0.15;
-  private static final double MOST_CORES_MERGED = 0.11;
-  private static final double SEQUENTIAL_SHARE = 0.5;
-  private static final double LEAST_CORES_BESIDE_A_SLICE = 0.03;
-  static final double TOO_BUSY = 1.2;
+  private static final int MOST_EVEN_PIECES = 16;
+  private static final int TAKERS_TRIED = 12;
+  private static final int MOST_STEPS_A_SECOND = 32;
+
+  /** A step, and the fall in cost that it brings beyond its price. */
+  private record Step(double gain, Runnable take) {}
 
   private final Plan plan;
+  private final Loads loads;
+  private final Cost cost;
+  private final Budget budget;
+  private final Cuts cuts;
   private final List<Range> ranges;
   private final int leastRanges;
-  private final long mostRows;
   private int count;
+  private boolean movedLog;
 
   private Balancer(Plan plan) {
     this.plan = plan;
+    this.loads = plan.loads;
+    this.cost = plan.cost;
+    this.budget = plan.budget;
+    this.cuts = new Cuts(plan.nodes, loads);
     this.ranges = Range.of(plan.map());
     this.leastRanges = Sizing.leastRanges(plan.map());
     this.count = ranges.size();
-    this.mostRows = mostRows(plan.nodes);
-  }
-
-  /** The rows at which a shard is split. */
-  static long mostRows(List<Member> nodes) {
-    long memoryBytes = nodes.stream().mapToLong(Member::memoryBytes).min().orElseThrow();
-    return Math.clamp(memoryBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 2_000_000, 16_000_000);
   }
 
   /** Adds to a plan what can be started now. */
@@ -73,225 +72,207 @@ public final class Balancer {
     }
     LogSpreader.spread(plan);
     Balancer balancer = new Balancer(plan);
-    if (balancer.scatterOverwhelmed()) {
-      return;
-    }
-    balancer.splitToFillNodes(true);
-    if (plan.loads.behind()) {
-      // Moves add work, and the loads of copies that lag mislead. Only a hot shard cannot wait.
-      if (balancer.ranges.stream().allMatch(range -> range.leaving().isEmpty())) {
-        balancer.splitHot();
-      }
-      return;
-    }
-    balancer.splitHot();
-    balancer.splitLarge();
-    balancer.splitToFillNodes(false);
-    if (plan.loads.shifting()) {
-      return;
-    }
-    List<Member> stuck = new Leveller(plan, Range.of(plan.map())).level();
-    stuck.forEach(balancer::splitToRelieve);
-    balancer.mergeCold();
-  }
-
-  /** Uses the cores that are idle: with none, more shards would only add to the work. */
-  private boolean scatterOverwhelmed() {
-    double idleCores =
-        plan.nodes.stream()
-            .mapToDouble(
-                node -> Math.max(0, USABLE_SHARE * node.cores() - plan.pressure.on(node).cores()))
-            .sum();
-    // Copies that are still loading have not been measured, and take a core each.
-    idleCores -= (double) plan.map().shards().stream().filter(copy -> !copy.live()).count();
-    boolean any = false;
-    for (Range range : ranges) {
-      List<Long> cuts = plan.loads.overwhelmed().getOrDefault(range.positions(), List.of());
-      while (cuts.size() > 1 && CORES_FOR_A_PIECE * (cuts.size() + 1) > idleCores) {
-        cuts = everySecond(cuts);
-      }
-      if (!cuts.isEmpty()
-          && idleCores >= CORES_FOR_A_PIECE
-          && count < Sizing.mostRanges(plan.map())
-          && cuts.stream().allMatch(range::canSplitAfter)
-          && range.runningCopies(plan.map()) > 0) {
-        // Its true load is unknown, so each piece is taken to be busy.
-        plan.scatter(range, cuts, MOST_CORES);
-        plan.note(
-            "split shard %s in %d, because it cannot keep up"
-                .formatted(range.name(), cuts.size() + 1));
-        idleCores -= CORES_FOR_A_PIECE * (cuts.size() + 1);
-        count += cuts.size();
-        any = true;
-      }
-    }
-    return any;
-  }
-
-  private static List<Long> everySecond(List<Long> cuts) {
-    return IntStream.range(0, cuts.size() / 2).mapToObj(i -> cuts.get(2 * i + 1)).toList();
-  }
-
-  /** If splits do not share the work out, this bound on busy threads is what stops them. */
-  private void splitHot() {
-    int cores = plan.nodes.stream().mapToInt(Member::cores).sum();
-    long busyThreads = 2 * ranges.stream().filter(r -> load(r).cores() > MOST_CORES / 2).count();
-    for (Range range : descending(Comparator.comparingDouble(RangeLoad::cores))) {
-      if (load(range).hotSeconds() >= SECONDS_TO_JUDGE
-          && busyThreads < 2L * cores
-          && splitByLoad(range)) {
-        busyThreads += 2;
-      }
+    balancer.cutOversized();
+    balancer.cutForNewNodes();
+    switch (plan.loads.allowance()) {
+      case ANY -> balancer.improve(MOST_STEPS_A_SECOND);
+      case ONE -> balancer.improve(1);
+      case NONE, SPENT -> {}
     }
   }
 
-  /** A split copies every row, so one that will soon be needed is made while there are few. */
-  private void splitLarge() {
-    long underWay = ranges.stream().filter(range -> !range.leaving().isEmpty()).count();
-    for (Range range : descending(Comparator.comparingLong(RangeLoad::rows))) {
+  /** Adds to a plan only the cuts that a jump in the load calls for. */
+  public static void cutOversized(Plan plan) {
+    if (plan.hasAPair()) {
+      new Balancer(plan).cutOversized();
+    }
+  }
+
+  private void cutOversized() {
+    int mostRanges = Sizing.mostRanges(plan.map());
+    List<Range> largestFirst =
+        ranges.stream()
+            .filter(range -> load(range).known() && cuts.size(load(range)) > 1)
+            .sorted(Comparator.comparingDouble(range -> -cuts.size(load(range))))
+            .toList();
+    for (Range range : largestFirst) {
       RangeLoad load = load(range);
-      boolean full = load.rows() > mostRows && load.measuredSeconds() > 0;
-      boolean filling =
-          load.rows() < mostRows / 2
-              && count < 4 * leastRanges
-              && load.measuredSeconds() >= SECONDS_TO_JUDGE
-              && load.rowsPerSecond() * SECONDS_OF_GROWTH_FORESEEN > (double) mostRows;
-      // Each new copy has the lanes route their recent log again, so these go a few at a time.
-      boolean canWait = load.rows() < 2 * mostRows;
-      if (canWait
-          && underWay >= Math.max(LEAST_HALVES_AT_ONCE, plan.nodes.size() / NODES_FOR_A_HALF)) {
-        return;
-      }
-      if ((full || filling) && plan.hasMemoryToSplit(range) && split(range, load.rowSplit())) {
-        underWay += 2;
-        plan.note(
-            "split shard %s, which has %d rows%s"
-                .formatted(range.name(), load.rows(), full ? "" : " and grows fast"));
+      List<Long> at = cuts.toFit(range, load);
+      boolean urgent =
+          count < mostRanges
+              && cuts.isHot(load, URGENT_SIZE)
+              && range.runningCopies(plan.map()) > 0;
+      if (!at.isEmpty() && (urgent || canReplace(range))) {
+        cut(range, at, "which needs %.2f of a core and has %d rows".formatted(load.cores(), load.rows()));
       }
     }
   }
 
-  /**
-   * A cluster that has grown needs more shards before its new nodes can have any.
-   *
-   * @param small whether to take the shards with next to no state. Those need wait for nothing, and
-   *     go straight to the width that they should have
-   */
-  private void splitToFillNodes(boolean small) {
-    if (count >= leastRanges) {
-      return;
-    }
-    Comparator<Range> byWidth =
-        Comparator.comparing(
-            r -> r.positions().last() - r.positions().first(), Long::compareUnsigned);
-    List<Range> widest = ranges.stream().sorted(byWidth.reversed()).toList();
-    for (Range range : widest.subList(0, Math.min(widest.size(), leastRanges - count))) {
-      boolean few = load(range).measuredSeconds() > 0 && load(range).bytes() < FEW_BYTES;
-      if (small != few || !plan.canSpare(range)) {
-        continue;
-      }
-      int most = small ? MOST_PIECES_FOR_NEW_NODES : 2;
-      int wanted = Math.clamp(Math.round(range.share() * leastRanges), 2, most);
+  /** A cluster that has grown needs more ranges. Those with next to no state wait for nothing. */
+  private void cutForNewNodes() {
+    List<Range> widest =
+        ranges.stream()
+            .sorted(Comparator.comparingDouble(range -> -range.share()))
+            .limit(Math.max(0, leastRanges - count))
+            .toList();
+    for (Range range : widest) {
+      boolean few = load(range).known() && load(range).bytes() < FEW_BYTES;
+      int wanted = Math.clamp(Math.round(range.share() * leastRanges), 2, few ? MOST_EVEN_PIECES : 2);
       int pieces = Math.min(wanted, leastRanges - count + 1);
-      if (pieces > 2 && plan.isFree(range)) {
-        plan.scatter(range, range.evenCuts(pieces), load(range).cores() / pieces);
-        count += pieces - 1;
-      } else if (pieces < 2 || !split(range, range.middle())) {
-        continue;
-      }
-      plan.note(
-          "split shard %s in %d, because the cluster has grown".formatted(range.name(), pieces));
-    }
-  }
-
-  /** If a busy node has nothing small enough to give away, its largest piece is cut in two. */
-  private void splitToRelieve(Member node) {
-    if (plan.pressure.cpu(node) <= TOO_BUSY || count >= 4 * leastRanges) {
-      return;
-    }
-    for (Range range : descending(Comparator.comparingDouble(RangeLoad::cores))) {
-      boolean here = range.copies().stream().anyMatch(copy -> copy.node() == node.id());
-      if (here && load(range).cores() > LEAST_CORES_TO_SPLIT && splitByLoad(range)) {
-        return;
+      List<Long> at = range.evenCuts(pieces).stream().distinct().filter(range::canSplitAfter).toList();
+      if (!at.isEmpty() && (few ? plan.isFree(range) : canReplace(range))) {
+        cut(range, at, "because the cluster has grown");
       }
     }
   }
 
-  private void mergeCold() {
-    for (int i = 1; i < ranges.size() && count > leastRanges; i++) {
-      Range lower = ranges.get(i - 1);
-      Range upper = ranges.get(i);
-      if ((isCold(lower) || isCold(upper))
-          && mayGrow(lower)
-          && mayGrow(upper)
-          && load(lower).cores() + load(upper).cores() < MOST_CORES_MERGED
-          && foreseenRows(lower) + foreseenRows(upper) < 0.4 * (double) mostRows
-          && plan.merge(lower, upper)) {
-        count--;
-        plan.note("merge shards %s and %s, which are cold".formatted(lower.name(), upper.name()));
+  private void cut(Range range, List<Long> at, String why) {
+    plan.cut(range, at);
+    plan.note("split shard %s in %d, %s".formatted(range.name(), at.size() + 1, why));
+    count += at.size();
+  }
+
+  /** Takes at most one step for each node, the most loaded first, and then merges. */
+  private void improve(int mostSteps) {
+    Map<Integer, List<Range>> rangesByNode = new HashMap<>();
+    for (Range range : ranges) {
+      for (ShardCopy copy : range.copies()) {
+        rangesByNode.computeIfAbsent(copy.node(), _ -> new ArrayList<>()).add(range);
       }
     }
+    int steps = 0;
+    List<Member> takers = takers();
+    for (Member giver : leastLoadedFirst().reversed()) {
+      List<Range> here = rangesByNode.getOrDefault(giver.id(), List.of());
+      Step best = steps < mostSteps ? bestStep(giver, here, takers) : null;
+      if (best != null) {
+        best.take.run();
+        steps++;
+        takers = takers();
+      }
+    }
+    for (int i = 1; i < ranges.size() && steps < mostSteps && count > leastRanges; i++) {
+      steps += merge(ranges.get(i - 1), ranges.get(i)) ? 1 : 0;
+    }
   }
 
-  private double foreseenRows(Range range) {
+  private List<Member> leastLoadedFirst() {
+    return plan.nodes.stream()
+        .sorted(Comparator.comparingDouble(node -> cost.size(node, cost.on(node))))
+        .toList();
+  }
+
+  private List<Member> takers() {
+    return leastLoadedFirst().stream().filter(budget::canLoad).limit(TAKERS_TRIED).toList();
+  }
+
+  /** A dearer kind of step is tried only if no cheaper kind helps, or will once others end. */
+  private @Nullable Step bestStep(Member giver, List<Range> here, List<Member> takers) {
+    Step best = best(here.stream().flatMap(range -> takers.stream().flatMap(taker -> move(range, giver, taker))));
+    if (best != null || !plan.isAtRest() || !here.stream().allMatch(this::canReplace)) {
+      return best;
+    }
+    best = best(here.stream().flatMap(range -> takers.stream().flatMap(taker -> halve(range, giver, taker))));
+    if (best != null || movedLog || loads.calmSeconds() < CALM_SECONDS) {
+      return best;
+    }
+    return best(plan.map().logs().stream().filter(log -> log.primary().node() == giver.id()).flatMap(log -> takers.stream().flatMap(taker -> move(log, giver, taker))));
+  }
+
+  private static @Nullable Step best(Stream<Step> steps) {
+    return steps.filter(step -> step.gain > 0).max(Comparator.comparingDouble(Step::gain)).orElse(null);
+  }
+
+  /** The new copy starts from its twin's state, so the old one's backlog is never worked off. */
+  private Stream<Step> move(Range range, Member giver, Member taker) {
+    int here = range.copies().get(0).node() == giver.id() ? 0 : 1;
+    ShardCopy copy = range.copies().get(here);
+    ShardCopy twin = range.copies().get(1 - here);
+    Weight weight = plan.weightOf(range);
+    double gain = gain(giver, taker, weight, 1);
+    boolean possible =
+        gain > 0
+            && plan.canLeave(range, copy)
+            && plan.canPair(taker.id(), twin.node())
+            && !cuts.isHot(load(range), URGENT_SIZE)
+            && budget.canGive(List.of(giver, plan.member(twin.node())))
+            && budget.holds(taker, weight, giver);
+    Runnable take =
+        () -> {
+          plan.move(range, copy, taker.id());
+          plan.note("move shard %s from node %d to node %d".formatted(range.name(), giver.id(), taker.id()));
+        };
+    double backlogSaved = loads.backlogged().contains(copy.id()) ? 1 : 0;
+    return possible ? Stream.of(new Step(gain + backlogSaved, take)) : Stream.empty();
+  }
+
+  /** A node may have nothing small enough to give away. */
+  private Stream<Step> halve(Range range, Member giver, Member taker) {
     RangeLoad load = load(range);
-    return (double) load.rows() + Math.max(0, load.rowsPerSecond()) * SECONDS_OF_GROWTH_FORESEEN;
+    double gain = gain(giver, taker, new Weight(load.cores() / 2, (double) load.bytes() / 2, 0), 1);
+    List<Long> at = gain > 0 && count < Sizing.mostRanges(plan.map()) && cuts.isWorthHalving(load) ? Cuts.ofWork(range, load, 2) : List.of();
+    return at.isEmpty()
+        ? Stream.empty()
+        : Stream.of(new Step(gain, () -> cut(range, at, "to relieve node " + giver.id())));
   }
 
-  private boolean isCold(Range range) {
-    return load(range).coldSeconds() >= SECONDS_COLD_TO_MERGE;
-  }
-
-  private boolean mayGrow(Range range) {
-    return load(range).measuredSeconds() >= SECONDS_TO_JUDGE
-        && !load(range).inDemand()
-        && plan.canSpare(range)
-        && plan.isFree(range);
-  }
-
-  private boolean splitByLoad(Range range) {
-    RangeLoad load = load(range);
-    if (load.measuredSeconds() < SECONDS_TO_JUDGE) {
-      return false;
+  private Stream<Step> move(LogChain log, Member giver, Member taker) {
+    List<Integer> pair = log.open().holders();
+    if (!loads.isInUse(log.id())
+        || !pair.equals(log.candidates().subList(0, 2))
+        || !pair.stream().allMatch(plan::isAvailable)) {
+      return Stream.empty();
     }
-    if (load.hotShare() >= SEQUENTIAL_SHARE) {
-      return isolate(range);
-    }
-    boolean done = split(range, load.loadSplit());
-    if (done) {
-      plan.note("split shard %s, which takes %.2f of a core".formatted(range.name(), load.cores()));
-    }
-    return done;
+    boolean swap = taker.id() == pair.getLast();
+    int backup = swap ? giver.id() : pair.getLast();
+    Weight kept = swap ? Weight.ofBackup(loads.ofLog(log.id())) : Weight.NOTHING;
+    double gain = gain(giver, taker, cost.ofPrimary(log.id()).plus(kept.times(-1)), LOG_PRICE);
+    Runnable take =
+        () -> {
+          movedLog = true;
+          plan.moveLog(log, taker.id(), backup, ", to relieve node " + giver.id());
+        };
+    return plan.canPair(taker.id(), backup) ? Stream.of(new Step(gain, take)) : Stream.empty();
   }
 
-  private boolean isolate(Range range) {
-    RangeLoad load = load(range);
-    PositionRange positions = range.positions();
-    boolean done =
-        load.cores() * (1 - load.hotShare()) > LEAST_CORES_BESIDE_A_SLICE
-            && positions.first() != positions.last()
-            && positions.contains(load.hotPosition())
-            && plan.isFree(range)
-            && plan.isolate(range);
-    if (done) {
-      count += 2;
-      plan.note("give the busiest slice of shard " + range.name() + " a shard of its own");
+  /** The fall in cost if a weight moves, less a price that noise in the figures does not reach. */
+  private double gain(Member giver, Member taker, Weight weight, double price) {
+    if (giver.id() == taker.id() || !budget.fits(taker, weight)) {
+      return 0;
     }
-    return done;
+    double size = cost.size(giver, weight);
+    double fall = -cost.rise(giver, weight.times(-1)) - cost.rise(taker, weight);
+    double margin = price * Math.max(MARGIN, LEAST_DIFFERENCE - size);
+    return fall - 2 * margin * Math.max(size, MARGIN) * cost.importance(giver);
   }
 
-  private boolean split(Range range, long position) {
-    boolean done =
-        range.canSplitAfter(position) && plan.isFree(range) && plan.split(range, position);
-    count += done ? 1 : 0;
-    return done;
+  private boolean merge(Range lower, Range upper) {
+    boolean merges =
+        Math.max(load(lower).smallSeconds(), load(upper).smallSeconds()) >= SECONDS_SMALL_TO_MERGE
+            && load(lower).known()
+            && load(upper).known()
+            && !loads.behind()
+            && cuts.canMerge(load(lower), load(upper))
+            && canReplace(lower)
+            && canReplace(upper);
+    if (merges) {
+      plan.merge(lower, upper);
+      plan.note("merge shards %s and %s, which are small".formatted(lower.name(), upper.name()));
+      count--;
+    }
+    return merges;
   }
 
-  private List<Range> descending(Comparator<RangeLoad> order) {
-    return ranges.stream().sorted(Comparator.comparing(this::load, order.reversed())).toList();
+  /** Whether the budget has room for new copies in place of both of a range's. */
+  private boolean canReplace(Range range) {
+    List<Member> hosts = plan.hostsOf(range);
+    return plan.isFree(range)
+        && budget.hasCoresFor(plan.weightOf(range))
+        && budget.canGive(hosts)
+        && hosts.stream().allMatch(budget::canLoad);
   }
 
   private RangeLoad load(Range range) {
-    return plan.loads.of(range.positions());
+    return loads.of(range.positions());
   }
 }

@@ -1,80 +1,213 @@
 package io.slicewatch.cluster.control.balance;
 
-import io.slicewatch.cluster.feed.RouteSample;
-import io.slicewatch.cluster.feed.WorkProfile.Point;
-import io.slicewatch.engine.PositionRange;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.feed.RouteSample;
+import io.slicewatch.cluster.feed.WorkProfile.Point;
+import io.slicewatch.cluster.shard.ShardLoad;
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+import io.slicewatch.engine.PositionRange;
 
 /**
- * The steps that the lanes are sending to each range, from their latest samples. A shard's own
- * reports come seconds later, and cannot show more than the one core that it has.
+ * The balancer's one measure of a range: the CPU time that a copy takes for a second of events.
+ *
+ * <p>Unlike the CPU that a copy uses, this does not depend on whether it keeps up. A copy that fills
+ * its thread at half speed needs two cores. Copies report it seconds late, though, so when the lanes
+ * suddenly send a range far more steps, it is forecast from those until reports can show it.
  */
-public final class Demand {
-  /** Only for placing a range that has not been measured yet. */
-  static final double CORES_A_STEP_A_SECOND = 400e-9;
+final class Demand {
+  /** Fewer of the lanes' samples say too little: chance does not double a count of this size. */
+  static final int LEAST_SAMPLES = 28;
 
-  private static final int SECONDS_KEPT = 2;
-  private static final int SECONDS_SHIFTING = 8;
+  /** For forecasts, until steps have proved cheaper. Dearer ones are left to the reports. */
+  static final double MOST_SECONDS_A_STEP = 400e-9;
+
+  /** A report covers two seconds, and takes up to as long to arrive. */
+  static final int SECONDS_TO_MEASURE = 4;
+
+  /** The median of this many seconds counts, so a checkpoint or a pause changes nothing. */
+  private static final int SECONDS_KEPT = 11;
+
+  private static final int SECONDS_A_SAMPLE_COUNTS = 2;
+  private static final double NEWEST_WEIGHT = 0.2;
+
+  /** A range that needs less than this is a candidate for merging, and its jumps are no news. */
+  private static final double LITTLE_CORES = 0.08;
 
   private record Latest(RouteSample sample, long second) {}
 
-  private final Map<Integer, Latest> byLane = new TreeMap<>();
-  private long second;
-  private long shiftingUntil;
-  private double lastStepsPerSecond;
+  /** What is known of one range. */
+  private static final class Track {
+    final Deque<Double> measured = new ArrayDeque<>();
+    double guessedCores;
+    double usualSteps;
+    long measuredFrom;
+    List<Point> sent = List.of();
+    List<Point> reported = List.of();
+    long rows;
+    long bytes;
+    long rowSplit;
+    final List<Long> recentRows = new ArrayList<>();
+    int smallSeconds;
 
-  public void record(RouteSample sample) {
-    byLane.put(sample.lane(), new Latest(sample, second));
+    boolean isMeasured() {
+      return measured.size() >= SECONDS_TO_MEASURE;
+    }
+
+    double cores() {
+      return isMeasured()
+          ? measured.stream().sorted().toList().get((measured.size() - 1) / 2)
+          : guessedCores;
+    }
+
+    double steps() {
+      return sent.stream().mapToDouble(Point::weight).sum();
+    }
+
+    /** The lesser growth of the last two reports, since one leap is no trend. */
+    double rowsPerSecond() {
+      return recentRows.size() <= SECONDS_TO_MEASURE
+          ? 0
+          : Math.min(recentRows.get(4) - recentRows.get(2), recentRows.get(2) - recentRows.get(0)) / 2.0;
+    }
+
+    /** The larger of the two samples, or the lanes' if the reports are from before a jump. */
+    List<Point> work() {
+      boolean stale = measured.isEmpty() && sent.size() >= LEAST_SAMPLES;
+      return stale || sent.size() > reported.size() ? sent : reported;
+    }
+
+    RangeLoad load() {
+      return new RangeLoad(
+          cores(),
+          rows,
+          rowsPerSecond(),
+          bytes,
+          rowSplit,
+          work(),
+          isMeasured() || sent.size() >= LEAST_SAMPLES,
+          smallSeconds);
+    }
+  }
+
+  private final Map<Integer, Latest> samplesByLane = new TreeMap<>();
+  private Map<PositionRange, Track> tracks = Map.of();
+  private double secondsAStep = MOST_SECONDS_A_STEP;
+  private long second;
+
+  void record(RouteSample sample) {
+    samplesByLane.put(sample.lane(), new Latest(sample, second));
+  }
+
+  /** Takes in the lanes' latest samples, and tells whether some range's steps have jumped. */
+  boolean forecast(List<Range> ranges) {
+    Map<PositionRange, Track> next = new LinkedHashMap<>();
+    TreeMap<Long, Track> byFirst = new TreeMap<>(Long::compareUnsigned);
+    for (Range range : ranges) {
+      Track track = tracks.get(range.positions());
+      track = track != null ? track : inherit(range.positions(), ranges);
+      track.sent = new ArrayList<>();
+      next.put(range.positions(), track);
+      byFirst.put(range.positions().first(), track);
+    }
+    tracks = next;
+    for (Latest latest : samplesByLane.values()) {
+      double weight = latest.sample.stepsPerSecond() / latest.sample.positions().length;
+      for (long position : latest.sample.positions()) {
+        byFirst.floorEntry(position).getValue().sent.add(new Point(position, weight));
+      }
+    }
+    boolean jumped = false;
+    for (Track track : tracks.values()) {
+      double steps = track.steps();
+      double cores = steps * secondsAStep;
+      if (track.sent.size() < LEAST_SAMPLES || cores <= Math.max(LITTLE_CORES, track.cores())) {
+        continue;
+      }
+      if (steps > 2 * track.usualSteps) {
+        jumped = true;
+        track.usualSteps = steps;
+        track.measured.clear();
+        track.measuredFrom = second + SECONDS_TO_MEASURE;
+      }
+      track.guessedCores = track.measured.isEmpty() ? cores : track.guessedCores;
+    }
+    return jumped;
+  }
+
+  /** A new range has its share of those that it came from, or its node would look idle. */
+  private Track inherit(PositionRange positions, List<Range> ranges) {
+    Track heir = new Track();
+    heir.smallSeconds = tracks.isEmpty() ? 0 : Integer.MAX_VALUE / 2;
+    tracks.forEach((old, track) -> {
+      if (old.overlaps(positions)) {
+        long heirs = ranges.stream().filter(range -> range.positions().overlaps(old)).count();
+        double share = shareOf(track.work(), positions, 1.0 / (double) heirs);
+        heir.guessedCores += track.cores() * share;
+        heir.usualSteps += track.usualSteps * share;
+        heir.rows += track.rows / heirs;
+        heir.bytes += track.bytes / heirs;
+        heir.smallSeconds = Math.min(heir.smallSeconds, heirs > 1 ? 0 : track.smallSeconds);
+      }
+    });
+    return heir;
+  }
+
+  /** The share of some sampled work that lies in a range, or a default if there is none. */
+  static double shareOf(List<Point> work, PositionRange positions, double otherwise) {
+    double total = work.stream().mapToDouble(Point::weight).sum();
+    double inside = work.stream().filter(point -> positions.contains(point.position())).mapToDouble(Point::weight).sum();
+    return total > 0 ? inside / total : otherwise;
+  }
+
+  /** Takes this second's report of a range, with the cores that it shows, if it shows any. */
+  void measure(PositionRange positions, ShardLoad report, @Nullable Double cores) {
+    Track track = Objects.requireNonNull(tracks.get(positions));
+    track.recentRows.add(report.rows());
+    if (track.recentRows.size() > SECONDS_TO_MEASURE + 1) {
+      track.recentRows.removeFirst();
+    }
+    track.rows = report.rows();
+    track.bytes = report.bytes();
+    track.rowSplit = report.rowSplit();
+    track.reported = report.work().stream().map(position -> new Point(position, 1)).toList();
+    if (cores != null && second >= track.measuredFrom) {
+      track.measured.add(cores);
+      if (track.measured.size() > SECONDS_KEPT) {
+        track.measured.remove();
+      }
+    }
   }
 
   /** Moves on by a second. A lane that has gone quiet says nothing. */
   void advance() {
     second++;
-    byLane.values().removeIf(latest -> second - latest.second > SECONDS_KEPT);
-    if (stepsPerSecond() > 2 * lastStepsPerSecond) {
-      shifted();
-    }
-    lastStepsPerSecond = stepsPerSecond();
-  }
-
-  /** Notes that the load has jumped, in size or in place. */
-  void shifted() {
-    shiftingUntil = second + SECONDS_SHIFTING;
-  }
-
-  boolean isShifting() {
-    return second < shiftingUntil;
-  }
-
-  double stepsPerSecond() {
-    return byLane.values().stream().mapToDouble(latest -> latest.sample.stepsPerSecond()).sum();
-  }
-
-  int samples() {
-    return byLane.values().stream().mapToInt(latest -> latest.sample.positions().length).sum();
-  }
-
-  /** The steps a second of those of a map's ranges that have any. */
-  Map<PositionRange, List<Point>> of(List<Range> ranges) {
-    TreeMap<Long, PositionRange> byFirst = new TreeMap<>(Long::compareUnsigned);
-    ranges.forEach(range -> byFirst.put(range.positions().first(), range.positions()));
-    Map<PositionRange, List<Point>> points = new HashMap<>();
-    for (Latest latest : byLane.values()) {
-      double weight = latest.sample.stepsPerSecond() / latest.sample.positions().length;
-      for (long position : latest.sample.positions()) {
-        points
-            .computeIfAbsent(byFirst.floorEntry(position).getValue(), _ -> new ArrayList<>())
-            .add(new Point(position, weight));
+    samplesByLane.values().removeIf(latest -> second - latest.second > SECONDS_A_SAMPLE_COUNTS);
+    double cores = 0;
+    double steps = 0;
+    for (Track track : tracks.values()) {
+      track.usualSteps += NEWEST_WEIGHT * (track.steps() - track.usualSteps);
+      track.smallSeconds = track.cores() < LITTLE_CORES ? track.smallSeconds + 1 : 0;
+      if (track.measured.size() == SECONDS_KEPT) {
+        cores += track.cores();
+        steps += Math.max(track.steps(), track.usualSteps);
       }
     }
-    return points;
+    if (steps > 0 && cores > LITTLE_CORES) {
+      secondsAStep = Math.min(MOST_SECONDS_A_STEP, cores / steps);
+    }
   }
 
-  static double sum(List<Point> points) {
-    return points.stream().mapToDouble(Point::weight).sum();
+  Map<PositionRange, RangeLoad> loads() {
+    Map<PositionRange, RangeLoad> loads = new LinkedHashMap<>();
+    tracks.forEach((positions, track) -> loads.put(positions, track.load()));
+    return loads;
   }
 }

@@ -45,7 +45,7 @@ public final class Heirs {
   public static void tend(Plan plan) {
     Heirs heirs = new Heirs(plan);
     List<LogChain> movable = heirs.lanes.stream().filter(heirs::isMovable).toList();
-    if (!heirs.relieveOverfull(movable) && !plan.loads.shifting()) {
+    if (!heirs.relieveOverfull(movable) && plan.loads.allowance() != Loads.Allowance.NONE) {
       heirs.spreadBackups(movable);
     }
   }

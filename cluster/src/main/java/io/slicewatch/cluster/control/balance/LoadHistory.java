@@ -1,63 +1,49 @@
 package io.slicewatch.cluster.control.balance;
 
-import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
-import io.slicewatch.cluster.feed.WorkProfile.Point;
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.LaneLoad;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.shard.ShardLoad;
-import io.slicewatch.engine.PositionRange;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.feed.RouteSample;
+import io.slicewatch.cluster.shard.ShardLoad;
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+import io.slicewatch.engine.PositionRange;
 
-/**
- * Smooths what copies and lanes report into {@link Loads}.
- *
- * <p>Twins do the same work, so the lower of their two figures counts: the other may be writing a
- * checkpoint or catching up. One that lags is passed over, since it may be getting less than it
- * needs. A new range is taken to cost its share of those that it came from until it reports, or a
- * node that has just been given work would look idle and be given more.
- */
+/** Turns what copies, lanes and nodes report into {@link Loads}. */
 public final class LoadHistory {
-  private static final double NEWEST_WEIGHT = 0.3;
+  /** How long the leader listens before it knows what anything needs. */
+  public static final int SECONDS_TO_MEASURE = Demand.SECONDS_TO_MEASURE;
 
+  private static final double NEWEST_WEIGHT = 0.3;
   private static final long LOW_DISK_BYTES = 2L << 30;
-  private static final int SECONDS_TO_RECOVER = 6;
-  private static final int BEHIND_ONE_IN = 10;
-  private static final double COLD_CORES = 0.04;
-  private static final double QUIET_SHARE = 0.3;
+  private static final long LAGGING_NS = Duration.ofSeconds(1).toNanos();
 
   private final Map<Long, ShardLoad> reports = new HashMap<>();
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
   private final Set<Integer> lowDisks = new TreeSet<>();
-  private final Laggards laggards = new Laggards();
-  private Map<PositionRange, List<Long>> overwhelmed = Map.of();
-  private final Stranded stranded = new Stranded(laggards);
   private final Demand demand = new Demand();
-  private final Speeds speeds = new Speeds();
-  private Map<PositionRange, RangeLoad> ranges = Map.of();
-  private List<Long> lastEpochs = List.of();
-  private List<Member> lastMembers = List.of();
-  private Map<Integer, Double> unusualSpeeds = Map.of();
-  private int calmSeconds;
-  private int secondsToRecover;
+  private final Capacities capacities = new Capacities();
+  private final Steadiness steadiness = new Steadiness();
+  private Loads loads = Loads.NONE;
 
   public void record(ClusterMap map, ShardLoad report) {
-    ShardCopy copy = map.shard(report.copy());
-    laggards.record(report);
-    if (copy != null && copy.live()) {
+    if (map.shard(report.copy()) != null) {
       reports.put(report.copy(), report);
     }
   }
@@ -69,10 +55,14 @@ public final class LoadHistory {
         (old, now) ->
             new LaneLoad(
                 now.lane(),
-                smooth(old.cpuCores(), now.cpuCores()),
+                old.cpuCores() + NEWEST_WEIGHT * (now.cpuCores() - old.cpuCores()),
                 now.eventsPerSecond(),
                 // Sources take a while to come back to a lane that has just failed over.
                 Math.max(now.connections(), old.connections() * 9 / 10)));
+  }
+
+  public void record(RouteSample sample) {
+    demand.record(sample);
   }
 
   /** Takes what a node's logs may still write. */
@@ -84,80 +74,42 @@ public final class LoadHistory {
     }
   }
 
-  public Demand demand() {
-    return demand;
-  }
-
   /** The nodes whose logs are short of room. */
   public Set<Integer> lowDisks() {
     return Collections.unmodifiableSet(lowDisks);
+  }
+
+  /** Takes in the lanes' samples between two seconds, and tells whether the load has jumped. */
+  public boolean foreseesAJump(ClusterMap map) {
+    List<Range> ranges = Range.of(map);
+    if (ranges.isEmpty() || !demand.forecast(ranges)) {
+      return false;
+    }
+    steadiness.changed();
+    loads = conclude(map, ranges);
+    return true;
   }
 
   /** Moves on by a second. */
   public void advance(ClusterMap map) {
     reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
     lowDisks.removeIf(node -> !map.isUp(node));
-    laggards.advance(map);
-    List<Range> current = Range.of(map);
-    current.forEach(this::compareTwins);
-    speeds.conclude(map);
-    unusualSpeeds = speeds.unusual();
-    long lagging = reports.values().stream().filter(Laggards::lags).count();
-    overwhelmed = laggards.overwhelmed(map, current);
-    stranded.advance(map, current);
-    secondsToRecover =
-        lagging * BEHIND_ONE_IN > reports.size()
-            ? SECONDS_TO_RECOVER
-            : Math.max(0, secondsToRecover - 1);
+    List<Range> ranges = Range.of(map);
+    boolean jumped = demand.forecast(ranges);
+    ranges.forEach(this::measure);
     demand.advance();
-    Map<PositionRange, List<Point>> sent = demand.of(current);
-    double mostStepsMerged = Surges.pieceSteps(map, demand);
-    Map<PositionRange, RangeLoad> next = new LinkedHashMap<>();
-    for (Range range : current) {
-      RangeLoad old = ranges.get(range.positions());
-      double steps = Demand.sum(sent.getOrDefault(range.positions(), List.of()));
-      RangeLoad known = old != null ? old : inherit(range.positions(), current, steps);
-      boolean inDemand = steps > mostStepsMerged / 2;
-      boolean quiet = steps <= QUIET_SHARE * demand.stepsPerSecond() / current.size();
-      next.put(
-          range.positions(),
-          cheapest(range)
-              .map(copy -> update(known, reportOf(copy), work(copy), inDemand, quiet))
-              .orElse(known));
+    boolean shrunk = capacities.advance(map, givenByShortNodes(map));
+    if (jumped) {
+      steadiness.changed();
+    } else if (shrunk) {
+      steadiness.adapt();
     }
-    ranges = next;
-
-    List<Long> epochs = map.logs().stream().map(log -> log.open().epoch()).toList();
-    if (epochs.size() == lastEpochs.size()
-        && !epochs.equals(lastEpochs)
-        && loads().isInUse(LogChain.VERDICTS)) {
-      // A node that logs have left may be dead and not yet known to be, and would look idle.
-      demand.shifted();
-    }
-    boolean calm =
-        epochs.equals(lastEpochs)
-            && map.members().equals(lastMembers)
-            && loads().isInUse(LogChain.VERDICTS);
-    calmSeconds = calm ? calmSeconds + 1 : 0;
-    lastEpochs = epochs;
-    lastMembers = map.members();
+    steadiness.advance(map, demand.loads(), loads.isInUse(LogChain.VERDICTS));
+    loads = conclude(map, ranges);
   }
 
   public Loads loads() {
-    Map<Integer, Double> worth = new TreeMap<>(unusualSpeeds);
-    stranded
-        .worth()
-        .forEach((node, share) -> worth.merge(node, share, (one, other) -> one * other));
-    return new Loads(
-        ranges,
-        lanes,
-        overwhelmed,
-        stranded.copies(),
-        stranded.spared(),
-        worth,
-        calmSeconds,
-        secondsToRecover > 0,
-        demand.isShifting());
+    return loads;
   }
 
   /** The latest report of a copy that runs. */
@@ -170,7 +122,9 @@ public final class LoadHistory {
     List<List<Integer>> reported =
         Range.of(map).stream()
             .map(range ->
-                cheapest(range).map(copy -> reportOf(copy).drainedRules()).orElse(List.of()))
+                leading(range.copies().stream().filter(ShardCopy::live))
+                    .map(ShardLoad::drainedRules)
+                    .orElse(List.of()))
             .toList();
     Set<Integer> drained = new TreeSet<>(reported.getFirst());
     reported.forEach(drained::retainAll);
@@ -181,77 +135,86 @@ public final class LoadHistory {
     return copy != null && map.isUp(copy.node());
   }
 
-  private void compareTwins(Range range) {
-    ShardCopy one = range.copies().get(0);
-    ShardCopy other = range.copies().get(1);
-    ShardLoad first = reports.get(one.id());
-    ShardLoad second = reports.get(other.id());
-    if (first != null
-        && second != null
-        && range.leaving().isEmpty()
-        && !Laggards.lags(first)
-        && !Laggards.lags(second)) {
-      speeds.compare(one.node(), first.cores(), other.node(), second.cores());
-    }
+  private Optional<ShardLoad> leading(Stream<ShardCopy> copies) {
+    return copies
+        .map(copy -> reports.get(copy.id()))
+        .filter(Objects::nonNull)
+        .min(Comparator.comparingLong(ShardLoad::lagNs));
   }
 
-  private Optional<ShardCopy> cheapest(Range range) {
-    return range.copies().stream()
-        .filter(copy -> reports.containsKey(copy.id()))
-        .min(
-            Comparator.comparing((ShardCopy copy) -> laggards.lagsOthers(copy.id()))
-                .thenComparingDouble(this::work));
-  }
-
-  private ShardLoad reportOf(ShardCopy copy) {
-    return Objects.requireNonNull(reports.get(copy.id()));
-  }
-
-  /** What a copy would take on a node of the usual speed. */
-  private double work(ShardCopy copy) {
-    return reportOf(copy).cores() * unusualSpeeds.getOrDefault(copy.node(), 1.0);
-  }
-
-  private RangeLoad inherit(PositionRange positions, List<Range> current, double steps) {
-    double cores = 0;
-    long rows = 0;
-    long bytes = 0;
-    int coldSeconds = ranges.isEmpty() ? 0 : Balancer.SECONDS_COLD_TO_MERGE;
-    for (Map.Entry<PositionRange, RangeLoad> old : ranges.entrySet()) {
-      if (old.getKey().overlaps(positions)) {
-        long heirs = current.stream().filter(r -> r.positions().overlaps(old.getKey())).count();
-        cores += old.getValue().cores() / (double) heirs;
-        rows += old.getValue().rows() / heirs;
-        bytes += old.getValue().bytes() / heirs;
-        coldSeconds = Math.min(coldSeconds, heirs > 1 ? 0 : old.getValue().coldSeconds());
+  /** Twins do the same work, so the lower figure counts: the other may be writing a checkpoint. */
+  private void measure(Range range) {
+    List<ShardCopy> telling = new ArrayList<>();
+    List<Double> needs = new ArrayList<>();
+    Double least = null;
+    for (ShardCopy copy : range.copies()) {
+      ShardLoad report = reports.get(copy.id());
+      if (report != null && report.showsDemand()) {
+        telling.add(copy);
+        needs.add(report.demand());
+        double usual = report.demand() * capacities.speed(copy.node());
+        least = least == null ? usual : Math.min(least, usual);
       }
     }
-    return RangeLoad.guess(
-        Math.max(cores, Demand.CORES_A_STEP_A_SECOND * steps), rows, bytes, coldSeconds);
+    if (telling.size() == 2 && range.leaving().isEmpty()) {
+      capacities.compare(telling.get(0).node(), needs.get(0), telling.get(1).node(), needs.get(1));
+    }
+    ShardLoad report = leading(range.copies().stream()).orElse(null);
+    if (report != null) {
+      demand.measure(range.positions(), report, least);
+    }
   }
 
-  private static RangeLoad update(
-      RangeLoad old, ShardLoad now, double work, boolean inDemand, boolean quiet) {
-    // A guess is far worse than one report.
-    double cores = old.measuredSeconds() == 0 ? work : smooth(old.cores(), work);
-    return new RangeLoad(
-        cores,
-        now.rows(),
-        old.measuredSeconds() == 0
-            ? 0
-            : smooth(old.rowsPerSecond(), (double) (now.rows() - old.rows())),
-        now.bytes(),
-        now.loadSplit(),
-        now.rowSplit(),
-        now.hotPosition(),
-        now.hotPositionShare(),
-        old.measuredSeconds() + 1,
-        cores > Balancer.MOST_CORES && !Laggards.lags(now) ? old.hotSeconds() + 1 : 0,
-        cores < COLD_CORES && quiet ? old.coldSeconds() + 1 : 0,
-        inDemand);
+  private Map<Integer, Double> givenByShortNodes(ClusterMap map) {
+    Map<Integer, Double> given = new TreeMap<>();
+    Set<Integer> starving = new HashSet<>();
+    for (ShardCopy copy : map.shards()) {
+      ShardLoad report = reports.get(copy.id());
+      if (report != null) {
+        given.merge(copy.node(), report.cores(), Double::sum);
+        if (report.isStarved()) {
+          starving.add(copy.node());
+        }
+      }
+    }
+    for (LogChain lane : map.lanes()) {
+      given.merge(lane.primary().node(), loads.ofLog(lane.id()).cpuCores(), Double::sum);
+    }
+    given.keySet().retainAll(starving);
+    return given;
   }
 
-  private static double smooth(double old, double newest) {
-    return old + NEWEST_WEIGHT * (newest - old);
+  /**
+   * No placement helps a cluster whose demand is more than it has. So all demands are then scaled
+   * down to what it can do, and a range counts as hot only if it would be at that rate.
+   */
+  private Loads conclude(ClusterMap map, List<Range> ranges) {
+    Map<Integer, Double> cores = capacities.of(map);
+    Map<PositionRange, RangeLoad> demands = demand.loads();
+    double wanted = 2 * demands.values().stream().mapToDouble(RangeLoad::cores).sum();
+    double usable =
+        Budget.USABLE_SHARE
+            * map.members().stream()
+                .filter(Member::up)
+                .mapToDouble(node -> cores.getOrDefault(node.id(), 0.0))
+                .sum();
+    double left = Math.max(usable / 2, usable - lanes.values().stream().mapToDouble(LaneLoad::cpuCores).sum());
+    boolean tooMuch = wanted > left;
+    if (tooMuch) {
+      demands.replaceAll((_, load) -> load.withCores(load.cores() * left / wanted));
+    }
+    Set<Long> backlogged = new HashSet<>();
+    for (ShardCopy copy : map.shards()) {
+      ShardLoad report = reports.get(copy.id());
+      if (report != null && report.lagNs() > LAGGING_NS && (copy.live() ? report.isBacklogged() : report.isStarved())) {
+        backlogged.add(copy.id());
+      }
+    }
+    boolean late =
+        ranges.stream()
+            .flatMap(range -> leading(Stream.concat(range.copies().stream(), range.leaving().stream())).stream())
+            .anyMatch(report -> report.lagNs() > LAGGING_NS);
+    return new Loads(
+        demands, lanes, cores, backlogged, tooMuch || late, steadiness.allowance(), steadiness.calmSeconds());
   }
 }

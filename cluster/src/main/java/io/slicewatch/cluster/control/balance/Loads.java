@@ -1,75 +1,75 @@
 package io.slicewatch.cluster.control.balance;
 
-import io.slicewatch.cluster.map.LaneLoad;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.map.Member;
-import io.slicewatch.engine.PositionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.feed.WorkProfile;
+import io.slicewatch.cluster.feed.WorkProfile.Point;
+import io.slicewatch.engine.PositionRange;
 
 /**
- * What shards and lanes cost, as far as it has been measured.
+ * What shards and lanes need, and what nodes can give, as far as it has been measured. Cores are
+ * those of a node of the usual speed.
  *
- * @param overwhelmed the ranges whose copies all fall behind, each with cuts that share its work
- *     out
- * @param stranded the copies that stay behind, and would do better on another node
- * @param spared the nodes that have lately starved a copy, and take no work that can go elsewhere
- * @param speeds by node, what one of its cores is worth beside a usual one
- * @param behind whether more than a few copies lag or just did, so that nothing should be started
- *     that can wait
- * @param shifting whether the load has just changed so much that what was measured no longer holds
+ * @param capacities by node, its cores, where they are not what it says that it has
+ * @param backlogged the copies that have lag to work off
+ * @param behind whether the load is more than the cluster has been checking
+ * @param allowance how many steps may be taken now that would only even the nodes out
  * @param calmSeconds for how long sources have been connected, with no node or log coming or going
  */
 public record Loads(
     Map<PositionRange, RangeLoad> ranges,
     Map<Integer, LaneLoad> lanes,
-    Map<PositionRange, List<Long>> overwhelmed,
-    Set<Long> stranded,
-    Set<Integer> spared,
-    Map<Integer, Double> speeds,
-    int calmSeconds,
+    Map<Integer, Double> capacities,
+    Set<Long> backlogged,
     boolean behind,
-    boolean shifting) {
+    Allowance allowance,
+    int calmSeconds) {
   public static final Loads NONE =
-      new Loads(Map.of(), Map.of(), Map.of(), Set.of(), Set.of(), Map.of(), 0, false, false);
+      new Loads(Map.of(), Map.of(), Map.of(), Set.of(), false, Allowance.NONE, 0);
+
+  /** See {@link Steadiness}. */
+  public enum Allowance {
+    /** The load has only just changed, so what was measured no longer holds. */
+    NONE,
+    /** The cluster is adapting to a change. */
+    ANY,
+    /** The load is steady, and it is long since the last step. */
+    ONE,
+    /** The load is steady. */
+    SPENT
+  }
 
   /**
-   * What one copy of a range costs.
+   * What one copy of a range needs.
    *
-   * @param loadSplit a split after this position halves the work; the last position if none would
-   * @param rowSplit the same for rows
-   * @param hotShare the share of the work that is at the one position {@code hotPosition}
-   * @param measuredSeconds 0 while this is a guess from the ranges that it was made from
-   * @param hotSeconds for how long it has had too much work for one thread
-   * @param coldSeconds for how long it has had next to no work
-   * @param inDemand whether it is sent so much that, with a neighbour, it might be a surge
+   * @param cores what it takes to keep up, which may be more than a thread has
+   * @param rowSplit a split after this position halves the rows; the last position if none would
+   * @param work where in the range that work is
+   * @param known false while this is only a guess from the ranges that it was made from
+   * @param smallSeconds for how long it has been small enough to merge
    */
   public record RangeLoad(
       double cores,
       long rows,
       double rowsPerSecond,
       long bytes,
-      long loadSplit,
       long rowSplit,
-      long hotPosition,
-      double hotShare,
-      int measuredSeconds,
-      int hotSeconds,
-      int coldSeconds,
-      boolean inDemand) {
+      List<WorkProfile.Point> work,
+      boolean known,
+      int smallSeconds) {
+    static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, 0, 0, List.of(), false, 0);
 
-    static RangeLoad guess(double cores, long rows, long bytes) {
-      return guess(cores, rows, bytes, 0);
-    }
-
-    static RangeLoad guess(double cores, long rows, long bytes, int coldSeconds) {
-      return new RangeLoad(cores, rows, 0, bytes, 0, 0, 0, 0, 0, 0, coldSeconds, false);
+    RangeLoad withCores(double other) {
+      return new RangeLoad(other, rows, rowsPerSecond, bytes, rowSplit, work, known, smallSeconds);
     }
   }
 
   RangeLoad of(PositionRange positions) {
-    return ranges.getOrDefault(positions, RangeLoad.guess(0, 0, 0));
+    return ranges.getOrDefault(positions, RangeLoad.UNKNOWN);
   }
 
   /** Whether moving this log may hold anyone up. */
@@ -79,9 +79,8 @@ public record Loads(
         : ofLog(log).connections() > 0 || (!lanes.isEmpty() && !lanes.containsKey(log));
   }
 
-  /** A node's cores, counted in usual ones. */
   double capacity(Member node) {
-    return node.cores() * speeds.getOrDefault(node.id(), 1.0);
+    return capacities.getOrDefault(node.id(), (double) node.cores());
   }
 
   LaneLoad ofLog(int id) {

@@ -82,10 +82,6 @@ public record Range(PositionRange positions, List<ShardCopy> copies, List<ShardC
         .toList();
   }
 
-  long middle() {
-    return positions.first() + ((positions.last() - positions.first()) >>> 1);
-  }
-
   /** The start of the range, as operators see it. */
   public String name() {
     return "%016x".formatted(positions.first());

@@ -27,12 +27,14 @@ public final class Shuffler {
   public void split() {
     for (Range range : shuffled(ranges)) {
       long width = range.positions().last() - range.positions().first();
-      long position = plan.loads.of(range.positions()).loadSplit();
+      List<Long> halves = Cuts.ofWork(range, plan.loads.of(range.positions()), 2);
+      long position = halves.isEmpty() ? range.positions().last() : halves.getLast();
       if (width != 0 && (random.nextBoolean() || !range.canSplitAfter(position))) {
         long offset = random.nextBoolean() ? random.nextLong() : random.nextLong(ONE_KEY);
         position = range.positions().first() + Long.remainderUnsigned(offset, width);
       }
-      if (range.canSplitAfter(position) && plan.isFree(range) && plan.split(range, position)) {
+      if (range.canSplitAfter(position) && canReplace(range)) {
+ plan.cut(range, List.of(position));
         plan.note("split shard %s after %016x, as asked".formatted(range.name(), position));
         return;
       }
@@ -43,7 +45,8 @@ public final class Shuffler {
     for (int i : shuffled(IntStream.range(1, ranges.size()).boxed().toList())) {
       Range lower = ranges.get(i - 1);
       Range upper = ranges.get(i);
-      if (plan.isFree(lower) && plan.isFree(upper) && plan.merge(lower, upper)) {
+      if (canReplace(lower) && canReplace(upper)) {
+ plan.merge(lower, upper);
         plan.note("merge shards %s and %s, as asked".formatted(lower.name(), upper.name()));
         return;
       }
@@ -75,6 +78,10 @@ public final class Shuffler {
         return;
       }
     }
+  }
+
+  private boolean canReplace(Range range) {
+    return plan.hasAPair() && plan.isFree(range) && plan.hostsOf(range).stream().allMatch(plan.budget::canLoad);
   }
 
   private <T> List<T> shuffled(List<T> items) {

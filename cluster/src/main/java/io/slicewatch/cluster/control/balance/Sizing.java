@@ -10,7 +10,8 @@ import java.util.Objects;
 
 /**
  * How many lanes and shards a cluster has before it has any load. Every lane talks to every node
- * that has a shard, so past a few hundred nodes only load adds more of either.
+ * that has a shard, so past a few hundred nodes only load adds lanes, and a node that has no lane
+ * gets just one copy.
  */
 public final class Sizing {
   /** The setting that fixes the least number of lanes. */
@@ -93,7 +94,8 @@ public final class Sizing {
     List<Member> nodes = working(map);
     int copies = nodes.stream().mapToInt(n -> Math.min(n.cores(), MOST_FIRST_COPIES_A_NODE)).sum();
     int ranges = Math.max(Math.ceilDiv(copies, 2), Math.min(nodes.size(), SMALL_CLUSTER));
-    return setting(map, SHARDS, Math.min(MOST_FIRST_RANGES, ranges), MOST_SHARDS_SET);
+    int forEveryNode = Math.ceilDiv(nodes.size() - MOST_FIRST_LANES, 2);
+    return setting(map, SHARDS, Math.max(forEveryNode, Math.min(MOST_FIRST_RANGES, ranges)), MOST_SHARDS_SET);
   }
 
   /** The number past which no range is cut into many, in case cuts do not share its work out. */

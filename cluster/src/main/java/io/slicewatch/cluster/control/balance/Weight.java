@@ -19,7 +19,11 @@ record Weight(double cores, double bytes, double connections) {
   private static final int EXPECTED_CONNECTIONS = 1_000;
 
   static Weight of(RangeLoad load) {
-    return new Weight(load.cores() + IDLE_CORES, (double) load.bytes(), 0);
+    return ofCopy(load.cores(), (double) load.bytes());
+  }
+
+  static Weight ofCopy(double cores, double bytes) {
+    return new Weight(cores + IDLE_CORES, bytes, 0);
   }
 
   static Weight ofPrimary(LaneLoad load) {
@@ -29,6 +33,11 @@ record Weight(double cores, double bytes, double connections) {
 
   static Weight ofBackup(LaneLoad load) {
     return new Weight(load.cpuCores() * BACKUP_SHARE + IDLE_CORES / 10, 0, 0);
+  }
+
+  /** Whether this is less than any copy or lane weighs. */
+  boolean isNoWork() {
+    return cores < 0.9 * IDLE_CORES;
   }
 
   Weight plus(Weight other) {

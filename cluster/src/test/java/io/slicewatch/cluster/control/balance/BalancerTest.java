@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.balance;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.LaneLoad;
@@ -68,7 +69,7 @@ class BalancerTest {
     model.addHotAccount(0.4, 60e6);
     model.run(240);
     assertThat(Range.of(model.map))
-        .allMatch(r -> model.rows(r.positions()) <= Balancer.mostRows(model.map.members()));
+        .allMatch(r -> model.rows(r.positions()) <= Cuts.mostRows(model.map.members()));
     assertThat(model.decisionsIn(100)).isEmpty();
 
     model.clearLoad();
@@ -87,7 +88,7 @@ class BalancerTest {
           .filteredOn(range -> !range.leaving().isEmpty())
           .hasSizeLessThan(5);
       assertThat(Range.of(model.map))
-          .allMatch(r -> model.rows(r.positions()) < Balancer.mostRows(model.map.members()) / 2);
+          .allMatch(r -> model.rows(r.positions()) < Cuts.mostRows(model.map.members()) / 2);
       if (second == 19) {
         assertThat(Range.of(model.map)).hasSize(16);
       }
@@ -230,6 +231,61 @@ class BalancerTest {
         .allMatch(range -> range.runningCopies(model.map) >= 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"300,0", "600,0", "600,40", "24,0.01"})
+  void everyNodeThatJoinsIsGivenWork(int nodes, double work) {
+    Model model = new Model(1, nodes * 2 / 3, nodes, 1);
+    model.spread(ALL, work, 1e7);
+    model.map.lanes().forEach(lane -> model.laneCores.put(lane.id(), work / 500));
+    model.run(10);
+    for (int node = nodes * 2 / 3; node < nodes; node++) {
+      model.join("m" + node, 1);
+    }
+    model.run(60);
+
+    Set<Integer> working = new HashSet<>();
+    model.map.shards().forEach(copy -> working.add(copy.node()));
+    model.map.logs().forEach(log -> working.add(log.primary().node()));
+    assertThat(working).hasSize(nodes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,4,1", "2,4,3", "3,6,4", "4,32,1", "5,64,1"})
+  void aSteadyLoadHasAtMostTwoMovesInTenMinutes(int seed, int nodes, int cores) {
+    Model model = new Model(seed, nodes, nodes, cores);
+    model.lanesSample = nodes < 10;
+    model.spread(ALL, 0.16 * nodes * cores, 2e6);
+    model.addHotAccount(0.07 * nodes * cores, 1e6);
+    model.map.lanes().forEach(lane -> model.laneCores.put(lane.id(), 0.1));
+    model.run(150);
+    assertThat(model.decisionsIn(600)).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,1,1.5", "4,3,3", "6,4,5"})
+  void anOverloadOfTheWholeClusterMovesNothing(int nodes, int cores, double multiple) {
+    Model model = new Model(1, nodes, nodes, cores);
+    model.lanesSample = true;
+    model.nodesSaturate = true;
+    model.spread(ALL, 0.18 * nodes * cores, 2e6);
+    model.run(150);
+    model.spread(ALL, (0.375 * multiple - 0.18) * nodes * cores, 0);
+    assertThat(model.decisionsIn(200)).isEmpty();
+  }
+
+  @Test
+  void nodesThatJoinAnOverloadedClusterAreUsed() {
+    Model model = new Model(1, 4, 4, 2);
+    model.nodesSaturate = true;
+    model.spread(ALL, 3.6, 2e7);
+    model.run(60);
+    for (int node = 4; node < 8; node++) {
+      model.join("m" + node, 2);
+    }
+    model.run(120);
+    assertThat(model.map.members()).allMatch(node -> model.coresOn(node.id()) < 1.2);
+  }
+
   @Test
   void slowMachinesAreGivenLess() {
     Model model = new Model(1, 6, 6, 4);
@@ -304,10 +360,8 @@ class BalancerTest {
         Map.of(0, each, 1, each, 2, each),
         Map.of(),
         Set.of(),
-        Set.of(),
-        Map.of(),
-        0,
         false,
-        false);
+        Loads.Allowance.NONE,
+        0);
   }
 }

@@ -58,7 +58,7 @@ class FailoverReadinessTest {
     model.run(30);
     model.coresLeft.put(2, 0.85 * model.coresOn(2));
 
-    assertThat(model.decisionsIn(25)).anyMatch(note -> note.contains("stays behind"));
+    assertThat(model.decisionsIn(25)).anyMatch(note -> note.contains("from node 2"));
     assertThat(model.secondsBehind).isEmpty();
     assertThat(model.decisionsIn(200)).noneMatch(note -> note.contains("to node 2"));
     assertThat(model.secondsBehind).isEmpty();
@@ -92,7 +92,7 @@ class FailoverReadinessTest {
     }
 
     assertThat(model.notes)
-        .anyMatch(note -> note.matches(".* from node " + last.node() + " .* stays behind"));
+        .anyMatch(note -> note.matches("move .* from node " + last.node() + " .*"));
     assertThat(model.map.shards()).contains(last);
   }
 
@@ -113,7 +113,7 @@ class FailoverReadinessTest {
     model.run(30);
     model.coresLeft.put(2, 0.5);
 
-    assertThat(model.decisionsIn(60)).noneMatch(note -> note.contains("stays behind"));
+    assertThat(model.decisionsIn(60)).isEmpty();
     assertThat(model.secondsBehind).isNotEmpty();
   }
 

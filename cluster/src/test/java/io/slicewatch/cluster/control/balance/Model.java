@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.balance;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.RouteSample;
@@ -39,14 +40,7 @@ final class Model {
 
   private record Point(double cores, double rows) {}
 
-  private record Truth(
-      double cores,
-      long rows,
-      long loadSplit,
-      List<Long> cuts,
-      long rowSplit,
-      long hotPosition,
-      double hotCores) {}
+  private record Truth(double cores, long rows, long rowSplit, long[] positions, double[] coresUpTo) {}
 
   final List<String> notes = new ArrayList<>();
   final Map<Integer, Double> laneCores = new HashMap<>();
@@ -67,6 +61,9 @@ final class Model {
    */
   boolean threadsSaturate;
 
+  /** Whether all the copies of a node with more work than cores fall behind. */
+  boolean nodesSaturate;
+
   /** Whether the lanes report where their events go. */
   boolean lanesSample;
 
@@ -83,6 +80,8 @@ final class Model {
   private final LoadHistory history = new LoadHistory();
   private final Map<Long, Integer> ages = new HashMap<>();
   private final Map<PositionRange, Truth> truths = new HashMap<>();
+
+  private Map<Long, Double> lastSecondsBehind = Map.of();
 
   Model(long seed, int nodes, int machines, int cores) {
     random = new SplittableRandom(seed);
@@ -152,10 +151,11 @@ final class Model {
         map =
             map.with(
                 copy.withState(
-                    copy.live() || report.lagNs() <= 1e9 * sharedLagSeconds, copy.leaving()));
+                    copy.live() || nodesSaturate || report.lagNs() <= 1e9 * sharedLagSeconds, copy.leaving()));
         history.record(map, report);
       }
     }
+    lastSecondsBehind = Map.copyOf(secondsBehind);
     for (LogChain log : map.logs()) {
       List<Integer> wanted = log.candidates().subList(0, 2);
       if (!wanted.equals(log.open().holders())) {
@@ -172,7 +172,6 @@ final class Model {
     Plan plan = new Plan(map, history.loads());
     Repair.finishMoves(plan, _ -> true);
     Heirs.tend(plan);
-    Relief.relieve(plan);
     if (!Repair.replaceCopies(plan, node -> !waitsForNodesThatAreDown && !map.isUp(node))) {
       Balancer.balance(plan);
     }
@@ -194,22 +193,14 @@ final class Model {
   }
 
   private void cutSurges() {
-    double cores = cores(PositionRange.ALL);
-    PrimitiveIterator.OfDouble picks = random.doubles(8_000, 0, cores).sorted().iterator();
-    LongStream.Builder positions = LongStream.builder();
-    double pick = picks.nextDouble();
-    double below = 0;
-    for (Map.Entry<Long, Point> point : points.entrySet()) {
-      below += point.getValue().cores;
-      for (; pick < below && picks.hasNext(); pick = picks.nextDouble()) {
-        positions.add(point.getKey());
-      }
+    Truth all = truths.computeIfAbsent(PositionRange.ALL, this::truthOf);
+    long[] positions = sample(all, 8_000).stream().mapToLong(Long::longValue).toArray();
+    history.record(new RouteSample(0, all.cores / Demand.MOST_SECONDS_A_STEP, positions));
+    if (history.foreseesAJump(map)) {
+      Plan plan = new Plan(map, history.loads());
+      Balancer.cutOversized(plan);
+      accept(plan);
     }
-    double steps = cores / Demand.CORES_A_STEP_A_SECOND;
-    history.demand().record(new RouteSample(0, steps, positions.build().toArray()));
-    Plan plan = new Plan(map, history.loads());
-    new Surges(map, history.demand()).cut(plan);
-    accept(plan);
   }
 
   private void accept(Plan plan) {
@@ -234,48 +225,53 @@ final class Model {
 
   private ShardLoad report(ShardCopy copy) {
     Truth truth = truths.computeIfAbsent(Range.positionsOf(copy), this::truthOf);
+    double needed = truth.cores * slowness.getOrDefault(copy.node(), 1.0);
+    double behind = secondsBehind.getOrDefault(copy.id(), 0.0);
+    double speed = 1 - behind + lastSecondsBehind.getOrDefault(copy.id(), 0.0);
+    double lagSeconds = sharedLagSeconds + behind;
+    boolean backlogged = behind > 0;
+    if (threadsSaturate && needed >= 1) {
+      speed = 1 / needed;
+      lagSeconds = ages.getOrDefault(copy.id(), 0);
+      backlogged = true;
+    }
+    if (nodesSaturate && coresOn(copy.node()) > 0.75 * member(copy.node()).cores()) {
+      speed = Math.min(speed, 0.75 * member(copy.node()).cores() / coresOn(copy.node()));
+      lagSeconds = Math.max(lagSeconds, 5);
+      backlogged = true;
+    }
+    double cores = noisy(needed * speed);
     return new ShardLoad(
         copy.id(),
-        noisy(truth.cores * slowness.getOrDefault(copy.node(), 1.0)),
+        cores,
         0,
         truth.rows,
         truth.rows * BYTES_A_ROW,
-        threadsSaturate && truth.cores >= 1
-            ? ages.getOrDefault(copy.id(), 0) * 1_000_000_000L
-            : (long) (1e9 * (sharedLagSeconds + secondsBehind.getOrDefault(copy.id(), 0.0))),
-        truth.loadSplit,
-        truth.cuts,
+        (long) (1e9 * lagSeconds),
+        speed,
+        backlogged ? 1 : cores,
+        sample(truth, 256),
         truth.rowSplit,
-        truth.hotPosition,
-        truth.hotCores / Math.max(1e-9, truth.cores),
         List.of(),
         List.of());
   }
 
   private Truth truthOf(PositionRange range) {
-    Map.Entry<Long, Point> hottest =
-        within(range).entrySet().stream()
-            .max(Comparator.comparingDouble(point -> point.getValue().cores))
-            .orElse(Map.entry(range.first(), new Point(0, 0)));
-    return new Truth(
-        cores(range),
-        rows(range),
-        halve(range, Point::cores),
-        cuts(range, 3),
-        halve(range, Point::rows),
-        hottest.getKey(),
-        hottest.getValue().cores);
+    double[] coresUpTo = within(range).values().stream().mapToDouble(Point::cores).toArray();
+    Arrays.parallelPrefix(coresUpTo, Double::sum);
+    long[] positions = within(range).keySet().stream().mapToLong(Long::longValue).toArray();
+    return new Truth(cores(range), rows(range), halve(range, Point::rows), positions, coresUpTo);
   }
 
-  private List<Long> cuts(PositionRange range, int halvings) {
-    long cut = halvings == 0 ? range.last() : halve(range, Point::cores);
-    if (cut == range.last()) {
+  private List<Long> sample(Truth truth, int steps) {
+    if (truth.cores == 0) {
       return List.of();
     }
-    List<Long> cuts = new ArrayList<>(cuts(range.below(cut + 1), halvings - 1));
-    cuts.add(cut);
-    cuts.addAll(cuts(range.from(cut + 1), halvings - 1));
-    return cuts;
+    return random
+        .doubles(steps, 0, truth.cores)
+        .mapToInt(pick -> Math.abs(Arrays.binarySearch(truth.coresUpTo, pick) + 1))
+        .mapToObj(index -> truth.positions[Math.min(index, truth.positions.length - 1)])
+        .toList();
   }
 
   private double noisy(double cores) {

@@ -1,34 +1,31 @@
 package io.slicewatch.cluster.control.balance;
 
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.ShardCopy;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.HashMap;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.map.LogChain;
 
 /**
- * How hard each node will be pressed once the moves under way are done.
+ * The balancer's one cost function, over the nodes as they will be once the steps under way end.
  *
- * <p>A node's share of CPU, of memory and of connections are each scaled so that the mean is 1, and
- * its <em>strain</em> is the sum of their squares. Every move that the balancer makes lowers the
- * total strain, so under a steady load it cannot go round in circles, as it could with one rule for
- * CPU and another for memory. Each counts for little while it is plentiful.
+ * <p>A node's shares of CPU, of memory and of connections are each scaled so that the mean is 1, and
+ * it costs the sum of their squares. So the cost is least when all are equally busy, and steps that
+ * lower it cannot go round in circles, as they could with one rule for CPU and another for memory.
+ * Each resource counts for little while it is plentiful. A node with no work costs extra.
  */
-final class Pressure {
+final class Cost {
   private static final double PLENTIFUL_MEMORY_SHARE = 0.2;
   private static final double PLENTIFUL_CONNECTIONS = 4_000;
-  private static final double LEAST_CPU_SHARE = 1e-4;
 
   /** Under this, nodes differ more by their compilers' progress than by their work. */
   private static final double PLENTIFUL_CORES_A_NODE = 0.25;
 
-  /**
-   * Every rule waits for every lane, so where there are nodes enough, a lane gets one to itself.
-   */
-  private static final Weight ELBOW_ROOM = new Weight(0.25, 0, 0);
+  private static final double UNUSED_NODE = 0.3;
 
+  /** Every rule waits for every lane, so from this many nodes on, a lane gets one to itself. */
   private static final int MANY_NODES = 48;
 
   private final Map<Integer, Weight> byNode = new HashMap<>();
@@ -39,7 +36,7 @@ final class Pressure {
   private final double memoryScale;
   private final double connectionScale;
 
-  Pressure(ClusterMap map, Loads loads, List<Member> nodes) {
+  Cost(ClusterMap map, Loads loads, List<Member> nodes) {
     this.loads = loads;
     this.roomy = nodes.size() >= MANY_NODES && map.lanes().size() <= 0.6 * nodes.size();
     for (ShardCopy copy : map.shards()) {
@@ -58,10 +55,9 @@ final class Pressure {
     double bytes = Math.max(1, nodes.stream().mapToDouble(Member::memoryBytes).sum());
     int count = Math.max(1, nodes.size());
     meanCores = cores / count;
-    // With no sources a move costs nothing, and idle weights spread the cluster by count.
-    double leastShare =
-        loads.isInUse(LogChain.VERDICTS) ? PLENTIFUL_CORES_A_NODE / meanCores : LEAST_CPU_SHARE;
-    cpuScale = Math.max(leastShare, total.cores() / cores);
+    // With no sources a move holds nobody up, and idle weights spread the cluster by count.
+    double leastCores = loads.isInUse(LogChain.VERDICTS) ? PLENTIFUL_CORES_A_NODE : 1e-4;
+    cpuScale = Math.max(leastCores / meanCores, total.cores() / cores);
     memoryScale = Math.max(PLENTIFUL_MEMORY_SHARE, total.bytes() / bytes);
     connectionScale = Math.max(PLENTIFUL_CONNECTIONS, total.connections() / count);
   }
@@ -72,7 +68,8 @@ final class Pressure {
   }
 
   Weight ofPrimary(int log) {
-    return Weight.ofPrimary(loads.ofLog(log)).plus(roomy ? ELBOW_ROOM : Weight.NOTHING);
+    Weight kept = new Weight(roomy ? PLENTIFUL_CORES_A_NODE : 0, 0, 0);
+    return Weight.ofPrimary(loads.ofLog(log)).plus(kept);
   }
 
   void add(int node, Weight weight) {
@@ -83,11 +80,6 @@ final class Pressure {
     return byNode.getOrDefault(node.id(), Weight.NOTHING);
   }
 
-  /** The node's share of its CPU, as a multiple of the mean. */
-  double cpu(Member node) {
-    return on(node).cores() / loads.capacity(node) / cpuScale;
-  }
-
   /** The length of a weight on this node, where 1 is a mean node's whole load of one kind. */
   double size(Member node, Weight weight) {
     double cpu = weight.cores() / loads.capacity(node) / cpuScale;
@@ -96,14 +88,17 @@ final class Pressure {
     return Math.sqrt(cpu * cpu + memory * memory + connections * connections);
   }
 
-  /** How much the total strain rises if this node takes on a weight, which may be negative. */
-  double cost(Member node, Weight weight) {
-    double before = size(node, on(node));
-    double after = size(node, on(node).plus(weight));
-    return (after * after - before * before) * importance(node);
+  /** How much the cost rises if this node takes on a weight, which may be negative. */
+  double rise(Member node, Weight weight) {
+    return of(node, on(node).plus(weight)) - of(node, on(node));
   }
 
-  /** Larger nodes count for more, so that strain is least when all are equally busy. */
+  private double of(Member node, Weight load) {
+    double size = size(node, load);
+    return size * size * importance(node) + (load.isNoWork() ? UNUSED_NODE : 0);
+  }
+
+  /** Larger nodes count for more, so that the cost is least when all are equally busy. */
   double importance(Member node) {
     return loads.capacity(node) / meanCores;
   }

@@ -1,0 +1,103 @@
+package io.slicewatch.cluster.control.balance;
+
+import java.util.Map;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.Objects;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+
+/**
+ * Learns what each node can give, in cores of the usual speed.
+ *
+ * <p>Machines that look alike can differ twofold. Twins do the same work, so the one that takes more
+ * CPU time is on the slower node. And other programs may take a node's cores: one that keeps a copy
+ * short of CPU while most nodes do not has only what it was seen to give.
+ */
+final class Capacities {
+  private static final double NEWEST_WEIGHT = 0.06;
+  private static final double LEAST_CORES_TO_COMPARE = 0.1;
+
+  /** A smaller difference in speed is more likely noise. */
+  private static final double CLEAR_DIFFERENCE = 0.12;
+
+  private static final int SECONDS_SHORT = 8;
+  private static final double LEAST_SHARE = 0.2;
+
+  /** A halving wears off in twenty minutes. Sooner, and the node would be given its work back. */
+  private static final double RECOVERY_A_SECOND = 1.0006;
+
+  private final Map<Integer, Double> speeds = new TreeMap<>();
+  private final Map<Integer, Double> spent = new TreeMap<>();
+  private final Map<Integer, Double> twinsWork = new HashMap<>();
+
+  /** By node, the share of its cores that it can be counted on for, if not all. */
+  private final Map<Integer, Double> shares = new TreeMap<>();
+
+  private final Map<Integer, Integer> secondsShort = new HashMap<>();
+
+  /** The work that a core of this node does in a second, where a usual one does 1. */
+  double speed(int node) {
+    double speed = speeds.getOrDefault(node, 1.0);
+    return Math.abs(Math.log(speed)) < CLEAR_DIFFERENCE ? 1 : speed;
+  }
+
+  /** Takes what two twins need for the same events. */
+  void compare(int node, double cores, int twin, double twinCores) {
+    spent.merge(node, cores, Double::sum);
+    twinsWork.merge(node, twinCores * speeds.getOrDefault(twin, 1.0), Double::sum);
+    spent.merge(twin, twinCores, Double::sum);
+    twinsWork.merge(twin, cores * speeds.getOrDefault(node, 1.0), Double::sum);
+  }
+
+  /**
+   * Moves on by a second, and tells whether some node has proved smaller than it seemed.
+   *
+   * @param given for each node that keeps a copy short of CPU, the cores that its work did get
+   */
+  boolean advance(ClusterMap map, Map<Integer, Double> given) {
+    learnSpeeds(map);
+    shares.replaceAll((_, share) -> share * RECOVERY_A_SECOND);
+    shares.entrySet().removeIf(each -> each.getValue() >= 1 || !map.isUp(each.getKey()));
+    secondsShort.keySet().retainAll(given.keySet());
+    long nodes = map.members().stream().filter(Member::up).count();
+    if (3L * given.size() > nodes) {
+      // The load is too much for the cluster, which says nothing about any one node.
+      secondsShort.clear();
+      return false;
+    }
+    boolean shrunk = false;
+    for (Map.Entry<Integer, Double> each : given.entrySet()) {
+      int node = each.getKey();
+      if (secondsShort.merge(node, 1, Integer::sum) % SECONDS_SHORT == 0) {
+        double before = shares.getOrDefault(node, 1.0);
+        double seen = each.getValue() / Budget.USABLE_SHARE / Objects.requireNonNull(map.member(node)).cores();
+        shares.put(node, Math.max(LEAST_SHARE, Math.clamp(seen, before / 2, before)));
+        shrunk |= shares.getOrDefault(node, 1.0) < before * (1 - CLEAR_DIFFERENCE);
+      }
+    }
+    return shrunk;
+  }
+
+  /** With too little load to compare, nodes come to count as alike. */
+  private void learnSpeeds(ClusterMap map) {
+    spent.forEach((node, cores) -> {
+      double seen = cores < LEAST_CORES_TO_COMPARE ? 1 : twinsWork.getOrDefault(node, 0.0) / cores;
+      double old = speeds.getOrDefault(node, 1.0);
+      speeds.put(node, old * Math.pow(Math.clamp(seen, 0.5, 2) / old, NEWEST_WEIGHT));
+    });
+    speeds.keySet().removeIf(node -> !map.isUp(node));
+    double usual = Math.exp(speeds.values().stream().mapToDouble(Math::log).average().orElse(0));
+    speeds.replaceAll((_, speed) -> speed / usual);
+    spent.clear();
+    twinsWork.clear();
+  }
+
+  Map<Integer, Double> of(ClusterMap map) {
+    Map<Integer, Double> cores = new HashMap<>();
+    for (Member node : map.members()) {
+      cores.put(node.id(), node.cores() * speed(node.id()) * shares.getOrDefault(node.id(), 1.0));
+    }
+    return cores;
+  }
+}

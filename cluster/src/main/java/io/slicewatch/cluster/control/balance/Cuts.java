@@ -1,0 +1,113 @@
+package io.slicewatch.cluster.control.balance;
+
+import java.util.List;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.feed.WorkProfile;
+import io.slicewatch.cluster.feed.WorkProfile.Point;
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+
+/**
+ * How large a range may be, and where to cut one that is larger.
+ *
+ * <p>It knows nothing of keys. If one account has most of a range's work, the cuts fall inside that
+ * account. If one slice has, no cut can share it out, so that slice gets a range, and with it a
+ * thread, to itself.
+ */
+final class Cuts {
+  /** A shard has one thread, and needs room to catch up after a stall. */
+  private static final double MOST_CORES = 0.55;
+
+  /** A node of one core also has to receive the shard's events. */
+  private static final double MOST_SHARE_OF_A_NODE = 0.45;
+
+  /** Pieces are cut to this share of the limit, and ranges merge only to half of that. */
+  private static final double PIECE_SIZE = 0.6;
+
+  /** Once the cluster has settled, a range that hovers at the limit is left alone. */
+  private static final double STEADY_TOLERANCE = 1.3;
+
+  /** A node holds half a dozen full shards, so that it has room to split or take in a few. */
+  private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 512;
+
+  /** A cut copies every row, so one that will soon be needed is made while there are few. */
+  private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
+
+  private static final int SAMPLES_A_PIECE = 16;
+  private static final double SEQUENTIAL_SHARE = 0.5;
+  private static final double LEAST_CORES_BESIDE_A_SLICE = 0.05;
+
+  private final double mostCores;
+  private final long mostRows;
+  private final boolean settled;
+
+  Cuts(List<Member> nodes, Loads loads) {
+    double meanCores = nodes.stream().mapToInt(Member::cores).average().orElseThrow();
+    this.mostCores = Math.min(MOST_CORES, MOST_SHARE_OF_A_NODE * meanCores);
+    this.mostRows = mostRows(nodes);
+    this.settled = loads.allowance() == Loads.Allowance.ONE || loads.allowance() == Loads.Allowance.SPENT;
+  }
+
+  static long mostRows(List<Member> nodes) {
+    long memoryBytes = nodes.stream().mapToLong(Member::memoryBytes).min().orElseThrow();
+    return Math.clamp(memoryBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 2_000_000, 16_000_000);
+  }
+
+  /** A range's demand or its rows, whichever is the greater share of what a range may have. */
+  double size(RangeLoad load) {
+    return Math.max(sizeByWork(load), sizeByRows(load));
+  }
+
+  /** Whether a range's demand is over this multiple of the limit. */
+  boolean isHot(RangeLoad load, double multiple) {
+    return load.cores() > multiple * mostCores;
+  }
+
+  private double sizeByWork(RangeLoad load) {
+    return load.cores() / mostCores / (settled ? STEADY_TOLERANCE : 1);
+  }
+
+  private double sizeByRows(RangeLoad load) {
+    double growth = load.rowsPerSecond() * SECONDS_OF_GROWTH_FORESEEN;
+    return Math.max((double) load.rows(), load.rows() < mostRows / 2 ? growth : 0) / (double) mostRows;
+  }
+
+  /** Whether two ranges together are so far below the limit that they would not be cut again. */
+  boolean canMerge(RangeLoad one, RangeLoad other) {
+    return size(one) + size(other) < PIECE_SIZE / 2;
+  }
+
+  /** Whether a range is well above the size to which others are merged. */
+  boolean isWorthHalving(RangeLoad load) {
+    return size(load) > 0.75 * PIECE_SIZE;
+  }
+
+  /** The cuts that bring a range within the limit. There are none if it is, or none would help. */
+  List<Long> toFit(Range range, RangeLoad load) {
+    List<Long> cuts = List.of();
+    if (sizeByWork(load) > 1) {
+      cuts = ofWork(range, load, (int) Math.round(load.cores() / mostCores / PIECE_SIZE));
+    }
+    boolean byRows = cuts.isEmpty() && sizeByRows(load) > 1 && range.canSplitAfter(load.rowSplit());
+    return byRows ? List.of(load.rowSplit()) : cuts;
+  }
+
+  /** The cuts that share a range's work out among about this many pieces. */
+  static List<Long> ofWork(Range range, RangeLoad load, int wanted) {
+    WorkProfile work = WorkProfile.of(load.work());
+    int pieces = Math.min(wanted, work.samples() / SAMPLES_A_PIECE);
+    if (pieces < 2) {
+      return List.of();
+    }
+    Point slice = work.heaviest();
+    double beside = 1 - slice.weight() / work.weight();
+    List<Long> cuts;
+    if (beside > 1 - SEQUENTIAL_SHARE) {
+      cuts = pieces == 2 ? work.cuts(2) : work.cuts(range.positions(), work.weight() / pieces);
+    } else if (beside * load.cores() > LEAST_CORES_BESIDE_A_SLICE) {
+      cuts = List.of(slice.position() - 1, slice.position());
+    } else {
+      cuts = List.of();
+    }
+    return cuts.stream().filter(range::canSplitAfter).toList();
+  }
+}
