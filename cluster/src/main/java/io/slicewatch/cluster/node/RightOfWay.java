@@ -3,9 +3,9 @@ package io.slicewatch.cluster.node;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets the copies that alerts depend on have a node's cores before the redundant ones. A
- * thread's priority cannot do this, since it could not be raised again when a copy takes the lead.
- * Any of the node's threads may call this.
+ * Lets the copies that alerts depend on have a node's cores before the redundant ones. A thread's
+ * priority cannot do this, since it could not be raised again when a copy takes the lead. Any of
+ * the node's threads may call this.
  */
 public final class RightOfWay {
   /** A leading copy with less than this to work off is keeping up. */
@@ -22,7 +22,9 @@ public final class RightOfWay {
   private volatile boolean everClaimed;
   private volatile long claimedNs;
 
-  /** Takes the event time that a leading copy has left undone, and the share of a core that it got. */
+  /**
+   * Takes the event time that a leading copy has left undone, and the share of a core that it got.
+   */
   public void leftOver(long backlogNs, double cores, long nowNs) {
     if (backlogNs > BEHIND_NS && cores < WHOLE_CORE) {
       claimedNs = nowNs;

@@ -274,7 +274,9 @@ final class Checker {
 
   /** Whether the copy is as far as any other could be. */
   boolean isCaughtUp() {
-    return !isOutOfMemory() && parts.isWhole() && ((lagNs <= STEP_NS && turnedAtEnd) || pace.isLevel());
+    return !isOutOfMemory()
+        && parts.isWhole()
+        && ((lagNs <= STEP_NS && turnedAtEnd) || pace.isLevel());
   }
 
   void close() {

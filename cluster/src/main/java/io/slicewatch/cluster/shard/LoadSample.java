@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
 import io.slicewatch.cluster.feed.EventSample;
 import io.slicewatch.cluster.feed.Step;
 import io.slicewatch.cluster.feed.WorkProfile;
@@ -14,10 +12,12 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** A sample of a copy's recent steps, from which come its best cuts and its hot keys. */
 final class LoadSample {
@@ -77,7 +77,9 @@ final class LoadSample {
   Summary summarize(double eventsPerSecond) {
     List<Sampled> events = sample.take(MAX_EVENTS);
     List<Long> steps =
-        events.stream().flatMap(each -> Arrays.stream(each.positions).boxed()).collect(Collectors.toList());
+        events.stream()
+            .flatMap(each -> Arrays.stream(each.positions).boxed())
+            .collect(Collectors.toList());
     Collections.shuffle(steps, home.context.random());
     List<Long> work = List.copyOf(steps.subList(0, Math.min(steps.size(), MAX_EVENTS)));
     return new Summary(work, hotKeys(events, eventsPerSecond));

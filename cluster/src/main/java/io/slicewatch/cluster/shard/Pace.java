@@ -41,7 +41,8 @@ final class Pace {
     live = own != null && own.live();
     others =
         home.map().shards().stream()
-            .filter(other -> other.id() != home.copy.id() && Home.rangeOf(other).overlaps(home.range))
+            .filter(
+                other -> other.id() != home.copy.id() && Home.rangeOf(other).overlaps(home.range))
             .toList();
   }
 
@@ -68,13 +69,15 @@ final class Pace {
     if (backlogNs > 0) {
       long cpuNs = home.context.cpuNs();
       if (backlogged && role == Rank.Role.LEADS) {
-        rightOfWay.leftOver(backlogNs, (double) (cpuNs - lastCpuNs) / (double) Math.max(1, nowNs - lastNs), nowNs);
+        rightOfWay.leftOver(
+            backlogNs, (double) (cpuNs - lastCpuNs) / (double) Math.max(1, nowNs - lastNs), nowNs);
       }
       lastCpuNs = cpuNs;
     }
     backlogged = backlogNs > 0;
     lastNs = nowNs;
-    restsUntilNs = nowNs + (role == Rank.Role.GIVES_WAY ? rightOfWay.restNs(nowNs - startNs, nowNs) : 0);
+    restsUntilNs =
+        nowNs + (role == Rank.Role.GIVES_WAY ? rightOfWay.restNs(nowNs - startNs, nowNs) : 0);
     tell(nowNs);
   }
 

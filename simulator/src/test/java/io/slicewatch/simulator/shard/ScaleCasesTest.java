@@ -1,9 +1,9 @@
 package io.slicewatch.simulator.shard;
 
-import io.slicewatch.cluster.feed.WorkProfile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request.Shuffle.Move;
+import io.slicewatch.cluster.feed.WorkProfile;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.shard.ShardLoad;

@@ -1,24 +1,25 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which ranges to cut, move and merge.
  *
- * <p>Each range has a {@link Demand}. One that is too large for a shard is {@linkplain Cuts cut}. Any
- * other step is taken if it lowers the nodes' {@link Cost} by more than its price, as often as {@link
- * Steadiness} allows. Every step must fit the {@link Budget}, except the cut of a range that no thread can carry. Lag is never a reason for a step: it
- * shows only as a range's demand, or as a node's {@linkplain Capacities capacity}.
+ * <p>Each range has a {@link Demand}. One that is too large for a shard is {@linkplain Cuts cut}.
+ * Any other step is taken if it lowers the nodes' {@link Cost} by more than its price, as often as
+ * {@link Steadiness} allows. Every step must fit the {@link Budget}, except the cut of a range that
+ * no thread can carry. Lag is never a reason for a step: it shows only as a range's demand, or as a
+ * node's {@linkplain Capacities capacity}.
  */
 public final class Balancer {
   /** A move must leave the taker this much less loaded than the giver was, in mean nodes' loads. */
@@ -103,7 +104,10 @@ public final class Balancer {
               && cuts.isHot(load, URGENT_SIZE)
               && range.runningCopies(plan.map()) > 0;
       if (!at.isEmpty() && (urgent || canReplace(range))) {
-        cut(range, at, "which needs %.2f of a core and has %d rows".formatted(load.cores(), load.rows()));
+        cut(
+            range,
+            at,
+            "which needs %.2f of a core and has %d rows".formatted(load.cores(), load.rows()));
       }
     }
   }
@@ -117,9 +121,11 @@ public final class Balancer {
             .toList();
     for (Range range : widest) {
       boolean few = load(range).known() && load(range).bytes() < FEW_BYTES;
-      int wanted = Math.clamp(Math.round(range.share() * leastRanges), 2, few ? MOST_EVEN_PIECES : 2);
+      int wanted =
+          Math.clamp(Math.round(range.share() * leastRanges), 2, few ? MOST_EVEN_PIECES : 2);
       int pieces = Math.min(wanted, leastRanges - count + 1);
-      List<Long> at = range.evenCuts(pieces).stream().distinct().filter(range::canSplitAfter).toList();
+      List<Long> at =
+          range.evenCuts(pieces).stream().distinct().filter(range::canSplitAfter).toList();
       if (!at.isEmpty() && (few ? plan.isFree(range) : canReplace(range))) {
         cut(range, at, "because the cluster has grown");
       }
@@ -168,19 +174,31 @@ public final class Balancer {
 
   /** A dearer kind of step is tried only if no cheaper kind helps, or will once others end. */
   private @Nullable Step bestStep(Member giver, List<Range> here, List<Member> takers) {
-    Step best = best(here.stream().flatMap(range -> takers.stream().flatMap(taker -> move(range, giver, taker))));
+    Step best =
+        best(
+            here.stream()
+                .flatMap(range -> takers.stream().flatMap(taker -> move(range, giver, taker))));
     if (best != null || !plan.isAtRest() || !here.stream().allMatch(this::canReplace)) {
       return best;
     }
-    best = best(here.stream().flatMap(range -> takers.stream().flatMap(taker -> halve(range, giver, taker))));
+    best =
+        best(
+            here.stream()
+                .flatMap(range -> takers.stream().flatMap(taker -> halve(range, giver, taker))));
     if (best != null || movedLog || loads.calmSeconds() < CALM_SECONDS) {
       return best;
     }
-    return best(plan.map().logs().stream().filter(log -> log.primary().node() == giver.id()).flatMap(log -> takers.stream().flatMap(taker -> move(log, giver, taker))));
+    return best(
+        plan.map().logs().stream()
+            .filter(log -> log.primary().node() == giver.id())
+            .flatMap(log -> takers.stream().flatMap(taker -> move(log, giver, taker))));
   }
 
   private static @Nullable Step best(Stream<Step> steps) {
-    return steps.filter(step -> step.gain > 0).max(Comparator.comparingDouble(Step::gain)).orElse(null);
+    return steps
+        .filter(step -> step.gain > 0)
+        .max(Comparator.comparingDouble(Step::gain))
+        .orElse(null);
   }
 
   /** The new copy starts from its twin's state, so the old one's backlog is never worked off. */
@@ -200,7 +218,9 @@ public final class Balancer {
     Runnable take =
         () -> {
           plan.move(range, copy, taker.id());
-          plan.note("move shard %s from node %d to node %d".formatted(range.name(), giver.id(), taker.id()));
+          plan.note(
+              "move shard %s from node %d to node %d"
+                  .formatted(range.name(), giver.id(), taker.id()));
         };
     double backlogSaved = loads.backlogged().contains(copy.id()) ? 1 : 0;
     return possible ? Stream.of(new Step(gain + backlogSaved, take)) : Stream.empty();
@@ -210,7 +230,10 @@ public final class Balancer {
   private Stream<Step> halve(Range range, Member giver, Member taker) {
     RangeLoad load = load(range);
     double gain = gain(giver, taker, new Weight(load.cores() / 2, (double) load.bytes() / 2, 0), 1);
-    List<Long> at = gain > 0 && count < Sizing.mostRanges(plan.map()) && cuts.isWorthHalving(load) ? Cuts.ofWork(range, load, 2) : List.of();
+    List<Long> at =
+        gain > 0 && count < Sizing.mostRanges(plan.map()) && cuts.isWorthHalving(load)
+            ? Cuts.ofWork(range, load, 2)
+            : List.of();
     return at.isEmpty()
         ? Stream.empty()
         : Stream.of(new Step(gain, () -> cut(range, at, "to relieve node " + giver.id())));

@@ -1,13 +1,13 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Which steps the nodes can afford now. A step runs new copies beside the old ones until they have
@@ -50,8 +50,8 @@ final class Budget {
         beyondThreads.merge(copy.node(), Math.max(0, weight.cores() - 1), Double::sum);
       }
       if (loads.backlogged().contains(copy.id())) {
- backlogged.add(copy.node());
-}
+        backlogged.add(copy.node());
+      }
       if (!copy.live()) {
         takes(copy.node(), weight);
       }
@@ -82,7 +82,8 @@ final class Budget {
 
   /** Loading a copy takes most of a core, so a node loads only a few at a time. */
   boolean canLoad(Member node) {
-    return loading.getOrDefault(node.id(), 0.0) + LEAST_EFFORT <= Math.clamp(node.cores() / 2, 1, 4);
+    return loading.getOrDefault(node.id(), 0.0) + LEAST_EFFORT
+        <= Math.clamp(node.cores() / 2, 1, 4);
   }
 
   /** Whether a node would keep up with this much more. One with lag to work off does that first. */
@@ -99,9 +100,9 @@ final class Budget {
   }
 
   /**
-   * Whether these nodes can hand a state on for a reason that can wait. Sending several large states
-   * at once starves a node's lanes. And the rows in use are held twice meanwhile: if those do not
-   * fit, no copy on the node catches up, so a node with much state takes one step at a time.
+   * Whether these nodes can hand a state on for a reason that can wait. Sending several large
+   * states at once starves a node's lanes. And the rows in use are held twice meanwhile: if those
+   * do not fit, no copy on the node catches up, so a node with much state takes one step at a time.
    */
   boolean canGive(List<Member> hosts) {
     return rangesLeft >= 1 && hosts.stream().allMatch(this::canGive);

@@ -1,18 +1,18 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Objects;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * Learns what each node can give, in cores of the usual speed.
  *
- * <p>Machines that look alike can differ twofold. Twins do the same work, so the one that takes more
- * CPU time is on the slower node. And other programs may take a node's cores: one that keeps a copy
- * short of CPU while most nodes do not has only what it was seen to give.
+ * <p>Machines that look alike can differ twofold. Twins do the same work, so the one that takes
+ * more CPU time is on the slower node. And other programs may take a node's cores: one that keeps a
+ * copy short of CPU while most nodes do not has only what it was seen to give.
  */
 final class Capacities {
   private static final double NEWEST_WEIGHT = 0.06;
@@ -71,7 +71,10 @@ final class Capacities {
       int node = each.getKey();
       if (secondsShort.merge(node, 1, Integer::sum) % SECONDS_SHORT == 0) {
         double before = shares.getOrDefault(node, 1.0);
-        double seen = each.getValue() / Budget.USABLE_SHARE / Objects.requireNonNull(map.member(node)).cores();
+        double seen =
+            each.getValue()
+                / Budget.USABLE_SHARE
+                / Objects.requireNonNull(map.member(node)).cores();
         shares.put(node, Math.max(LEAST_SHARE, Math.clamp(seen, before / 2, before)));
         shrunk |= shares.getOrDefault(node, 1.0) < before * (1 - CLEAR_DIFFERENCE);
       }

@@ -1,20 +1,20 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.map.LogChain;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The balancer's one cost function, over the nodes as they will be once the steps under way end.
  *
- * <p>A node's shares of CPU, of memory and of connections are each scaled so that the mean is 1, and
- * it costs the sum of their squares. So the cost is least when all are equally busy, and steps that
- * lower it cannot go round in circles, as they could with one rule for CPU and another for memory.
- * Each resource counts for little while it is plentiful. A node with no work costs extra.
+ * <p>A node's shares of CPU, of memory and of connections are each scaled so that the mean is 1,
+ * and it costs the sum of their squares. So the cost is least when all are equally busy, and steps
+ * that lower it cannot go round in circles, as they could with one rule for CPU and another for
+ * memory. Each resource counts for little while it is plentiful. A node with no work costs extra.
  */
 final class Cost {
   private static final double PLENTIFUL_MEMORY_SHARE = 0.2;

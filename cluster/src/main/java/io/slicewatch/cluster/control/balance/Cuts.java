@@ -1,10 +1,10 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.List;
-import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.feed.WorkProfile;
 import io.slicewatch.cluster.feed.WorkProfile.Point;
-import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+import io.slicewatch.cluster.map.Member;
+import java.util.List;
 
 /**
  * How large a range may be, and where to cut one that is larger.
@@ -44,7 +44,8 @@ final class Cuts {
     double meanCores = nodes.stream().mapToInt(Member::cores).average().orElseThrow();
     this.mostCores = Math.min(MOST_CORES, MOST_SHARE_OF_A_NODE * meanCores);
     this.mostRows = mostRows(nodes);
-    this.settled = loads.allowance() == Loads.Allowance.ONE || loads.allowance() == Loads.Allowance.SPENT;
+    this.settled =
+        loads.allowance() == Loads.Allowance.ONE || loads.allowance() == Loads.Allowance.SPENT;
   }
 
   static long mostRows(List<Member> nodes) {
@@ -68,7 +69,8 @@ final class Cuts {
 
   private double sizeByRows(RangeLoad load) {
     double growth = load.rowsPerSecond() * SECONDS_OF_GROWTH_FORESEEN;
-    return Math.max((double) load.rows(), load.rows() < mostRows / 2 ? growth : 0) / (double) mostRows;
+    return Math.max((double) load.rows(), load.rows() < mostRows / 2 ? growth : 0)
+        / (double) mostRows;
   }
 
   /** Whether two ranges together are so far below the limit that they would not be cut again. */

@@ -1,26 +1,27 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.feed.WorkProfile.Point;
 import io.slicewatch.cluster.shard.ShardLoad;
-import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.engine.PositionRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The balancer's one measure of a range: the CPU time that a copy takes for a second of events.
  *
- * <p>Unlike the CPU that a copy uses, this does not depend on whether it keeps up. A copy that fills
- * its thread at half speed needs two cores. Copies report it seconds late, though, so when the lanes
- * suddenly send a range far more steps, it is forecast from those until reports can show it.
+ * <p>Unlike the CPU that a copy uses, this does not depend on whether it keeps up. A copy that
+ * fills its thread at half speed needs two cores. Copies report it seconds late, though, so when
+ * the lanes suddenly send a range far more steps, it is forecast from those until reports can show
+ * it.
  */
 final class Demand {
   /** Fewer of the lanes' samples say too little: chance does not double a count of this size. */
@@ -75,7 +76,8 @@ final class Demand {
     double rowsPerSecond() {
       return recentRows.size() <= SECONDS_TO_MEASURE
           ? 0
-          : Math.min(recentRows.get(4) - recentRows.get(2), recentRows.get(2) - recentRows.get(0)) / 2.0;
+          : Math.min(recentRows.get(4) - recentRows.get(2), recentRows.get(2) - recentRows.get(0))
+              / 2.0;
     }
 
     /** The larger of the two samples, or the lanes' if the reports are from before a jump. */
@@ -163,7 +165,11 @@ final class Demand {
   /** The share of some sampled work that lies in a range, or a default if there is none. */
   static double shareOf(List<Point> work, PositionRange positions, double otherwise) {
     double total = work.stream().mapToDouble(Point::weight).sum();
-    double inside = work.stream().filter(point -> positions.contains(point.position())).mapToDouble(Point::weight).sum();
+    double inside =
+        work.stream()
+            .filter(point -> positions.contains(point.position()))
+            .mapToDouble(Point::weight)
+            .sum();
     return total > 0 ? inside / total : otherwise;
   }
 

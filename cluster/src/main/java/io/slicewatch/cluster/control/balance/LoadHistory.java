@@ -1,29 +1,29 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
+import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.map.LaneLoad;
-import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.shard.ShardLoad;
-import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.engine.PositionRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns what copies, lanes and nodes report into {@link Loads}. */
 public final class LoadHistory {
@@ -198,7 +198,9 @@ public final class LoadHistory {
                 .filter(Member::up)
                 .mapToDouble(node -> cores.getOrDefault(node.id(), 0.0))
                 .sum();
-    double left = Math.max(usable / 2, usable - lanes.values().stream().mapToDouble(LaneLoad::cpuCores).sum());
+    double left =
+        Math.max(
+            usable / 2, usable - lanes.values().stream().mapToDouble(LaneLoad::cpuCores).sum());
     boolean tooMuch = wanted > left;
     if (tooMuch) {
       demands.replaceAll((_, load) -> load.withCores(load.cores() * left / wanted));
@@ -206,15 +208,24 @@ public final class LoadHistory {
     Set<Long> backlogged = new HashSet<>();
     for (ShardCopy copy : map.shards()) {
       ShardLoad report = reports.get(copy.id());
-      if (report != null && report.lagNs() > LAGGING_NS && (copy.live() ? report.isBacklogged() : report.isStarved())) {
+      if (report != null
+          && report.lagNs() > LAGGING_NS
+          && (copy.live() ? report.isBacklogged() : report.isStarved())) {
         backlogged.add(copy.id());
       }
     }
     boolean late =
         ranges.stream()
-            .flatMap(range -> leading(Stream.concat(range.copies().stream(), range.leaving().stream())).stream())
+            .flatMap(range ->
+                leading(Stream.concat(range.copies().stream(), range.leaving().stream())).stream())
             .anyMatch(report -> report.lagNs() > LAGGING_NS);
     return new Loads(
-        demands, lanes, cores, backlogged, tooMuch || late, steadiness.allowance(), steadiness.calmSeconds());
+        demands,
+        lanes,
+        cores,
+        backlogged,
+        tooMuch || late,
+        steadiness.allowance(),
+        steadiness.calmSeconds());
   }
 }

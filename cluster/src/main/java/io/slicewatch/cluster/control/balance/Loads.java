@@ -1,14 +1,13 @@
 package io.slicewatch.cluster.control.balance;
 
+import io.slicewatch.cluster.feed.WorkProfile;
+import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.engine.PositionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.map.LaneLoad;
-import io.slicewatch.cluster.feed.WorkProfile;
-import io.slicewatch.cluster.feed.WorkProfile.Point;
-import io.slicewatch.engine.PositionRange;
 
 /**
  * What shards and lanes need, and what nodes can give, as far as it has been measured. Cores are

@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.Comparator;
-import io.slicewatch.cluster.feed.WorkProfile.Point;
 import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
@@ -11,6 +9,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,15 +143,20 @@ public final class Plan {
     }
     Member free = cheapest(weight, twin, budget::canLoad);
     double least = cost.rise(best, weight);
-    return free != null && cost.rise(free, weight) <= least + DETOUR * Math.abs(least) ? free : null;
+    return free != null && cost.rise(free, weight) <= least + DETOUR * Math.abs(least)
+        ? free
+        : null;
   }
 
   @Nullable Member cheapest(Weight weight, int twin, Predicate<Member> allowed) {
     return cheapest(weight, twin, allowed, List.of());
   }
 
-  /** Leans towards some nodes, and away from those that the twin's node already shares much with. */
-  private @Nullable Member cheapest(Weight weight, int twin, Predicate<Member> allowed, List<Member> near) {
+  /**
+   * Leans towards some nodes, and away from those that the twin's node already shares much with.
+   */
+  private @Nullable Member cheapest(
+      Weight weight, int twin, Predicate<Member> allowed, List<Member> near) {
     Member best = null;
     double bestCost = Double.MAX_VALUE;
     List<Integer> usual = twinsByNode.getOrDefault(twin, List.of());
@@ -228,7 +231,8 @@ public final class Plan {
     List<Piece> pieces = new ArrayList<>();
     long first = range.positions().first();
     for (int i = 0; i <= cuts.size(); i++) {
-      PositionRange positions = new PositionRange(first, i < cuts.size() ? cuts.get(i) : range.positions().last());
+      PositionRange positions =
+          new PositionRange(first, i < cuts.size() ? cuts.get(i) : range.positions().last());
       double even = 1.0 / (cuts.size() + 1);
       double cores = load.cores() * Demand.shareOf(load.work(), positions, even);
       pieces.add(new Piece(positions, Weight.ofCopy(cores, (double) load.bytes() * even)));
@@ -243,7 +247,8 @@ public final class Plan {
     RangeLoad low = loads.of(lower.positions());
     RangeLoad high = loads.of(upper.positions());
     Weight both = Weight.ofCopy(low.cores() + high.cores(), (double) (low.bytes() + high.bytes()));
-    replace(List.of(lower, upper), List.of(new Piece(lower.positions().join(upper.positions()), both)));
+    replace(
+        List.of(lower, upper), List.of(new Piece(lower.positions().join(upper.positions()), both)));
   }
 
   /** Each new range goes where it costs least. */
@@ -255,12 +260,15 @@ public final class Plan {
         lingering.merge(copy.node(), copy.live() ? running(range) : Weight.NOTHING, Weight::plus);
       }
     }
-    // Old copies run until the new have caught up, at half as much again. They count where that does not fit.
+    // Old copies run until the new have caught up, at half as much again. They count where that
+    // does not fit.
     Map<Integer, Weight> counted = new HashMap<>(lingering);
-    counted.entrySet().removeIf(each -> {
-      Member node = member(each.getKey());
-      return cost.on(node).cores() + 2.5 * each.getValue().cores() <= budget.ceiling(node);
-    });
+    counted
+        .entrySet()
+        .removeIf(each -> {
+          Member node = member(each.getKey());
+          return cost.on(node).cores() + 2.5 * each.getValue().cores() <= budget.ceiling(node);
+        });
     counted.forEach(cost::add);
     for (Piece piece : pieces) {
       int twin = NOBODY;

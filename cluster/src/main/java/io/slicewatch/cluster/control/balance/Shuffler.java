@@ -34,7 +34,7 @@ public final class Shuffler {
         position = range.positions().first() + Long.remainderUnsigned(offset, width);
       }
       if (range.canSplitAfter(position) && canReplace(range)) {
- plan.cut(range, List.of(position));
+        plan.cut(range, List.of(position));
         plan.note("split shard %s after %016x, as asked".formatted(range.name(), position));
         return;
       }
@@ -46,7 +46,7 @@ public final class Shuffler {
       Range lower = ranges.get(i - 1);
       Range upper = ranges.get(i);
       if (canReplace(lower) && canReplace(upper)) {
- plan.merge(lower, upper);
+        plan.merge(lower, upper);
         plan.note("merge shards %s and %s, as asked".formatted(lower.name(), upper.name()));
         return;
       }
@@ -81,7 +81,9 @@ public final class Shuffler {
   }
 
   private boolean canReplace(Range range) {
-    return plan.hasAPair() && plan.isFree(range) && plan.hostsOf(range).stream().allMatch(plan.budget::canLoad);
+    return plan.hasAPair()
+        && plan.isFree(range)
+        && plan.hostsOf(range).stream().allMatch(plan.budget::canLoad);
   }
 
   private <T> List<T> shuffled(List<T> items) {

@@ -95,7 +95,8 @@ public final class Sizing {
     int copies = nodes.stream().mapToInt(n -> Math.min(n.cores(), MOST_FIRST_COPIES_A_NODE)).sum();
     int ranges = Math.max(Math.ceilDiv(copies, 2), Math.min(nodes.size(), SMALL_CLUSTER));
     int forEveryNode = Math.ceilDiv(nodes.size() - MOST_FIRST_LANES, 2);
-    return setting(map, SHARDS, Math.max(forEveryNode, Math.min(MOST_FIRST_RANGES, ranges)), MOST_SHARDS_SET);
+    return setting(
+        map, SHARDS, Math.max(forEveryNode, Math.min(MOST_FIRST_RANGES, ranges)), MOST_SHARDS_SET);
   }
 
   /** The number past which no range is cut into many, in case cuts do not share its work out. */

@@ -1,17 +1,17 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
+import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.engine.PositionRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Rations the steps that only even the nodes out. After the load or the members change, the cluster
- * may take as many as it needs. Once it has settled, it may take one every five minutes, so noise in
- * the measurements cannot keep it moving.
+ * may take as many as it needs. Once it has settled, it may take one every five minutes, so noise
+ * in the measurements cannot keep it moving.
  */
 final class Steadiness {
   /** After a change, the measurements need this long to show it. */
@@ -82,7 +82,12 @@ final class Steadiness {
         Weight now = Weight.of(range.getValue());
         Weight before = settledOn.computeIfAbsent(range.getKey(), _ -> now);
         total = total.plus(before);
-        difference = difference.plus(new Weight(Math.abs(now.cores() - before.cores()), Math.abs(now.bytes() - before.bytes()), 0));
+        difference =
+            difference.plus(
+                new Weight(
+                    Math.abs(now.cores() - before.cores()),
+                    Math.abs(now.bytes() - before.bytes()),
+                    0));
       }
     }
     return difference.cores() > CHANGED_SHARE * total.cores()
@@ -96,7 +101,9 @@ final class Steadiness {
     if (second < adaptsUntil) {
       return Loads.Allowance.ANY;
     }
-    return second - lastStep >= SECONDS_BETWEEN_STEADY_STEPS ? Loads.Allowance.ONE : Loads.Allowance.SPENT;
+    return second - lastStep >= SECONDS_BETWEEN_STEADY_STEPS
+        ? Loads.Allowance.ONE
+        : Loads.Allowance.SPENT;
   }
 
   int calmSeconds() {

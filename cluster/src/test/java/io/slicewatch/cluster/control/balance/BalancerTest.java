@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.LaneLoad;
@@ -8,6 +7,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.RouteSample;
@@ -15,17 +14,16 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.LongStream;
 
 /**
  * A cluster reduced to what the balancer sees. Work and rows lie at points among the positions,
@@ -40,7 +38,8 @@ final class Model {
 
   private record Point(double cores, double rows) {}
 
-  private record Truth(double cores, long rows, long rowSplit, long[] positions, double[] coresUpTo) {}
+  private record Truth(
+      double cores, long rows, long rowSplit, long[] positions, double[] coresUpTo) {}
 
   final List<String> notes = new ArrayList<>();
   final Map<Integer, Double> laneCores = new HashMap<>();
@@ -151,7 +150,8 @@ final class Model {
         map =
             map.with(
                 copy.withState(
-                    copy.live() || nodesSaturate || report.lagNs() <= 1e9 * sharedLagSeconds, copy.leaving()));
+                    copy.live() || nodesSaturate || report.lagNs() <= 1e9 * sharedLagSeconds,
+                    copy.leaving()));
         history.record(map, report);
       }
     }
