@@ -17,9 +17,16 @@ public record Result(Workload workload, Tally tally) {
   private static final int WINDOW_SECONDS = 10;
   private static final long PROMPT_MS = 2000;
 
+  /** A closed account's holds are planned to be released this long before their deadline. */
+  private static final long SAFE_LOAD_LAG_MS = 8000;
+
   /** Why the run failed. It passed if there is no reason. */
   public List<String> failures() {
     List<String> failures = errors();
+    long loadLagMs = tally.get(Count.MAX_PLAYER_LAG_MS);
+    if (!failures.isEmpty() && loadLagMs > SAFE_LOAD_LAG_MS) {
+      failures.add("the load fell " + loadLagMs + " ms behind its plan, and may itself have missed deadlines");
+    }
     if (tally.get(Count.GAVE_UP) > 0) {
       long behindMs = tally.get(Count.MAX_BEHIND_MS);
       failures.add(
