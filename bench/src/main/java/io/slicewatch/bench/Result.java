@@ -25,7 +25,10 @@ public record Result(Workload workload, Tally tally) {
     List<String> failures = errors();
     long loadLagMs = tally.get(Count.MAX_PLAYER_LAG_MS);
     if (!failures.isEmpty() && loadLagMs > SAFE_LOAD_LAG_MS) {
-      failures.add("the load fell " + loadLagMs + " ms behind its plan, and may itself have missed deadlines");
+      failures.add(
+          "the load fell "
+              + loadLagMs
+              + " ms behind its plan, and may itself have missed deadlines");
     }
     if (tally.get(Count.GAVE_UP) > 0) {
       long behindMs = tally.get(Count.MAX_BEHIND_MS);

@@ -51,7 +51,11 @@ final class Pace {
     if (other != null) {
       boolean covers = Home.rangeOf(other).contains(home.range);
       boolean winsTies = other.live() == live ? Rank.winsTies(copy, home.copy.id()) : other.live();
-      rank.hear(copy, standing, covers, winsTies, home.context.monotonicNs());
+      rank.hear(
+          copy,
+          standing,
+          new Rank.Relation(covers, other.live(), winsTies),
+          home.context.monotonicNs());
     }
   }
 

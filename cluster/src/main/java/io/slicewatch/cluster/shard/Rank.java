@@ -32,7 +32,15 @@ final class Rank {
     FOLLOWS
   }
 
-  private record Other(long reachedNs, long advancedNs, boolean covers, boolean winsTies) {}
+  /**
+   * What the map says of another copy.
+   *
+   * @param covers whether it has all of this one's positions
+   * @param winsTies whether it leads while the two are level
+   */
+  record Relation(boolean covers, boolean live, boolean winsTies) {}
+
+  private record Other(long reachedNs, long advancedNs, Relation relation) {}
 
   private final Map<Long, Other> others = new TreeMap<>();
   private boolean everAsked;
@@ -43,12 +51,11 @@ final class Rank {
     return copy * 0x9E37_79B9_7F4A_7C15L < other * 0x9E37_79B9_7F4A_7C15L;
   }
 
-  /** Takes another copy's word. {@code covers} says whether it has all of this one's positions. */
-  void hear(long copy, Standing standing, boolean covers, boolean winsTies, long nowNs) {
+  void hear(long copy, Standing standing, Relation relation, long nowNs) {
     Other before = others.get(copy);
     boolean advanced = before == null || standing.reachedNs() > before.reachedNs;
     long advancedNs = before == null || advanced ? nowNs : before.advancedNs;
-    others.put(copy, new Other(standing.reachedNs(), advancedNs, covers, winsTies));
+    others.put(copy, new Other(standing.reachedNs(), advancedNs, relation));
     others.values().removeIf(other -> nowNs - other.advancedNs > MOST_LAG_NS);
     if (standing.asks()) {
       everAsked = true;
@@ -65,8 +72,9 @@ final class Rank {
   Role role(long reachedNs, long clusterNs, long nowNs) {
     long leaderNs =
         advancing(nowNs).stream()
-            .filter(other -> other.covers)
-            .filter(other -> other.reachedNs - reachedNs > (other.winsTies ? -LEVEL_NS : LEVEL_NS))
+            .filter(other -> other.relation.covers)
+            .filter(other ->
+                other.reachedNs - reachedNs > (other.relation.winsTies ? -LEVEL_NS : LEVEL_NS))
             .mapToLong(Other::reachedNs)
             .max()
             .orElse(Long.MIN_VALUE);
@@ -78,10 +86,10 @@ final class Rank {
         : Role.FOLLOWS;
   }
 
-  /** Whether others are getting on, and none of them is clearly ahead. */
+  /** Whether a live copy of its positions is getting on, and no copy is clearly ahead of it. */
   boolean isLevel(long reachedNs, long nowNs) {
     List<Other> advancing = advancing(nowNs);
-    return advancing.stream().anyMatch(other -> other.covers)
+    return advancing.stream().anyMatch(other -> other.relation.covers && other.relation.live)
         && advancing.stream().allMatch(other -> other.reachedNs - reachedNs <= LEVEL_NS);
   }
 

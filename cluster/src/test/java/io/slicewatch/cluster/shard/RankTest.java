@@ -13,7 +13,11 @@ class RankTest {
   private final Rank rank = new Rank();
 
   private void hear(long behindMs, boolean winsTies, long atMs) {
-    rank.hear(7, new Standing(CLOCK - behindMs * MS, false), true, winsTies, atMs * MS);
+    rank.hear(
+        7,
+        new Standing(CLOCK - behindMs * MS, false),
+        new Rank.Relation(true, true, winsTies),
+        atMs * MS);
   }
 
   private Role role(long behindMs, long atMs) {
@@ -56,7 +60,8 @@ class RankTest {
 
   @Test
   void aNewCopyHasCaughtUpOnceItIsLevelWithItsTwinHoweverLateBothAre() {
-    assertThat(rank.isLevel(CLOCK, 0)).isFalse();
+    rank.hear(8, new Standing(0, true), new Rank.Relation(true, false, false), 0);
+    assertThat(rank.isLevel(0, 0)).as("level with another new copy").isFalse();
     hear(100_000, true, 0);
     assertThat(rank.isLevel(CLOCK - 102_000 * MS, 1)).isFalse();
     assertThat(rank.isLevel(CLOCK - 100_200 * MS, 1)).isTrue();

@@ -30,7 +30,7 @@ final class Cuts {
   private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 512;
 
   /** A cut copies every row, so one that will soon be needed is made while there are few. */
-  private static final int SECONDS_OF_GROWTH_FORESEEN = 90;
+  private static final int SECONDS_OF_GROWTH_FORESEEN = 70;
 
   private static final int SAMPLES_A_PIECE = 16;
   private static final double SEQUENTIAL_SHARE = 0.5;
@@ -75,7 +75,10 @@ final class Cuts {
 
   /** Whether two ranges together are so far below the limit that they would not be cut again. */
   boolean canMerge(RangeLoad one, RangeLoad other) {
-    return size(one) + size(other) < PIECE_SIZE / 2;
+    double growth = Math.max(0, one.rowsPerSecond() + other.rowsPerSecond());
+    double rows = (double) (one.rows() + other.rows()) + growth * SECONDS_OF_GROWTH_FORESEEN;
+    return Math.max((one.cores() + other.cores()) / mostCores, rows / (double) mostRows)
+        < PIECE_SIZE / 2;
   }
 
   /** Whether a range is well above the size to which others are merged. */

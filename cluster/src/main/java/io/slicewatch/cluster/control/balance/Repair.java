@@ -6,33 +6,65 @@ import io.slicewatch.cluster.map.ShardCopy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Keeps every range on two machines, and ends the moves whose new copies have caught up. */
 public final class Repair {
   private Repair() {}
 
   /**
-   * Removes each leaving copy whose positions are all on two new copies.
+   * Removes each leaving copy whose positions are all on two other copies. So a split whose pieces
+   * are half done already runs its range three times, not four.
    *
    * @param proven whether a copy has shown a checkpoint since its node last started
    */
   public static void finishMoves(Plan plan, LongPredicate proven) {
     ClusterMap map = plan.map();
-    Set<ShardCopy> leaving = new LinkedHashSet<>();
-    Set<ShardCopy> needed = new HashSet<>();
+    Map<ShardCopy, List<Range>> rangesOf = new LinkedHashMap<>();
     for (Range range : Range.of(map)) {
-      leaving.addAll(range.leaving());
-      if (!range.copies().stream()
-          .allMatch(copy -> copy.live() && map.isUp(copy.node()) && proven.test(copy.id()))) {
-        needed.addAll(range.leaving());
+      range
+          .leaving()
+          .forEach(copy -> rangesOf.computeIfAbsent(copy, _ -> new ArrayList<>()).add(range));
+    }
+    List<ShardCopy> laggingFirst = new ArrayList<>(rangesOf.keySet());
+    laggingFirst.sort(Comparator.comparing(copy -> !plan.loads.backlogged().contains(copy.id())));
+    Set<ShardCopy> removed = new HashSet<>();
+    for (ShardCopy copy : laggingFirst) {
+      Predicate<ShardCopy> stays =
+          other ->
+              !other.equals(copy)
+                  && !removed.contains(other)
+                  && other.live()
+                  && map.isUp(other.node())
+                  && proven.test(other.id());
+      if (rangesOf.getOrDefault(copy, List.of()).stream()
+          .allMatch(range -> hasTwo(plan, range, stays))) {
+        removed.add(copy);
+        plan.remove(copy);
       }
     }
-    leaving.stream().filter(copy -> !needed.contains(copy)).forEach(plan::remove);
+  }
+
+  /**
+   * Whether a range's own twins are sound, or one is and an older copy of all of it pairs with it.
+   */
+  private static boolean hasTwo(Plan plan, Range range, Predicate<ShardCopy> sound) {
+    List<ShardCopy> own = range.copies().stream().filter(sound).toList();
+    return own.size() == 2
+        || (own.size() == 1
+            && range.leaving().stream()
+                .filter(sound)
+                .filter(old -> Range.positionsOf(old).contains(range.positions()))
+                .filter(old ->
+                    !plan.member(old.node()).draining()
+                        && !plan.member(own.getFirst().node()).draining())
+                .anyMatch(old -> plan.canPair(old.node(), own.getFirst().node())));
   }
 
   /**
