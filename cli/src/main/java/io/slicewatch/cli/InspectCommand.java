@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 /** Shows live instances. */
 @Command(
     name = "inspect",
-    description = "Show a live instance's state, variables, deadline and evidence.")
+    description = "Show a live instance's state, variables, deadline, evidence and doubt.")
 final class InspectCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster;
 
@@ -49,7 +49,14 @@ final class InspectCommand implements Callable<Integer> {
     result
         .path("instances")
         .forEach(instance -> Terminal.println(json ? instance.toString() : describe(instance)));
-    if (result.path("instances").isEmpty()) {
+    if (result.path("instances").isEmpty() && result.path("in_doubt").asBoolean()) {
+      Terminal.println(
+          json
+              ? result.toString()
+              : "The accepted events leave no live instance with these keys, but the binding is in"
+                  + " doubt:\n"
+                  + VerdictText.gaps(result.path("gaps")));
+    } else if (result.path("instances").isEmpty()) {
       System.err.println(
           "No live instance has these keys: it is in the rule's first state, or is done.");
     } else if (result.path("more").asBoolean()) {
@@ -68,12 +75,16 @@ final class InspectCommand implements Callable<Integer> {
       facts.add("variables", pairs(instance.path("variables")));
     }
     facts.add("deadline", instance.has("deadline") ? text(instance.path("deadline")) : "none");
+    if (instance.path("in_doubt").asBoolean()) {
+      facts.add("in doubt", "this is what the accepted events left, and a gap may have changed it");
+    }
     facts.add("as of", text(instance.path("as_of"))).add("version", text(instance.path("version")));
     return Terminal.styled("bold", Terminal.safe(rule))
         + " "
         + pairs(instance.path("binding"))
         + "\n"
         + facts.render("  ")
-        + VerdictText.evidence(instance.path("evidence"));
+        + VerdictText.evidence(instance.path("evidence"))
+        + VerdictText.gaps(instance.path("gaps"));
   }
 }

@@ -20,13 +20,8 @@ public interface GapHooks {
    */
   Interest interest(int rule);
 
-  /**
-   * A lost or late event touches the engine's range. Earlier timers have fired.
-   *
-   * @return null, or all of the event's fields with stand-ins for those that are not known. The
-   *     engine then applies it with these like an accepted event, but reports nothing
-   */
-  byte @Nullable [] lost(Route route, EventBlock block, int event);
+  /** A lost or late event touches the engine's range. Earlier timers have fired. */
+  void lost(Route route, EventBlock block, int event);
 
   /** Hears of a notice in any order and any number of times, for rules that are yet to come. */
   void foresee(GapNotice notice);

@@ -111,13 +111,13 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public byte @Nullable [] lost(Route route, EventBlock block, int event) {
+  public void lost(Route route, EventBlock block, int event) {
     Occasion.Event dropped = new Occasion.Event(route, engine.sources(), block, event);
     RuleVersion rule = route.rule();
     reach(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
     if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
-      return null;
+      return;
     }
     Tracker tracker = tracker(rule);
     tracker.reach(dropped.timeNs());
@@ -138,7 +138,6 @@ public final class Doubts implements GapHooks {
       Stretch second = Drops.wholeSecond(drop, List.of());
       tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }
-    return null;
   }
 
   @Override

@@ -20,6 +20,6 @@ final class PackedBounds {
   static int unpack(int packed) {
     return packed < LEADING_ONE
         ? packed
-        : (packed & (LEADING_ONE - 1) | LEADING_ONE) << ((packed >>> MANTISSA_BITS) - 1);
+        : ((packed & (LEADING_ONE - 1)) | LEADING_ONE) << ((packed >>> MANTISSA_BITS) - 1);
   }
 }

@@ -140,21 +140,19 @@ final class EventLoop {
     return run.timers.firstDueNs() >= timeNs || timers.fire(run, timeNs - 1);
   }
 
-  /** Shows an event to the gap hooks, and applies it unless it was lost and has no stand-in. */
+  /** Shows an event to the gap hooks, and applies it unless it was lost or late. */
   private void applyWatched(EventBlock block, Plan plan, long match) {
     int rule = plan.run.index;
     int event = events.event(Matches.record(match));
-    byte[] standIn = null;
     if (block.flags(event) != 0) {
-      standIn = watchers.hooks.lost(plan.route, block, event);
+      watchers.hooks.lost(plan.route, block, event);
       watchers.ask(rule);
-      if (standIn == null) {
-        return;
-      }
-    } else if (watchers.interest(rule).inEvent(plan.trigger)) {
+      return;
+    }
+    if (watchers.interest(rule).inEvent(plan.trigger)) {
       watchers.hooks.beforeEvent(plan.route, block, event);
       watchers.ask(rule);
     }
-    stepper.applyWatched(plan, events, match, standIn);
+    stepper.applyWatched(plan, events, match);
   }
 }

@@ -47,8 +47,7 @@ final class ParentSteps {
   }
 
   /** Steps an event's children, or goes on with them if it is {@link RuleRun#unfinished}. */
-  void applyEvent(
-      Kin[] kins, Route route, BoundKeys keys, long eventNs, long eventCause, boolean mayStop) {
+  void applyEvent(Kin[] kins, Route route, BoundKeys keys, long eventNs, long eventCause) {
     timeNs = eventNs;
     cause = eventCause;
     RuleRun run = kins[0].table.run;
@@ -57,22 +56,22 @@ final class ParentSteps {
     if (before != null) {
       run.unfinished = null;
       members = before.members;
-      stepChildren(kins, before.kin, before.next, route, mayStop);
+      stepChildren(kins, before.kin, before.next, route);
       first = before.kin + 1;
     }
     for (int kin = first; kin < kins.length && run.unfinished == null; kin++) {
       stepKin(kins[kin], keys, route);
       if (members.size() > 0) {
-        stepChildren(kins, kin, 0, route, mayStop);
+        stepChildren(kins, kin, 0, route);
       }
     }
   }
 
-  private void stepChildren(Kin[] kins, int kin, int from, Route route, boolean mayStop) {
+  private void stepChildren(Kin[] kins, int kin, int from, Route route) {
     Table table = kins[kin].table;
     IntConsumer step = ref -> stepMember(table, ref, route);
     for (int next = from; next < members.size(); ) {
-      if (mayStop && interruptions.isDue(table.run)) {
+      if (interruptions.isDue(table.run)) {
         table.run.unfinished = new Unfinished(kin, members, next);
         members = new IntStack();
         return;

@@ -29,9 +29,6 @@ final class Stepper {
   private EventBlock block = new EventBlock(0);
   private int event;
 
-  /** The fields to use if the event was lost. Its steps then report nothing. */
-  private byte @Nullable [] standIn;
-
   /** Whether the gap hooks may want to hear what the event does to its own row. */
   private boolean isWatched;
 
@@ -49,14 +46,10 @@ final class Stepper {
   }
 
   /** Applies an event that the gap hooks have an interest in. Earlier timers must have fired. */
-  void applyWatched(Plan plan, DecodedEvents events, long match, byte @Nullable [] fields) {
+  void applyWatched(Plan plan, DecodedEvents events, long match) {
     isWatched = true;
-    if (fields != null) {
-      standIn = fields;
-    }
     applyEvent(plan, events, match);
     isWatched = false;
-    standIn = null;
   }
 
   /**
@@ -73,12 +66,8 @@ final class Stepper {
     cause = Cause.of(events.origin(record), plan.trigger, 0);
     event = events.event(record);
     eventKeys.view(events, match, plan.mask);
-    if (standIn == null) {
-      frame.event(
-          events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
-    } else {
-      frame.event(plan.route.type(), standIn, 0, timeNs);
-    }
+    frame.event(
+        events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
     Table table = plan.table;
     if (table != null && plan.run.unfinished == null) {
       int ref = table.find(eventKeys);
@@ -94,7 +83,7 @@ final class Stepper {
     }
     if (plan.kins != null) {
       isWatched = false;
-      parents.applyEvent(plan.kins, plan.route, eventKeys, timeNs, cause, standIn == null);
+      parents.applyEvent(plan.kins, plan.route, eventKeys, timeNs, cause);
     }
     return true;
   }
@@ -243,17 +232,15 @@ final class Stepper {
   }
 
   private void overflow(Table table, BoundKeys keys, @Nullable Route route) {
-    if (standIn == null) {
-      reporter.setEvent(block, event);
-      reporter.overflow(table, keys, row, route, timeNs);
-    }
+    reporter.setEvent(block, event);
+    reporter.overflow(table, keys, row, route, timeNs);
     row.overflowed = true;
     row.deadlineNs = Timer.NEVER;
   }
 
   /** Reports what a line calls for, and applies it to {@link #row}. */
   private void conclude(Table table, BoundKeys keys, @Nullable Route route, Line line) {
-    if (line.fails() && standIn == null) {
+    if (line.fails()) {
       reporter.setEvent(block, event);
       reporter.violation(table, keys, row, route, timeNs, line.target(), frame.message());
     }

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.shard.Inspection;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
@@ -17,9 +18,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +45,16 @@ final class InstanceRoutes {
       @Nullable String deadline,
       boolean overflowed,
       @Nullable String asOf,
-      List<Step> evidence) {}
+      List<Step> evidence,
+      boolean inDoubt,
+      List<Gap> gaps) {}
 
-  record Instances(String rule, List<Found> instances, boolean more) {}
+  record Gap(
+      String id, String source, @Nullable String from, @Nullable String until, String cause) {}
+
+  /** The doubt is that of the binding asked for, which may have no instance, or of one listed. */
+  record Instances(
+      String rule, List<Found> instances, boolean more, boolean inDoubt, List<Gap> gaps) {}
 
   private static final int MAX_LIMIT = 1000;
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -70,12 +80,15 @@ final class InstanceRoutes {
     }
     int limit = (int) call.number("limit", 20, MAX_LIMIT);
     Map<String, Found> found = new TreeMap<>();
+    Set<Verdict.Gap> gaps = new LinkedHashSet<>();
     boolean more = false;
     for (Inspection answer : askEachRange(new Inspection.Query(rule, binding, limit))) {
       if (!answer.problem().isEmpty()) {
         throw HttpFailure.badRequest(answer.problem());
       }
       more |= answer.more();
+      gaps.addAll(answer.gaps());
+      answer.instances().forEach(instance -> gaps.addAll(instance.gaps()));
       answer
           .instances()
           .forEach(instance ->
@@ -85,7 +98,11 @@ final class InstanceRoutes {
     }
     return Answer.json(
         new Instances(
-            rule, found.values().stream().limit(limit).toList(), more || found.size() > limit));
+            rule,
+            found.values().stream().limit(limit).toList(),
+            more || found.size() > limit,
+            !gaps.isEmpty(),
+            describe(gaps)));
   }
 
   /** Asks one copy of each range, and its twin where that one cannot answer. */
@@ -139,7 +156,21 @@ final class InstanceRoutes {
         Words.time(instance.deadlineNs()),
         instance.overflowed(),
         Words.time(instance.asOfNs()),
-        instance.evidence().stream().map(InstanceRoutes::describe).toList());
+        instance.evidence().stream().map(InstanceRoutes::describe).toList(),
+        !instance.gaps().isEmpty(),
+        describe(instance.gaps()));
+  }
+
+  private static List<Gap> describe(Collection<Verdict.Gap> gaps) {
+    return gaps.stream()
+        .map(gap ->
+            new Gap(
+                gap.id(),
+                gap.source(),
+                Words.time(gap.fromNs()),
+                Words.time(gap.untilNs()),
+                gap.cause()))
+        .toList();
   }
 
   private static Step describe(Inspection.Step step) {
