@@ -66,6 +66,10 @@ public final class Repeats implements Log, Actor {
         }
       }
       world.runUntil(() -> confirmed == sent, Duration.ofMinutes(10));
+      // The simulated disk keeps every write until it is synced.
+      for (String name : context.disk().list("log/-2/scratch")) {
+        context.disk().open("log/-2/scratch/" + name).sync(() -> {});
+      }
     }
     double seconds = (cpuNs() - startNs) / 1e9;
     long stored = storedBytes / (28 + BODY_BYTES);

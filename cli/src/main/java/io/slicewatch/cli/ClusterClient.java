@@ -189,6 +189,7 @@ final class ClusterClient {
                   path,
                   body,
                   Math.min(timeoutMs * stretch, Math.max(timeoutMs, SLOW_CALL_MS)));
+          learnNodes(answer);
           if (answer.status() != 503 && answer.status() != 429) {
             return accept(answer);
           }
@@ -216,6 +217,13 @@ final class ClusterClient {
     }
   }
 
+  private void learnNodes(Answer answer) {
+    String nodes = answer.headers().getHeaderField("Slicewatch-Nodes");
+    if (nodes != null && !nodes.isEmpty()) {
+      endpoints.addAllAbsent(List.of(nodes.split(",", -1)));
+    }
+  }
+
   private Answer accept(Answer answer) {
     if (answer.status() >= 500) {
       throw CommandFailure.unfinished(errorIn(answer));
@@ -223,10 +231,6 @@ final class ClusterClient {
       throw CommandFailure.badInput(errorIn(answer));
     }
     everAnswered = true;
-    String nodes = answer.headers().getHeaderField("Slicewatch-Nodes");
-    if (nodes != null && !nodes.isEmpty()) {
-      endpoints.addAllAbsent(List.of(nodes.split(",", -1)));
-    }
     return answer;
   }
 

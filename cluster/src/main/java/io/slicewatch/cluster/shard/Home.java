@@ -10,6 +10,7 @@ import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.order.InputSources;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
@@ -17,7 +18,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** What all the parts of one copy share: who it is, where it runs, and the newest map. */
-final class Home {
+final class Home implements VerdictSink {
+  /** The part of a node's memory for verdicts that wait, which its copies share. */
+  private static final int VERDICT_MEMORY_PARTS = 32;
+
   final Context context;
   final NodeServices services;
   final ShardCopy copy;
@@ -41,6 +45,7 @@ final class Home {
     this.inputSources = services.sources().join(copy.id());
     this.sources = inputSources.sources();
     this.publisher = new VerdictPublisher(context);
+    limitVerdicts();
   }
 
   static PositionRange rangeOf(ShardCopy copy) {
@@ -64,6 +69,7 @@ final class Home {
   void setMap(ClusterMap map) {
     boolean changed = map.inForce().number() != change();
     this.map = map;
+    limitVerdicts();
     if (changed) {
       program = services.programs().of(map, change());
     }
@@ -93,13 +99,24 @@ final class Home {
 
   /** Makes an empty engine whose verdicts are published. */
   Engine newEngine(PositionRange part) {
-    Engine engine = Engine.create(program(), part, sources, this::publish);
+    Engine engine = Engine.create(program(), part, sources, this);
     engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
     engine.gaps().onLateNews(withdrawals::add);
     return engine;
   }
 
-  void publish(Verdict verdict) {
+  private void limitVerdicts() {
+    long copies = map.shards().stream().filter(each -> each.node() == copy.node()).count();
+    publisher.limitTo(services.memoryBytes() / VERDICT_MEMORY_PARTS / Math.max(1, copies));
+  }
+
+  @Override
+  public boolean isOverflowing() {
+    return publisher.isOverflowing();
+  }
+
+  @Override
+  public void accept(Verdict verdict) {
     storms.raised(verdict.rule().name());
     publisher.publish(CalendarSkew.judge(verdict, program, services.clock().calendarSkewNs()));
   }

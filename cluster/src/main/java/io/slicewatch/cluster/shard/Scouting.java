@@ -84,7 +84,7 @@ final class Scouting {
         cutNs = Math.min(cutNs, Math.max(rule.fromNs(), engine.cutNs(rule.index())));
       }
     }
-    home.publish(found.decidedAt(cutNs));
+    home.accept(found.decidedAt(cutNs));
   }
 
   /** Tells the twin how a stall is going, and once that it is over. */

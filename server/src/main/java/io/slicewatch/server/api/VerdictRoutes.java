@@ -9,6 +9,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
 import java.util.HexFormat;
 import java.util.List;
@@ -54,9 +55,18 @@ final class VerdictRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.read("/v1/verdicts", this::page).reservingItself(),
+        Route.read("/v1/verdicts", this::pageOrRefusal).reservingItself(),
         Route.read("/v1/verdicts/search", call -> new VerdictSearch(log, call).run())
             .reservingItself());
+  }
+
+  /** A refusal names the other nodes too, since a reader may know only this one. */
+  private Answer pageOrRefusal(Call call) {
+    try {
+      return withCluster(page(call));
+    } catch (HttpFailure refusal) {
+      return withCluster(refusal.answer());
+    }
   }
 
   private Answer page(Call call) {
@@ -100,7 +110,7 @@ final class VerdictRoutes {
         compact
             ? Answer.ok(CompactPage.MEDIA_TYPE, verdicts.toBytes())
             : Answer.ok("application/x-ndjson", verdicts.toLines());
-    return withCluster(answer)
+    return answer
         .with("Slicewatch-Next", from)
         .with("Slicewatch-Ahead", ahead)
         .with("Slicewatch-End", Math.max(end, page.end()))

@@ -35,7 +35,7 @@ public final class HttpFailure extends RuntimeException {
     return status;
   }
 
-  Answer answer() {
+  public Answer answer() {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("error", String.valueOf(getMessage()));
     body.putAll(new TreeMap<>(details));
