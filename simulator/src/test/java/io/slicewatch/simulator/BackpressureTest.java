@@ -13,11 +13,13 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +79,38 @@ class BackpressureTest {
 
     assertThat(status(0).openSources()).isZero();
     assertThat(status(0).accepted() + status(1).accepted())
+        .isEqualTo((long) rounds * (BUSY_TICKS_A_ROUND + sources.size() - 1));
+    assertThat(subscriber.verdicts()).isEmpty();
+  }
+
+  @Test
+  void noEventIsSentTwiceHoweverLongItIsHeldBack() {
+    AtomicLong sent = new AtomicLong();
+    world
+        .network()
+        .setFrameObserver(frame -> {
+          if (DataFrame.isData(frame, 0, frame.length)) {
+            sent.addAndGet(new DataFrame().read(frame, 0, frame.length).count());
+          }
+        });
+    world.runUntil(cluster::isReady, Duration.ofSeconds(5));
+    for (int i = 0; i < 4; i++) {
+      sources.add(new Application(cluster, "s" + i, schemas, 4 << 20, 100));
+    }
+    world.runUntil(() -> sources.stream().allMatch(Application::isWatched), Duration.ofSeconds(9));
+    play(2);
+
+    world.network().setFilter((_, _, message) -> message instanceof FeedMessage.Delivery);
+    play(20);
+    assertThat(sent.get())
+        .isEqualTo(status(0).accepted() + status(1).accepted())
+        .isLessThan(10_000);
+
+    world.network().setFilter((_, _, _) -> false);
+    play(8);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(sent.get())
+        .isEqualTo(status(0).accepted() + status(1).accepted())
         .isEqualTo((long) rounds * (BUSY_TICKS_A_ROUND + sources.size() - 1));
     assertThat(subscriber.verdicts()).isEmpty();
   }

@@ -35,6 +35,7 @@ public final class DataFrame {
   private static final int COUNT = 21;
   private static final int PROMISE = 25;
   private static final int ASKS = 33;
+  private static final int OUT_OF_CREDIT = 0x10;
 
   private final CRC32C crc = new CRC32C();
   private byte[] bytes = new byte[HEADER_BYTES];
@@ -78,9 +79,14 @@ public final class DataFrame {
 
   /** Completes the payload whose block ends at {@code blockEnd}; returns the offset after it. */
   public int finish(int blockEnd, int count, long promiseNs, Asks asks) {
+    return finish(blockEnd, count, promiseNs, asks, false);
+  }
+
+  /** The same, for a source that may have records which its {@link Reply.Credit} does not cover. */
+  public int finish(int blockEnd, int count, long promiseNs, Asks asks, boolean outOfCredit) {
     BigEndian.putInt(bytes, offset + COUNT, count);
     BigEndian.putLong(bytes, offset + PROMISE, promiseNs);
-    bytes[offset + ASKS] = (byte) asks.ordinal();
+    bytes[offset + ASKS] = (byte) (asks.ordinal() | (outOfCredit ? OUT_OF_CREDIT : 0));
     return Checksums.append(crc, bytes, offset, blockEnd);
   }
 
@@ -111,11 +117,16 @@ public final class DataFrame {
 
   /** Returns whether the emitter wants a {@link Reply.Ack}. A lane need send no other. */
   public boolean wantsAck() {
-    return bytes[offset + ASKS] != Asks.NOTHING.ordinal();
+    return (bytes[offset + ASKS] & ~OUT_OF_CREDIT) != Asks.NOTHING.ordinal();
   }
 
   public boolean isAwaited() {
-    return bytes[offset + ASKS] == Asks.URGENTLY.ordinal();
+    return (bytes[offset + ASKS] & ~OUT_OF_CREDIT) == Asks.URGENTLY.ordinal();
+  }
+
+  /** Returns whether the source has more records, and waits only for the credit to send them. */
+  public boolean isOutOfCredit() {
+    return (bytes[offset + ASKS] & OUT_OF_CREDIT) != 0;
   }
 
   public int blockOffset() {

@@ -87,7 +87,8 @@ public sealed interface Reply {
   /**
    * Nothing from {@code fromSequence} on was taken, and the emitter should send it again after the
    * delay. Frames already under way start further on, and the lane ignores them. This acknowledges
-   * nothing.
+   * nothing. An emitter that keeps to its {@link Credit} gets this only if the lane takes credit
+   * back.
    */
   record Backpressure(int handle, long fromSequence, long delayNs) implements ToSource {
     private static final int TYPE = 0x25;
@@ -115,6 +116,21 @@ public sealed interface Reply {
     @Override
     public byte[] encode() {
       return directory.write(new FrameWriter(TYPE).varint(handle).varint(lane)).finish();
+    }
+  }
+
+  /**
+   * The latest time of a record, or of a stretch's start, that the connection's sources may send.
+   * It holds until the next credit, and a new connection starts with {@link #UNLIMITED}. It is sent
+   * at once, so it is no sign that the lane can commit.
+   */
+  record Credit(long untilNs) implements Reply {
+    public static final long UNLIMITED = Long.MAX_VALUE;
+    private static final int TYPE = 0x2C;
+
+    @Override
+    public byte[] encode() {
+      return new FrameWriter(TYPE).int64(untilNs).finish();
     }
   }
 
@@ -232,6 +248,7 @@ public sealed interface Reply {
           case Backpressure.TYPE -> new Backpressure(in.index(), in.count(), in.count());
           case Closed.TYPE -> new Closed(in.index());
           case Move.TYPE -> new Move(in.index(), in.index(), Directory.read(in));
+          case Credit.TYPE -> new Credit(in.int64());
           case Cadence.TYPE -> new Cadence(in.count());
           case Time.TYPE -> new Time(ClockReading.read(in));
           case AskTime.TYPE -> new AskTime(in.int64());

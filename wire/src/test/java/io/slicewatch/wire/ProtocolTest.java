@@ -43,6 +43,7 @@ class ProtocolTest {
           new Reply.Ack(1, Long.MAX_VALUE, 3, CLOCK),
           new Reply.Refused(1, 2, 3, DropReason.LATE),
           new Reply.Backpressure(1, 2, 3),
+          new Reply.Credit(4),
           new Reply.Closed(1),
           new Reply.Time(CLOCK),
           new Reply.AskTime(-1),

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.log.Log;
+import io.slicewatch.wire.Reply;
 import java.util.function.LongSupplier;
 
 /**
@@ -9,6 +10,9 @@ import java.util.function.LongSupplier;
  * <p>Under pressure the lane goes on taking the oldest events, from whichever source, since only
  * they move the frontier and so relieve it. That is also what makes it fair: all sources are held
  * at the same moment of event time.
+ *
+ * <p>Emitters learn that moment as their credit, and send nothing later. So it moves back only when
+ * it must: when the log has stalled, a disk is full, or a new primary finds its shards far behind.
  */
 final class Admission {
   /** How far the log may run ahead of what the shards have taken in. */
@@ -20,6 +24,16 @@ final class Admission {
   private static final long SLOW_LOG_BYTES = 24L << 20;
   private static final long STALLED_LOG_BYTES = 48L << 20;
 
+  /** A slow log halves the window that it allows, once a second, and then regains it steadily. */
+  private static final long HALVE_EVERY_NS = 1_000_000_000;
+
+  private static final long MIN_LOG_WINDOW_NS = 500_000_000;
+
+  /**
+   * With this much room ahead of the clock, sources will send again before they could use it up.
+   */
+  private static final long AMPLE_NS = 2_000_000_000L;
+
   /** Room for the frontiers and checkpoints that let the log be trimmed again. */
   private static final long DISK_RESERVE_BYTES = 256L << 20;
 
@@ -28,6 +42,10 @@ final class Admission {
   private final long termStartNs;
   private LaneStatus.Pressure pressure = LaneStatus.Pressure.NONE;
   private long horizonNs;
+  private long logWindowNs = SHARD_WINDOW_NS;
+  private long halvedNs;
+  private long updatedNs;
+  private boolean hasStalled;
   private boolean shardsHaveCaughtUp;
 
   /** The shards' progress is not known until they subscribe, so it starts at the old frontier. */
@@ -39,7 +57,14 @@ final class Admission {
 
   /** The latest time that is admitted. */
   long horizonNs() {
-    return log.uncommittedBytes() > STALLED_LOG_BYTES ? 0 : horizonNs;
+    hasStalled |= log.uncommittedBytes() > STALLED_LOG_BYTES;
+    return hasStalled ? 0 : horizonNs;
+  }
+
+  /** What emitters are told. A lane that is well ahead of the clock needs to tell them nothing. */
+  long creditNs(long nowNs) {
+    long latestNs = horizonNs();
+    return latestNs > nowNs + AMPLE_NS ? Reply.Credit.UNLIMITED : latestNs;
   }
 
   LaneStatus.Pressure pressure() {
@@ -49,25 +74,43 @@ final class Admission {
   /** Takes stock, given how many bytes the lane has written in this term. */
   void update(LaneState state, long writtenBytes, long nowNs) {
     long commonNs = state.frontier().commonNs();
+    boolean isSlow = log.uncommittedBytes() > SLOW_LOG_BYTES;
+    resizeLogWindow(isSlow, nowNs);
     if (log.freeBytes() < DISK_RESERVE_BYTES) {
       // Finish the stretch of time that is partly in the log, so that all of it can be judged.
-      long lastNs = pressure == LaneStatus.Pressure.DISK ? horizonNs : state.greatestNs();
-      set(LaneStatus.Pressure.DISK, lastNs);
-    } else if (log.uncommittedBytes() > SLOW_LOG_BYTES) {
-      set(LaneStatus.Pressure.LOG, commonNs + Watch.NEWCOMER_SLACK_NS);
+      horizonNs = pressure == LaneStatus.Pressure.DISK ? horizonNs : state.greatestNs();
+      pressure = LaneStatus.Pressure.DISK;
     } else {
-      long shardsNs =
-          Math.max(termStartNs, Math.min(takenNs.getAsLong(), commonNs)) + SHARD_WINDOW_NS;
-      shardsHaveCaughtUp |= takenNs.getAsLong() + SHARD_WINDOW_NS >= nowNs;
-      if (!shardsHaveCaughtUp && writtenBytes < STARTING_BYTES) {
-        shardsNs = nowNs + SHARD_WINDOW_NS;
+      long shardsNs = shardsHorizonNs(commonNs, writtenBytes, nowNs);
+      long logNs =
+          logWindowNs == SHARD_WINDOW_NS
+              ? Long.MAX_VALUE
+              : Math.max(hasStalled ? 0 : horizonNs, commonNs + logWindowNs);
+      horizonNs = Math.min(shardsNs, logNs);
+      if (isSlow || logNs < Math.min(shardsNs, nowNs)) {
+        pressure = LaneStatus.Pressure.LOG;
+      } else {
+        pressure = shardsNs < nowNs ? LaneStatus.Pressure.SHARDS : LaneStatus.Pressure.NONE;
       }
-      set(shardsNs < nowNs ? LaneStatus.Pressure.SHARDS : LaneStatus.Pressure.NONE, shardsNs);
     }
+    hasStalled &= isSlow;
   }
 
-  private void set(LaneStatus.Pressure cause, long latestNs) {
-    pressure = cause;
-    horizonNs = latestNs;
+  private void resizeLogWindow(boolean isSlow, long nowNs) {
+    if (!isSlow && !hasStalled) {
+      logWindowNs = Math.min(SHARD_WINDOW_NS, logWindowNs + (nowNs - updatedNs) / 2);
+    } else if (nowNs - halvedNs >= HALVE_EVERY_NS) {
+      halvedNs = nowNs;
+      logWindowNs = Math.max(MIN_LOG_WINDOW_NS, logWindowNs / 2);
+    }
+    updatedNs = nowNs;
+  }
+
+  private long shardsHorizonNs(long commonNs, long writtenBytes, long nowNs) {
+    shardsHaveCaughtUp |= takenNs.getAsLong() + SHARD_WINDOW_NS >= nowNs;
+    if (!shardsHaveCaughtUp && writtenBytes < STARTING_BYTES) {
+      return nowNs + SHARD_WINDOW_NS;
+    }
+    return Math.max(termStartNs, Math.min(takenNs.getAsLong(), commonNs)) + SHARD_WINDOW_NS;
   }
 }

@@ -14,7 +14,8 @@ import java.util.Map;
  * @param awaitedPosts the types whose frontier stands still while HTTP clients may be retrying
  * @param acceptedByType has every type that a source declares, whether or not a rule uses it
  * @param refused the events of its present sources that became gaps
- * @param heldBackFrames how often it has answered with backpressure
+ * @param heldBackFrames how many frames it has refused for now, or had from sources that were out
+ *     of credit
  * @param sources the least promise first, and at most {@link #MAX_SOURCES} unless all were asked
  *     for
  */
@@ -49,7 +50,7 @@ public record LaneStatus(
   /** How the lane treats a source. */
   public enum State {
     ON_TIME,
-    /** It waits for the lane, which has answered it with backpressure. */
+    /** It waits for the lane, which is applying backpressure. */
     HELD_BACK,
     /** The rules that use its event types wait for it. */
     OVERDUE,

@@ -202,14 +202,19 @@ final class Primary implements ClientListener {
   }
 
   /**
-   * A delay for backpressure. Retries cost as much as new frames, so it grows with the number of
-   * sources, and it is spread so that they do not all return at once.
+   * A delay for a source that has sent more than the lane takes. Retries cost as much as new
+   * frames, so it grows with the number of sources, and it is spread so that they do not all return
+   * at once.
    */
   long retryDelayNs() {
     heldBackFrames++;
     long leastNs =
         Math.clamp(draft.state().openSources() * RETRY_NS_A_SOURCE, MIN_RETRY_NS, MAX_RETRY_NS);
     return leastNs + context.random().nextLong(leastNs);
+  }
+
+  long creditNs(long nowNs) {
+    return admission.creditNs(nowNs);
   }
 
   /** Frames that were on their way may still arrive after the term has ended. */
@@ -219,6 +224,10 @@ final class Primary implements ClientListener {
 
   void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
     intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
+    if (frame.isOutOfCredit() && source.nextSequence == frame.firstSequence() + frame.count()) {
+      heldBackFrames++;
+      watch.heldBack(source);
+    }
     if (draft.size() >= ENTRY_BYTES) {
       draft.frontier(draft.state().frontier());
     }

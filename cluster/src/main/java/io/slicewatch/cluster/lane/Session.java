@@ -20,6 +20,9 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final int MAX_SOURCES = 50_000;
 
+  /** Each rise of a credit costs a frame from every source that waits for it. */
+  private static final long NS_BETWEEN_CREDITS = 200_000_000;
+
   private final Primary lane;
   private final ClientListener.Client client;
   private final Map<Integer, Source> sources = new HashMap<>();
@@ -27,6 +30,9 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private int handle;
   private long periodNs = Protocol.PERIOD_NS;
   private Reply.@Nullable Refused refusal;
+  private boolean takesCredit;
+  private long creditNs = Reply.Credit.UNLIMITED;
+  private long creditSentNs;
 
   Session(Primary lane, ClientListener.Client client) {
     this.lane = lane;
@@ -89,6 +95,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     lane.registry().resumed(source, nowNs);
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
+    sendCredit(nowNs);
     if (frame.wantsAck()) {
       int asker = handle;
       long next = source.nextSequence;
@@ -132,6 +139,8 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     source.session = this;
     source.handle = hello.handle();
     source.greetedNs = nowNs;
+    takesCredit = !hello.v2();
+    sendCredit(nowNs);
     long next = source.nextSequence;
     long refused = source.refused;
     long floorNs = lane.floorNs(source);
@@ -179,6 +188,16 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     source.connections--;
     if (equals(source.session)) {
       source.session = null;
+    }
+  }
+
+  private void sendCredit(long nowNs) {
+    long newNs = lane.creditNs(nowNs);
+    boolean isDue = newNs < creditNs || nowNs - creditSentNs >= NS_BETWEEN_CREDITS;
+    if (takesCredit && newNs != creditNs && isDue) {
+      creditNs = newNs;
+      creditSentNs = nowNs;
+      client.send(new Reply.Credit(newNs).encode());
     }
   }
 

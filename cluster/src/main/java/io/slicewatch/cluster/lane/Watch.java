@@ -97,7 +97,7 @@ final class Watch {
     }
   }
 
-  /** The lane has refused a source's events for now, which is no fault of the source. */
+  /** The lane will not take a source's next events yet, which is no fault of the source. */
   void heldBack(Source source) {
     source.heldBackUntilNs = clock.nowNs() + HELD_BACK_NS;
     heard(source);

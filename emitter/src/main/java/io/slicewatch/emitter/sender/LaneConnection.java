@@ -47,6 +47,7 @@ final class LaneConnection implements Platform.Listener {
   private boolean ticking;
   private long periodNs = Protocol.PERIOD_NS;
   private long frameDueNs;
+  private long creditNs = Reply.Credit.UNLIMITED;
 
   private Platform.@Nullable Connection socket;
   private String address = "";
@@ -88,6 +89,11 @@ final class LaneConnection implements Platform.Listener {
 
   boolean isOpen() {
     return socket != null;
+  }
+
+  /** Returns the latest time of a record that the lane will take at present. */
+  long creditNs() {
+    return creditNs;
   }
 
   boolean isCongested() {
@@ -207,8 +213,8 @@ final class LaneConnection implements Platform.Listener {
   public void frame(byte[] bytes, int offset, int length) {
     try {
       Reply reply = Reply.decode(bytes, offset, length);
-      // Even a lane that can commit nothing tells the time.
-      awaitsReply &= reply instanceof Reply.Time;
+      // Even a lane that can commit nothing tells the time and its credit.
+      awaitsReply &= reply instanceof Reply.Time || reply instanceof Reply.Credit;
       dispatch(reply);
     } catch (WireException e) {
       sender.warn(address + ": " + e.getMessage());
@@ -230,6 +236,9 @@ final class LaneConnection implements Platform.Listener {
       tellTime(ask);
     } else if (reply instanceof Reply.Move move) {
       sender.directory().learn(address, move.directory());
+    } else if (reply instanceof Reply.Credit credit) {
+      creditNs = credit.untilNs();
+      drained();
     } else if (reply instanceof Reply.Cadence cadence) {
       periodNs = Math.max(TICK_GRAIN_NS, Math.min(cadence.periodNs(), LONGEST_PERIOD_NS));
     } else if (reply instanceof Reply.Directory directory) {
@@ -277,6 +286,7 @@ final class LaneConnection implements Platform.Listener {
     awaitsReply = false;
     awaitsTime = false;
     periodNs = Protocol.PERIOD_NS;
+    creditNs = Reply.Credit.UNLIMITED;
     List.copyOf(parties.values()).forEach(party -> party.disconnected(reason));
   }
 }

@@ -9,6 +9,7 @@ import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Values;
@@ -92,6 +93,15 @@ final class Outbox {
     return next.hasRecord() && sealer.canSeal(next);
   }
 
+  /** Returns whether the next record is ready, but later than the lane will take. */
+  boolean isOutOfCredit(long creditNs) {
+    if (creditNs == Reply.Credit.UNLIMITED || !hasSendable()) {
+      return false;
+    }
+    seal(next);
+    return next.beganNs() > creditNs;
+  }
+
   boolean needsReadings() {
     return sealer.needsReadings();
   }
@@ -128,11 +138,14 @@ final class Outbox {
   }
 
   /** Writes the next records as a block of about {@code budgetBytes}; returns where it ends. */
-  int writeBlock(byte[] target, int start, int budgetBytes) {
+  int writeBlock(byte[] target, int start, int budgetBytes, long creditNs) {
     block.reset();
     int end = start;
     while (end - start < budgetBytes && hasSendable()) {
       seal(next);
+      if (next.beganNs() > creditNs) {
+        break;
+      }
       end = writeRecord(target, end, next.timeNs());
       next.advance();
     }
@@ -228,9 +241,8 @@ final class Outbox {
     }
   }
 
-  /** Takes the lane's backpressure from a sequence number on. */
-  void heldBack(long sequence) {
-    rewind(sequence);
+  /** The lane is applying backpressure. */
+  void heldBack() {
     if (respite != null) {
       respite.heldBack();
     }

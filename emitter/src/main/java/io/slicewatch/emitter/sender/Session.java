@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Session extends Party {
   private static final long MAX_PAUSE_NS = 2_000_000_000;
   private static final long HELLO_RETRY_NS = 500_000_000;
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
+  private static final String BACKPRESSURE = "the cluster is applying backpressure";
 
   /** A tick makes do with a reading this old. The records since then go with the next tick. */
   private static final long RECENT_READING_NS = 25_000_000;
@@ -32,7 +34,7 @@ public final class Session extends Party {
   private final SourceClock clock;
   private final @Nullable Ring ring;
   private final Outbox outbox;
-  private final SendWindow window = new SendWindow();
+
   private final boolean sharesConnection;
   private final Flushes flushes;
   private final AckRequests ackRequests;
@@ -294,10 +296,14 @@ public final class Session extends Party {
   private void sendFrames(LaneConnection lane, boolean atLeastOne) {
     boolean owes = atLeastOne;
     owesFrame &= !atLeastOne;
-    while (!lane.isCongested() && (owes || (budgetBytes() > 0 && outbox.hasSendable()))) {
+    while (!lane.isCongested() && (owes || canSend(lane))) {
       sendFrame(lane);
       owes = false;
     }
+  }
+
+  private boolean canSend(LaneConnection lane) {
+    return budgetBytes() > 0 && outbox.hasSendable() && !outbox.isOutOfCredit(lane.creditNs());
   }
 
   /** Reports a stretch in which its clock or the cluster's jumped, as a gap. */
@@ -327,17 +333,28 @@ public final class Session extends Party {
 
   private int budgetBytes() {
     boolean waits = isPaused() || (other != null && other.takesTheRest());
-    return waits ? 0 : window.nextBlockBytes(outbox.bytesInFlight());
+    long roomBytes = MAX_UNACKNOWLEDGED_BYTES - outbox.bytesInFlight();
+    return waits ? 0 : (int) Math.min(Outbox.BLOCK_BYTES, roomBytes);
   }
 
   private void sendFrame(LaneConnection lane) {
     byte[] bytes = sender.scratch();
     long first = outbox.nextSequence();
     DataFrame frame = sender.frame().begin(bytes, 0, sender.nowNs(), handle, first);
-    int blockEnd = outbox.writeBlock(bytes, frame.blockOffset(), budgetBytes());
-    Asks asks = ackRequests.next(isAwaited() || window.isHalfUsed(outbox.bytesInFlight()));
+    int blockEnd = outbox.writeBlock(bytes, frame.blockOffset(), budgetBytes(), lane.creditNs());
+    boolean outOfCredit = outbox.isOutOfCredit(lane.creditNs());
+    if (outOfCredit) {
+      outbox.heldBack();
+    }
+    problem = outOfCredit || isPaused() ? BACKPRESSURE : "";
+    Asks asks = ackRequests.next(isAwaited() || isHalfUnacknowledged());
     int count = (int) (outbox.nextSequence() - first);
-    lane.send(bytes, frame.finish(blockEnd, count, outbox.promiseNs(), asks), asks != Asks.NOTHING);
+    int end = frame.finish(blockEnd, count, outbox.promiseNs(), asks, outOfCredit);
+    lane.send(bytes, end, asks != Asks.NOTHING);
+  }
+
+  private boolean isHalfUnacknowledged() {
+    return outbox.bytesInFlight() >= MAX_UNACKNOWLEDGED_BYTES / 2;
   }
 
   /** Returns whether something waits for the next acknowledgement. */
@@ -410,12 +427,9 @@ public final class Session extends Party {
   }
 
   private void onAck(Reply.Ack ack) {
-    if (ack.nextSequence() > outbox.acknowledgedSequence() && !isPaused()) {
-      window.grow();
-      problem = "";
-    }
+    boolean wasWaiting = isHalfUnacknowledged();
     acknowledge(ack.nextSequence(), ack.refusedCount());
-    if (isAwaited() || window.canGrow()) {
+    if (isAwaited() || wasWaiting) {
       moveOn(false);
     }
   }
@@ -430,9 +444,9 @@ public final class Session extends Party {
   }
 
   private void onBackpressure(Reply.Backpressure backpressure) {
-    problem = "the cluster is applying backpressure";
-    window.shrink(outbox.bytesInFlight());
-    outbox.heldBack(backpressure.fromSequence());
+    problem = BACKPRESSURE;
+    outbox.rewind(backpressure.fromSequence());
+    outbox.heldBack();
     ackRequests.rewind();
     long delayNs = Math.min(backpressure.delayNs(), MAX_PAUSE_NS);
     pausedUntilNs = sender.nowNs() + delayNs;

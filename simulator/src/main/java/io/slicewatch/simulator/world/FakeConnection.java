@@ -37,6 +37,7 @@ public final class FakeConnection {
 
   /** Sends one frame, without its length. The array must not change afterwards. */
   public void send(byte[] payload) {
+    network.frameObserver.accept(payload);
     if (server != null && !clientClosed) {
       network.stream(client, server, payload.length, () -> unlessHeld(() -> arrive(payload)));
     }

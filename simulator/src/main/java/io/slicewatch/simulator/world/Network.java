@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -46,6 +47,7 @@ public final class Network {
     boolean keepsMessages;
   }
 
+  Consumer<byte[]> frameObserver = _ -> {};
   private final World world;
   private final RandomGenerator random;
   private final Map<Long, Link> links = new LinkedHashMap<>();
@@ -65,6 +67,11 @@ public final class Network {
 
   public void addObserver(Observer observer) {
     observers.add(observer);
+  }
+
+  /** Shows every frame that an emitter sends. */
+  public void setFrameObserver(Consumer<byte[]> observer) {
+    frameObserver = observer;
   }
 
   public void setFilter(Filter filter) {

@@ -1,0 +1,95 @@
+package io.slicewatch.cluster.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.log.Log;
+import io.slicewatch.wire.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The credit that a lane gives while its shards keep up, and its log does not. */
+class AdmissionTest implements Log {
+  private static final long SECOND = 1_000_000_000;
+
+  private final LaneState state = new LaneState(0);
+  private long nowNs = 1000 * SECOND;
+  private long uncommittedBytes;
+  private final Admission admission = new Admission(this, () -> state.frontier().commonNs(), nowNs);
+
+  @Test
+  void aHealthyLaneSetsNoLimit() {
+    tick(10, true);
+
+    assertThat(admission.creditNs(nowNs)).isEqualTo(Reply.Credit.UNLIMITED);
+  }
+
+  @Test
+  void aSlowLogGivesNoMoreCreditButTakesNoneBack() {
+    tick(10, true);
+    long givenNs = admission.horizonNs();
+
+    uncommittedBytes = 30 << 20;
+    tick(30, true);
+
+    assertThat(admission.creditNs(nowNs)).isEqualTo(givenNs);
+    assertThat(admission.pressure()).isEqualTo(LaneStatus.Pressure.LOG);
+  }
+
+  @Test
+  void aStalledLogTakesItAllBackAndThenGivesItAgainLittleByLittle() {
+    tick(10, true);
+    long stalledNs = nowNs;
+
+    uncommittedBytes = 50 << 20;
+    assertThat(admission.creditNs(nowNs)).isZero();
+    tick(100, false);
+    uncommittedBytes = 0;
+    tick(1, false);
+    assertThat(admission.creditNs(nowNs)).isBetween(stalledNs + 1, stalledNs + SECOND);
+
+    tick(100, true);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(Reply.Credit.UNLIMITED);
+  }
+
+  private void tick(int ticks, boolean frontierMoves) {
+    for (int i = 0; i < ticks; i++) {
+      nowNs += SECOND / 10;
+      if (frontierMoves) {
+        state.frontier(new LaneFrontier(nowNs, Map.of(), 0, 0));
+      }
+      admission.update(state, 0, nowNs);
+    }
+  }
+
+  @Override
+  public long append(byte[] entry) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long uncommittedBytes() {
+    return uncommittedBytes;
+  }
+
+  @Override
+  public long freeBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean isInTouch() {
+    return true;
+  }
+
+  @Override
+  public long committedEnd() {
+    return 0;
+  }
+
+  @Override
+  public void read(long offset, int maxBytes, Consumer<List<byte[]>> done) {
+    throw new UnsupportedOperationException();
+  }
+}
