@@ -4,7 +4,6 @@ import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.emitter.spool.RingReader;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.Request.Ending;
 import java.nio.ByteBuffer;
@@ -18,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class DeliveryTest {
   private record Emitted(String id, EmitStatus status, long fromNs, long untilNs) {}
+
+  private record Comparison(int blindStretches, boolean hasUncoveredTail, boolean isTied) {}
 
   private final VirtualHost host = new VirtualHost(1);
 
@@ -183,7 +184,7 @@ class DeliveryTest {
     int blindStretches = 0;
     for (int seed = 0; seed < Integer.getInteger("seeds", 150); seed++) {
       try {
-        blindStretches += runWithFaults(seed);
+        blindStretches += runWithFaults(seed, false);
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }
@@ -191,7 +192,7 @@ class DeliveryTest {
     assertThat(blindStretches).isPositive();
   }
 
-  private static int runWithFaults(int seed) {
+  private static int runWithFaults(int seed, boolean breaksTie) {
     Random random = new Random(seed);
     VirtualHost rig = new VirtualHost(seed);
     rig.driftPerMillion = random.nextInt(-100, 100);
@@ -208,11 +209,13 @@ class DeliveryTest {
       disturb(rig, random);
       rig.run(random.nextInt(random.nextBoolean() ? 3 : 1500));
     }
+    if (breaksTie) {
+      emitted.add(breakTie(emitter, "h" + emitted.size()));
+    }
     boolean killed = random.nextBoolean();
     if (!killed) {
       assertThat(emitter.closeAsync()).isNotCompletedExceptionally();
     }
-    boolean endedBlind = new RingReader(Spool.open(rig.spools.get(0)), true).isBlind();
     for (int kills = killed ? 1 + random.nextInt(3) : 0; kills > 0; kills--) {
       rig.killAndAdopt();
       rig.run(random.nextInt(4));
@@ -221,7 +224,38 @@ class DeliveryTest {
     rig.lane.overloaded = false;
     rig.run(20_000);
     assertThat(rig.spools).isEmpty();
-    return compare(emitted, rig.lane.only(), killed, endedBlind);
+    FakeLane.Source source = rig.lane.only();
+    Comparison found = compare(emitted, source);
+    Ending whole = killed ? Ending.ADOPTED : Ending.CLEAN;
+    if (found.hasUncoveredTail()) {
+      assertThat(source.ending).isEqualTo(Ending.UNKNOWN_TAIL);
+    } else if (found.isTied() && !breaksTie) {
+      assertThat(source.ending).isIn(whole, Ending.UNKNOWN_TAIL);
+      return runWithFaults(seed, true);
+    } else {
+      assertThat(source.ending).isEqualTo(whole);
+    }
+    return found.blindStretches();
+  }
+
+  /**
+   * Whether the last stretch ends just at the last event, as when no time has passed or a tag is
+   * ahead. The lane's records then do not show which of the two came first.
+   */
+  private static boolean isTied(List<Emitted> emitted, List<FakeLane.Taken> lastStretches) {
+    if (lastStretches.isEmpty()) {
+      return false;
+    }
+    Emitted last = emitted.get(emitted.size() - 1);
+    long untilNs = lastStretches.get(lastStretches.size() - 1).untilNs();
+    return untilNs >= last.fromNs() && untilNs <= last.untilNs();
+  }
+
+  /** Emits an event that no stretch so far can seem to cover. */
+  private static Emitted breakTie(Emitter emitter, String id) {
+    long tag = emitter.tag() + MS;
+    EmitStatus status = hold(emitter, id).after(tag).emit();
+    return new Emitted(id, status, tag + 1, emitter.tag());
   }
 
   private static void disturb(VirtualHost rig, Random random) {
@@ -248,9 +282,8 @@ class DeliveryTest {
     return stretches;
   }
 
-  /** Returns the number of blind stretches. */
-  private static int compare(
-      List<Emitted> emitted, FakeLane.Source source, boolean killed, boolean endedBlind) {
+  /** Checks that each event is taken, covered by a stretch, or in an uncovered tail of drops. */
+  private static Comparison compare(List<Emitted> emitted, FakeLane.Source source) {
     Deque<FakeLane.Taken> records = new ArrayDeque<>(source.records);
     List<FakeLane.Taken> blind = takeStretches(records);
     int stretches = 0;
@@ -279,14 +312,7 @@ class DeliveryTest {
       blind = takeStretches(records);
     }
     assertThat(records).isEmpty();
-    // After a tag that is ahead, a stretch also covers the time of drops that came after it.
-    if (unknownTail || (endedBlind && !blind.isEmpty())) {
-      assertThat(emitted.get(emitted.size() - 1).status()).isEqualTo(EmitStatus.DROPPED);
-      assertThat(source.ending).isEqualTo(Ending.UNKNOWN_TAIL);
-    } else {
-      assertThat(source.ending).isEqualTo(killed ? Ending.ADOPTED : Ending.CLEAN);
-    }
-    return stretches;
+    return new Comparison(stretches, unknownTail, isTied(emitted, blind));
   }
 
   @Test
