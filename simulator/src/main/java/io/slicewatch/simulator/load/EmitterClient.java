@@ -183,9 +183,11 @@ public final class EmitterClient implements Client {
   }
 
   private void allowGap(Cause cause) {
-    history.allowGap(
-        new History.PossibleGap(
-            typeNames(), answered == 0 ? null : kept.get(answered - 1), bornNs, cause));
+    Emission after = answered == 0 ? null : kept.get(answered - 1);
+    // A new source with its own times may bring events from before the last source's.
+    boolean mayReachBack =
+        application.hasOwnTimes() && after != null && !after.source().equals(application.incarnation());
+    history.allowGap(new History.PossibleGap(typeNames(), mayReachBack ? null : after, bornNs, cause));
   }
 
   private void allowLossOfUnanswered() {
