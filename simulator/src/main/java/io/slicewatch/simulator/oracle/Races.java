@@ -25,6 +25,9 @@ final class Races {
   /** The contract lets more events than this go untried, unless their steps commute. */
   private static final int MOST_TRIED = 8;
 
+  /** The cluster may round the bound of a timer up to double, and apply it both ways. */
+  private static final int MARGIN_WIDTHS = 3;
+
   private static final int MOST_WORLDS = 200;
   private static final int TIMER = -1;
 
@@ -128,7 +131,7 @@ final class Races {
 
   /** Applies a group in every order, and returns whether the search can go on. */
   private boolean tryOrders(List<TrueEvent> group) {
-    group.forEach(event -> marginNs = Math.max(marginNs, event.widthNs()));
+    group.forEach(event -> marginNs = Math.max(marginNs, MARGIN_WIDTHS * event.widthNs()));
     boolean fromOneWorld = worlds.size() == 1;
     boolean commutes = true;
     timerRaced = false;
