@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.faults;
 
+import io.slicewatch.simulator.load.Client;
+import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
@@ -19,9 +21,11 @@ final class ClockFaults {
 
   private final SimulatedCluster cluster;
   private final Schedule schedule;
+ private final List<Tenant> tenants;
   private final RandomGenerator random;
 
-  ClockFaults(SimulatedCluster cluster, Schedule schedule) {
+  ClockFaults(SimulatedCluster cluster, Schedule schedule, List<Tenant> tenants) {
+ this.tenants = tenants;
     this.cluster = cluster;
     this.schedule = schedule;
     this.random = schedule.random();
@@ -37,7 +41,8 @@ final class ClockFaults {
   void jump(Host host) {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
     host.setWallError(error);
-    schedule.undoWithin(
+ tenants.forEach(tenant -> tenant.history().noteWrongWallClocks());
+ schedule.undoWithin(
         LONGEST,
         "CLOCK_JUMP of node " + host.id() + " by " + error,
         () -> host.setWallError(Duration.ZERO));
@@ -48,11 +53,18 @@ final class ClockFaults {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-60, -5, 5, 60)));
     schedule.note("every node's wall clock jumps by " + error);
     cluster.hosts().forEach(host -> host.setWallError(error));
+ tenants.forEach(tenant -> tenant.history().noteWrongWallClocks());
   }
 
-  /** Suspends a host, and runs a task when it wakes. */
-  void suspend(String what, Host host, Duration longest, Runnable awake) {
+  /** Every source may take its time from a node, so all may find their clocks wrong. */
+  void suspendNode(String what, Host node) {
+    tenants.forEach(tenant -> tenant.history().noteWrongWallClocks());
+    suspend(what, node, LONGEST, tenants.stream().flatMap(tenant -> tenant.clients().stream()).toList());
+  }
+
+  void suspend(String what, Host host, Duration longest, List<Client> misled) {
     Duration length = schedule.lengthWithin(longest);
+    List<Runnable> ends = misled.stream().map(Client::beginWrongClock).toList();
     host.suspend();
     schedule.undoAfter(
         length,
@@ -60,7 +72,7 @@ final class ClockFaults {
         length,
         () -> {
           host.resume();
-          awake.run();
+          ends.forEach(Runnable::run);
         });
   }
 

@@ -14,7 +14,10 @@ import java.util.TreeSet;
 
 /** An operator who reads verdicts, and dismisses the gaps of the tenant that loses nothing. */
 public final class Dismissals {
-  private final SimulatedCluster cluster;
+  /** A gap of any other cause may hold events. */
+ private static final Set<String> EMPTY = Set.of("silent", "died");
+
+ private final SimulatedCluster cluster;
   private final Operator operator;
   private final Subscriber subscriber;
   private final Set<String> dismissed = new TreeSet<>();
@@ -31,7 +34,8 @@ public final class Dismissals {
     return subscriber.verdicts().stream()
         .filter(verdict -> verdict.rule().name().startsWith(tenant))
         .flatMap(verdict -> verdict.gaps().stream())
-        .map(Verdict.Gap::id)
+        .filter(gap -> EMPTY.contains(gap.cause()))
+.map(Verdict.Gap::id)
         .distinct()
         .filter(gap -> !dismissed.contains(gap))
         .toList();

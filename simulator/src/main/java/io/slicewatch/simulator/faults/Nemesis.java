@@ -69,8 +69,9 @@ public final class Nemesis {
     this.schedule = new Schedule(cluster.world(), limits, history);
     this.random = schedule.random();
     this.ambush = new Ambush(cluster.world(), schedule);
-    this.nodes = new NodeFaults(cluster, schedule);
-    this.sources = new SourceFaults(cluster, operator, schedule, tenants);
+    ClockFaults clocks = new ClockFaults(cluster, schedule, tenants);
+ this.nodes = new NodeFaults(cluster, schedule, clocks);
+    this.sources = new SourceFaults(cluster, operator, schedule, clocks, tenants);
     for (Tenant.Habit habit : Tenant.Habit.values()) {
       if (random.nextBoolean() && allowed.contains(Fault.valueOf(habit.name()))) {
         habits.add(habit);

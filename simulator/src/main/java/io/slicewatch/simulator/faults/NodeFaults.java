@@ -34,8 +34,7 @@ final class NodeFaults {
   private final List<FakeDisk.Image> images = new ArrayList<>();
   private boolean damaged;
 
-  NodeFaults(SimulatedCluster cluster, Schedule schedule) {
-    this.clocks = new ClockFaults(cluster, schedule);
+  NodeFaults(SimulatedCluster cluster, Schedule schedule, ClockFaults clocks) { this.clocks = clocks;
     this.cluster = cluster;
     this.network = cluster.world().network();
     this.schedule = schedule;
@@ -100,7 +99,7 @@ final class NodeFaults {
       case ONE_WAY_DELAY -> clocks.delayOneWay();
       case CLOCK_DRIFT -> clocks.drift();
       case CLOCK_JUMP -> clocks.jump(host);
-      case SUSPENSION -> clocks.suspend(what, host, LONGEST, () -> {});
+      case SUSPENSION -> clocks.suspendNode(what, host);
       case OUTAGE_WITH_CLOCK_JUMP -> {
         losePower(fault, _ -> true);
         clocks.jumpAll();

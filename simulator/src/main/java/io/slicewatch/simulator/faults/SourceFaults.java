@@ -30,6 +30,7 @@ final class SourceFaults {
   private final SimulatedCluster cluster;
   private final Operator operator;
   private final Schedule schedule;
+ private final ClockFaults clocks;
   private final List<Tenant> tenants;
   private final Tenant lossy;
   private final Set<String> dead = new TreeSet<>();
@@ -37,7 +38,8 @@ final class SourceFaults {
   private int vanished;
 
   SourceFaults(
-      SimulatedCluster cluster, Operator operator, Schedule schedule, List<Tenant> tenants) {
+      SimulatedCluster cluster, Operator operator, Schedule schedule, ClockFaults clocks, List<Tenant> tenants) {
+ this.clocks = clocks;
     this.cluster = cluster;
     this.operator = operator;
     this.schedule = schedule;
@@ -69,7 +71,7 @@ final class SourceFaults {
       }
       case SOURCE_CUT_OFF -> cutOff(what, client);
       case SOURCE_SUSPENSION ->
-          new ClockFaults(cluster, schedule).suspend(what, host, LONG, client.beginWrongClock());
+          clocks.suspend(what, host, LONG, List.of(client));
       case SOURCE_HOST_LOSS -> {
         client.loseHost(schedule.random().nextBoolean());
         dead.add(application.name());

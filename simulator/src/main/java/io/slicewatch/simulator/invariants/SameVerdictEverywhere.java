@@ -22,7 +22,9 @@ import java.util.Set;
 
 /** Compares what every copy publishes under an ID with what the first did. */
 public final class SameVerdictEverywhere implements Network.Observer {
-  private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
+  private static final Set<String> TOLD_LATE = Set.of("clock", "late");
+
+ private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
   private final Set<VerdictId> contradictions = new HashSet<>();
   private final Programs programs = new Programs();
   private final SimulatedCluster cluster;
@@ -35,6 +37,9 @@ public final class SameVerdictEverywhere implements Network.Observer {
   public void sent(Address from, Address to, Message message) {
     if (message instanceof VerdictMessage.Publish publish) {
       for (Verdict verdict : Subscriber.decode(publish.batch())) {
+        if (isExempt(verdict)) {
+          continue;
+        }
         Verdict first = published.computeIfAbsent(verdict.id(), _ -> verdict);
         Invariant.SAME_VERDICT_EVERYWHERE.require(
             findingOf(first).equals(findingOf(verdict)) && first.gaps().equals(verdict.gaps()),
@@ -42,6 +47,22 @@ public final class SameVerdictEverywhere implements Network.Observer {
         requireNoContradiction(verdict);
       }
     }
+  }
+
+  /**
+   * Two suspects may follow a violation of the same step. One hangs on news of a stretch that a
+   * scout has already read. The other is of a rule that reads dates, which each node decides by the
+   * wall clocks of the moment, so that the verdict log keeps whichever comes first.
+   */
+  private static boolean isExempt(Verdict verdict) {
+    return doubtsTheDate(verdict)
+        || (verdict.suspect()
+            && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause())));
+  }
+
+  /** Whether a failure is only a suspect because the cluster's time and the wall clocks disagree. */
+  public static boolean doubtsTheDate(Verdict verdict) {
+    return verdict.suspect() && verdict.reason().contains("the nodes' wall clocks");
   }
 
   /** A step that one copy calls a violation at once, no other may call inconclusive. */

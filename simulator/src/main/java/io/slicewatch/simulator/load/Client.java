@@ -40,6 +40,9 @@ public interface Client {
   /** Notes that it may go unheard for longer than the cluster waits, until the task is run. */
   Runnable beginSilence();
 
+  /** Notes that the clock that stamps its events may be found wrong, until the task is run. */
+  Runnable beginWrongClock();
+
   /** Notes what a fault of the cluster may cost it, which for an emitter is nothing. */
   default void noteFaultOfCluster() {}
 

@@ -149,8 +149,8 @@ public final class EmitterClient implements Client {
     dropsDue = count;
   }
 
-  /** Notes that its clock may be found wrong, until the returned task is run. */
-  public Runnable beginWrongClock() {
+  @Override
+public Runnable beginWrongClock() {
     allowGap(Cause.LOSS);
     return beginSilence();
   }

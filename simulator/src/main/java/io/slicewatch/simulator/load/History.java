@@ -32,7 +32,8 @@ public final class History {
   private final List<Emission> emissions = new ArrayList<>();
   private final List<PossibleGap> gaps = new ArrayList<>();
   private final BitSet mayBeLost = new BitSet();
-  private final BitSet givenUp = new BitSet();
+  private boolean wrongWallClocks;
+ private final BitSet givenUp = new BitSet();
   private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
 
@@ -71,6 +72,14 @@ public final class History {
 
   void noteGivenUp(Emission emission) {
     givenUp.set(emission.serial());
+  }
+
+  public boolean hadWrongWallClocks() {
+    return wrongWallClocks;
+  }
+
+  public void noteWrongWallClocks() {
+    wrongWallClocks = true;
   }
 
   void add(Emission emission) {

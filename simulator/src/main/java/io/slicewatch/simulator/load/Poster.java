@@ -163,6 +163,11 @@ final class Poster implements Client {
   }
 
   @Override
+  public Runnable beginWrongClock() {
+    return beginSilence();
+  }
+
+  @Override
   public void noteFaultOfCluster() {
     // A retry has no time of its own, so the cluster must doubt the order of what follows a fault.
     allowGap(style == Style.OWN_TIMES ? Cause.SILENCE : Cause.LOSS);

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import static io.slicewatch.simulator.invariants.SameVerdictEverywhere.doubtsTheDate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -136,7 +137,7 @@ final class BindingJudge {
   }
 
   /** Each true failure that no race and no lasting gap could have touched is a violation. */
-  void checkConclusive(RuleHistory history, long untilNs) {
+  void checkConclusive(RuleHistory history, long untilNs, boolean mayDoubtDates) {
     List<Window> certain = new ArrayList<>();
     for (Version version : history.versions()) {
       if (version.knowsItsPast) {
@@ -152,7 +153,8 @@ final class BindingJudge {
         window -> window.untilNs() >= touchedFromNs && window.fromNs() < untilNs - STILL_HELD_NS);
     certain.sort(Comparator.comparingLong(Window::untilNs));
     demanded = certain.size();
-    List<Verdict> left = new ArrayList<>(verdicts.stream().filter(Verdict::isViolation).toList());
+    List<Verdict> left = new ArrayList<>(verdicts);
+    left.removeIf(verdict -> !verdict.isViolation() && !(mayDoubtDates && doubtsTheDate(verdict)));
     left.sort(Comparator.comparingLong(Verdict::timeNs));
     for (Window window : certain) {
       boolean held = window.untilNs() >= touchedFromNs;

@@ -1,5 +1,8 @@
 package io.slicewatch.simulator.oracle;
 
+import io.slicewatch.rules.ast.State;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
@@ -61,6 +64,15 @@ final class RuleHistory {
       }
     }
     return histories;
+  }
+
+  /** Only such a rule can compare the cluster's time with a date. */
+  boolean computesDeadlinesOrReadsTime() {
+    List<State> states = versions.stream().flatMap(version -> version.rule.states().stream()).toList();
+    List<Expr> parts = new ArrayList<>();
+    states.forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
+    return states.stream().anyMatch(state -> state.deadline() instanceof Deadline.At)
+        || parts.stream().anyMatch(Expr.Time.class::isInstance);
   }
 
   List<Version> versions() {

@@ -95,7 +95,8 @@ final class RuleJudge {
     Set<Map<String, String>> bindings = new LinkedHashSet<>(stamped.keySet());
     bindings.addAll(truth.keySet());
     bindings.addAll(reported.keySet());
-    Tally tally = Tally.NONE;
+    boolean mayDoubtDates = tenant.history().hadWrongWallClocks() && history.computesDeadlinesOrReadsTime();
+ Tally tally = Tally.NONE;
     for (Map<String, String> binding : bindings) {
       BindingJudge judge =
           new BindingJudge(
@@ -104,7 +105,7 @@ final class RuleJudge {
       judge.checkViolationsAreTrue(
           truth.getOrDefault(binding, List.of()), overflows(truth, binding));
       judge.checkWithdrawals();
-      judge.checkConclusive(history, untilNs);
+      judge.checkConclusive(history, untilNs, mayDoubtDates);
       tally = tally.plus(judge.tally());
     }
     return tally;
