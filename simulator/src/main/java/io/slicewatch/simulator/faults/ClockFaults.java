@@ -1,8 +1,8 @@
 package io.slicewatch.simulator.faults;
 
+import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
 import java.time.Duration;
@@ -21,11 +21,11 @@ final class ClockFaults {
 
   private final SimulatedCluster cluster;
   private final Schedule schedule;
- private final List<Tenant> tenants;
+  private final List<Tenant> tenants;
   private final RandomGenerator random;
 
   ClockFaults(SimulatedCluster cluster, Schedule schedule, List<Tenant> tenants) {
- this.tenants = tenants;
+    this.tenants = tenants;
     this.cluster = cluster;
     this.schedule = schedule;
     this.random = schedule.random();
@@ -41,8 +41,8 @@ final class ClockFaults {
   void jump(Host host) {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
     host.setWallError(error);
- tenants.forEach(tenant -> tenant.history().noteWrongWallClocks());
- schedule.undoWithin(
+    tenants.forEach(tenant -> tenant.history().noteWrongNodeClocks());
+    schedule.undoWithin(
         LONGEST,
         "CLOCK_JUMP of node " + host.id() + " by " + error,
         () -> host.setWallError(Duration.ZERO));
@@ -53,13 +53,17 @@ final class ClockFaults {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-60, -5, 5, 60)));
     schedule.note("every node's wall clock jumps by " + error);
     cluster.hosts().forEach(host -> host.setWallError(error));
- tenants.forEach(tenant -> tenant.history().noteWrongWallClocks());
+    tenants.forEach(tenant -> tenant.history().noteWrongNodeClocks());
   }
 
   /** Every source may take its time from a node, so all may find their clocks wrong. */
   void suspendNode(String what, Host node) {
-    tenants.forEach(tenant -> tenant.history().noteWrongWallClocks());
-    suspend(what, node, LONGEST, tenants.stream().flatMap(tenant -> tenant.clients().stream()).toList());
+    tenants.forEach(tenant -> tenant.history().noteWrongNodeClocks());
+    suspend(
+        what,
+        node,
+        LONGEST,
+        tenants.stream().flatMap(tenant -> tenant.clients().stream()).toList());
   }
 
   void suspend(String what, Host host, Duration longest, List<Client> misled) {

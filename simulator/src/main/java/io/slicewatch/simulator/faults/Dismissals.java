@@ -15,9 +15,9 @@ import java.util.TreeSet;
 /** An operator who reads verdicts, and dismisses the gaps of the tenant that loses nothing. */
 public final class Dismissals {
   /** A gap of any other cause may hold events. */
- private static final Set<String> EMPTY = Set.of("silent", "died");
+  private static final Set<String> EMPTY = Set.of("silent", "died");
 
- private final SimulatedCluster cluster;
+  private final SimulatedCluster cluster;
   private final Operator operator;
   private final Subscriber subscriber;
   private final Set<String> dismissed = new TreeSet<>();
@@ -35,7 +35,7 @@ public final class Dismissals {
         .filter(verdict -> verdict.rule().name().startsWith(tenant))
         .flatMap(verdict -> verdict.gaps().stream())
         .filter(gap -> EMPTY.contains(gap.cause()))
-.map(Verdict.Gap::id)
+        .map(Verdict.Gap::id)
         .distinct()
         .filter(gap -> !dismissed.contains(gap))
         .toList();

@@ -70,7 +70,7 @@ public final class Nemesis {
     this.random = schedule.random();
     this.ambush = new Ambush(cluster.world(), schedule);
     ClockFaults clocks = new ClockFaults(cluster, schedule, tenants);
- this.nodes = new NodeFaults(cluster, schedule, clocks);
+    this.nodes = new NodeFaults(cluster, schedule, clocks);
     this.sources = new SourceFaults(cluster, operator, schedule, clocks, tenants);
     for (Tenant.Habit habit : Tenant.Habit.values()) {
       if (random.nextBoolean() && allowed.contains(Fault.valueOf(habit.name()))) {

@@ -34,7 +34,8 @@ final class NodeFaults {
   private final List<FakeDisk.Image> images = new ArrayList<>();
   private boolean damaged;
 
-  NodeFaults(SimulatedCluster cluster, Schedule schedule, ClockFaults clocks) { this.clocks = clocks;
+  NodeFaults(SimulatedCluster cluster, Schedule schedule, ClockFaults clocks) {
+    this.clocks = clocks;
     this.cluster = cluster;
     this.network = cluster.world().network();
     this.schedule = schedule;

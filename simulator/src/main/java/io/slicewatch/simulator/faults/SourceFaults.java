@@ -30,7 +30,7 @@ final class SourceFaults {
   private final SimulatedCluster cluster;
   private final Operator operator;
   private final Schedule schedule;
- private final ClockFaults clocks;
+  private final ClockFaults clocks;
   private final List<Tenant> tenants;
   private final Tenant lossy;
   private final Set<String> dead = new TreeSet<>();
@@ -38,8 +38,12 @@ final class SourceFaults {
   private int vanished;
 
   SourceFaults(
-      SimulatedCluster cluster, Operator operator, Schedule schedule, ClockFaults clocks, List<Tenant> tenants) {
- this.clocks = clocks;
+      SimulatedCluster cluster,
+      Operator operator,
+      Schedule schedule,
+      ClockFaults clocks,
+      List<Tenant> tenants) {
+    this.clocks = clocks;
     this.cluster = cluster;
     this.operator = operator;
     this.schedule = schedule;
@@ -70,8 +74,7 @@ final class SourceFaults {
         schedule.undoWithin(BRIEF, what, host::resume);
       }
       case SOURCE_CUT_OFF -> cutOff(what, client);
-      case SOURCE_SUSPENSION ->
-          clocks.suspend(what, host, LONG, List.of(client));
+      case SOURCE_SUSPENSION -> clocks.suspend(what, host, LONG, List.of(client));
       case SOURCE_HOST_LOSS -> {
         client.loseHost(schedule.random().nextBoolean());
         dead.add(application.name());

@@ -24,7 +24,7 @@ import java.util.Set;
 public final class SameVerdictEverywhere implements Network.Observer {
   private static final Set<String> TOLD_LATE = Set.of("clock", "late");
 
- private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
+  private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
   private final Set<VerdictId> contradictions = new HashSet<>();
   private final Programs programs = new Programs();
   private final SimulatedCluster cluster;
@@ -60,7 +60,9 @@ public final class SameVerdictEverywhere implements Network.Observer {
             && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause())));
   }
 
-  /** Whether a failure is only a suspect because the cluster's time and the wall clocks disagree. */
+  /**
+   * Whether a failure is only a suspect because the cluster's time and the wall clocks disagree.
+   */
   public static boolean doubtsTheDate(Verdict verdict) {
     return verdict.suspect() && verdict.reason().contains("the nodes' wall clocks");
   }

@@ -150,7 +150,7 @@ public final class EmitterClient implements Client {
   }
 
   @Override
-public Runnable beginWrongClock() {
+  public Runnable beginWrongClock() {
     allowGap(Cause.LOSS);
     return beginSilence();
   }
@@ -186,8 +186,11 @@ public Runnable beginWrongClock() {
     Emission after = answered == 0 ? null : kept.get(answered - 1);
     // A new source with its own times may bring events from before the last source's.
     boolean mayReachBack =
-        application.hasOwnTimes() && after != null && !after.source().equals(application.incarnation());
-    history.allowGap(new History.PossibleGap(typeNames(), mayReachBack ? null : after, bornNs, cause));
+        application.hasOwnTimes()
+            && after != null
+            && !after.source().equals(application.incarnation());
+    history.allowGap(
+        new History.PossibleGap(typeNames(), mayReachBack ? null : after, bornNs, cause));
   }
 
   private void allowLossOfUnanswered() {

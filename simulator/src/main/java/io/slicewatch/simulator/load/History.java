@@ -32,8 +32,8 @@ public final class History {
   private final List<Emission> emissions = new ArrayList<>();
   private final List<PossibleGap> gaps = new ArrayList<>();
   private final BitSet mayBeLost = new BitSet();
-  private boolean wrongWallClocks;
- private final BitSet givenUp = new BitSet();
+  private boolean wrongNodeClocks;
+  private final BitSet givenUp = new BitSet();
   private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
 
@@ -74,12 +74,12 @@ public final class History {
     givenUp.set(emission.serial());
   }
 
-  public boolean hadWrongWallClocks() {
-    return wrongWallClocks;
+  public boolean hadWrongNodeClocks() {
+    return wrongNodeClocks;
   }
 
-  public void noteWrongWallClocks() {
-    wrongWallClocks = true;
+  public void noteWrongNodeClocks() {
+    wrongNodeClocks = true;
   }
 
   void add(Emission emission) {

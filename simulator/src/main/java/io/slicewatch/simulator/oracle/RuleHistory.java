@@ -1,15 +1,15 @@
 package io.slicewatch.simulator.oracle;
 
-import io.slicewatch.rules.ast.State;
-import io.slicewatch.rules.ast.Expr;
-import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,7 +68,8 @@ final class RuleHistory {
 
   /** Only such a rule can compare the cluster's time with a date. */
   boolean computesDeadlinesOrReadsTime() {
-    List<State> states = versions.stream().flatMap(version -> version.rule.states().stream()).toList();
+    List<State> states =
+        versions.stream().flatMap(version -> version.rule.states().stream()).toList();
     List<Expr> parts = new ArrayList<>();
     states.forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
     return states.stream().anyMatch(state -> state.deadline() instanceof Deadline.At)

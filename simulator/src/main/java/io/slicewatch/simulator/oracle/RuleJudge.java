@@ -95,8 +95,9 @@ final class RuleJudge {
     Set<Map<String, String>> bindings = new LinkedHashSet<>(stamped.keySet());
     bindings.addAll(truth.keySet());
     bindings.addAll(reported.keySet());
-    boolean mayDoubtDates = tenant.history().hadWrongWallClocks() && history.computesDeadlinesOrReadsTime();
- Tally tally = Tally.NONE;
+    boolean mayDoubtDates =
+        tenant.history().hadWrongNodeClocks() && history.computesDeadlinesOrReadsTime();
+    Tally tally = Tally.NONE;
     for (Map<String, String> binding : bindings) {
       BindingJudge judge =
           new BindingJudge(
