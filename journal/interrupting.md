@@ -46,8 +46,8 @@ seeds were run once with four steps a turn.
 ## In the log
 
 Interrupting alone left 5M verdicts at 21.5 s. All of them have one time, so each batch searched every earlier run, and read most from disk. A Bloom
-filter would not do: at 1% false matches, a batch of 3,000 still searches every run. `StormIndex` keeps 24 bits of each ID with its run's number. It
-takes half of the cache, and holds 6M IDs on a node of 6 GiB. Runs beyond that are searched as before.
+filter would not do: at 1% false matches, a batch of 3,000 still searches every run. A table of 24 bits of each ID with its run's number
+held 6M IDs on a node of 6 GiB. [An index ordered by time](verdict-log.md) has since replaced both it and the search of runs.
 
 Small batches take the logs' link, and not the one that holds their node's 6 MiB of storm. On the slow network that gave 1.4 s, against 1.5 and 1.8.
 

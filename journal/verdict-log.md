@@ -6,6 +6,11 @@ Both twins publish every verdict, a restarted shard publishes some again, and th
 some early. Readers must see each ID once, for 30 days: at 100 a second that is 260 million IDs, or
 4 GB bare. The log must also fail over within 2 s, so a new primary cannot first load them.
 
+A repeat has the time of its original. So 0.1.0 cut the log into runs, kept the span of each run's times, and searched the runs that
+spanned a batch's times. That is cheap while all shards are level. Under overload they are not: each run then holds verdicts from
+shards that are minutes apart, every run spans every time, and every batch searches them all. After 110 s of overload the log was storing
+0.4 MB/s, with 10 GB to get through.
+
 ## Options
 
 Only the last was built. The others fell to the argument given.
@@ -13,43 +18,77 @@ Only the last was built. The others fell to the argument given.
 | Option | Why not |
 |---|---|
 | A window of recent IDs | Nothing bounds how far back a replay goes. A node that was paused for an hour wakes and publishes |
-| A watermark for each range and rule | Verdicts do not come in time order: the scout is early and a gap holds others back. Every shard also reports the same gap |
-| All IDs in RocksDB | A second store that has to agree with the log across failovers, old disks and moves |
-| Runs of the log, each known by the span of its verdicts' times | Chosen |
+| A watermark for each range and rule | The scout is early, a gap holds verdicts back, and every shard reports the same gap, so IDs are needed anyway. And a mistake in a watermark loses an alert, where one in an index repeats it |
+| All IDs in RocksDB | A look-up and a write for each verdict, which block a thread that lanes share |
+| Pages for fixed slices of time | No width suits both 100 verdicts a second and 500,000 at one instant |
+| Several logs | One thread is enough, below, and a cursor would stop being one number |
+| An index ordered by time and ID, paged to a scratch file | Chosen |
 
-A repeat has the time of its original. So only the runs whose span covers that time can hold it, and
-their IDs are read back from the log into a cache. The head keeps five numbers for each run of 65,536
-verdicts. It is exact at any age, and in the usual case reads nothing.
-
-Its weak case is one storm with more verdicts *of the same time* than the cache holds, which is 8
-million at most. Every batch then reads runs from the disk. That stays correct, and is slow.
-[An index](interrupting.md#in-the-log) now serves such a storm.
+Each shard works in a page or two of that index, wherever in time it is. Its directory takes about 160 bytes for 3,000 to 6,000
+verdicts, and when that passes 1/256 of the node's memory the earlier half is forgotten. The runs remain, for retention and for filling
+the index: a new primary starts empty, and reads a run back once, when a verdict comes whose time it spans.
 
 The first plan keyed runs on the time at which a verdict is *decided*. That differs between the scout
 and the exact engine, and for a violation that a gap held back. The verdict's own time does not.
 
+## Measured
+
+`log/Repeats.java` gives the CPU of the log's thread on a node of 1g, with 12 shards and both twins publishing. Its disk is in memory.
+Figures are millions stored a second, one run each on a busy machine. The first build was stopped after 30 s.
+
+| Shards | Verdicts | 0.1.0 | The index |
+|---|---|---|---|
+| Level, with twins just behind | 10M | 6.2 | 3.9 to 5.8 |
+| Each at its own lag, with twins half the run behind | 2M | 0.78 | 1.7 |
+| | 10M | 0.18, and falling | 2.3 to 2.6 |
+| | 25M | | 2.8 |
+| All at one instant, with twins half the run behind | 1M | 0.90 | 1.3 |
+| | 5M | 0.15, and falling | 0.30 |
+
+The last row is the weak case. Verdicts of one instant are spread over all its pages, so once those outgrow 1/32 of the node's memory, which is
+about a million verdicts for each gigabyte, every 8 MiB of batches reads and writes them all.
+
+On three nodes of 1g that shared three cores, a timer that failed each millisecond for 2,000 keys gave 18,176,000 verdicts. They were stored at
+about 0.9M a second, each once and with none missing, and the primary's live heap was then 68 MB.
+
+## Why not LZ4
+
+Batches store a verdict as its [differences from a model](storms.md). `log/Compression.java` compares that with LZ4, in its Java
+build, over whole verdicts. Figures are for one verdict.
+
+| Batch | Models: bytes | To write | To JSON | LZ4: bytes | To write | To JSON |
+|---|---|---|---|---|---|---|
+| 3,000 missed deadlines | 73 | 0.17 µs | 0.65 µs | 61 | 1.6 µs | 3.4 µs |
+| 3 of them | 132 | 0.43 µs | 3.1 µs | 119 | 1.8 µs | 2.9 µs |
+| 3,000 suspects of races, each with its own reason | 449 | 1.7 µs | 2.9 µs | 71 | 1.5 µs | 2.8 µs |
+
+LZ4 is a sixth smaller on a storm, and would let the writer of blanks and the JSON stencil go, though not the reader of released logs. But
+it adds 0.7 s on one shard's thread to a storm of 500,000, which has 2 s in all and already takes 1.5. So models stay. The last row is their
+price, and the cure for it is to make the reason a blank.
+
+## Retention by size
+
+In 0.1.0, verdicts that filled a disk stopped all events for good. A fixed default size is wrong for most disks, so verdicts take no more than
+they leave free, after 512 MiB. Holding them for a failing destination would let one dead webhook stop the cluster, so they go, and the destination is told.
+
+Files are deleted a second or two after a trim. Until then the room is neither the log's nor free, so it is counted as free, or each trim would
+cause another. With three nodes on one disk of 900 MB and 500,000 verdicts a second, the log stayed between 59 and 92 MB, and every event was accepted.
+
+## Verdicts that wait
+
+A shard used to stop when 64 MiB waited, whatever the node's memory, and only between turns. A change of rules made it finish an interrupted storm at
+once. Now the copies on a node share 1/32 of its memory. At half of its share a copy holds back its storms, and at all of it the engine stops any
+rule at its next verdict, also in the middle of a change, a merge or a scout's reading.
+
+## A primary that is cut off
+
+It cannot know that it has been deposed, and used to tell followers for as long as it was cut off that nothing was new. Committing an entry before
+each empty answer would prove that it leads, at two syncs a second for ever. Instead it keeps silent once it has not heard its backup for half a second.
+
 ## Storms
 
-This was the first round of work on them. [storms.md](storms.md) has the second, which overturned the last paragraph.
-
-`journal/log/storm FOLDER PORT` closes an account with 500,000 holds on three local nodes, twice,
-and then lists the million. The machine has 32 cores, and other work kept its load between 25 and 70.
-
-| | First storm, to the last line of `alerts --follow` | Second | Listing a million |
-|---|---|---|---|
-| Pages of 512 KiB | 7.7 to 7.9 s | 5.1 to 7.9 s | 5.9 to 9.3 s |
-| Pages of 2 MiB, JSON written in parallel | 3.5 to 3.8 s | 2.5 to 2.8 s | 2.5 to 3.3 s |
-
-The log was never the limit: removing repeats took about 0.5 s of one core for a million published.
-A page of 512 KiB held a single batch, and each page is a round trip through several threads.
-
-In a second storm the first alert arrives after 0.6 s and the next 100,000 a second later. The shard
-makes all the verdicts in one turn, and reads no confirmations meanwhile, so its window of 2 MiB stays
-shut. The rest come at 350,000 a second. A wider window would overlap the two, but every verdict in
-it stands in front of other rules' alerts, so it was left.
+`log/storm FOLDER PORT` closes an account with 500,000 holds on three local nodes, twice, and then lists the million. Pages of 2 MiB in place of 512 KiB,
+with JSON written in parallel, took the listing from 5.9 to 9.3 s down to 2.5 to 3.3 s: each page is a round trip through several threads. [storms.md](storms.md) goes on from there.
 
 Followers are served from memory. At first they read from the log, and on a disk with syncs of 80 ms
 a simulated storm held another rule's alert for 3 s, though it had been stored after 1.5.
-
-Fetching the next page while the last is printed was tried too. A listing took 3.4 to 3.7 s with it
-and 3.4 to 4.4 s without, at a load of 60 to 100, which shows no gain. It was dropped.
