@@ -51,7 +51,8 @@ class StoredVerdictsTest {
   @Test
   void aThousandReadersAreAnsweredOrRefusedAndEndNoNode() {
     store(30_000);
-    HttpRequest page = HttpRequest.newBuilder(URI.create("http://" + node + "/v1/verdicts")).build();
+    HttpRequest page =
+        HttpRequest.newBuilder(URI.create("http://" + node + "/v1/verdicts")).build();
 
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       List<CompletableFuture<Integer>> statuses =
@@ -76,13 +77,16 @@ class StoredVerdictsTest {
     List<String> keys = new ArrayList<>();
     for (String before = ""; keys.isEmpty() || !before.isEmpty(); ) {
       JsonNode step = api.get("/v1/verdicts/search?text=KEY-4&limit=77" + before).json();
-      keys.addAll(step.path("found").findValues("binding").stream().map(JsonNode::toString).toList());
+      keys.addAll(
+          step.path("found").findValues("binding").stream().map(JsonNode::toString).toList());
       before = step.has("before") ? "&before=" + step.path("before").asString() : "";
     }
     assertThat(keys).hasSize(1111).doesNotHaveDuplicates();
 
-    assertThat(slicewatch("retention", "--max-size", "1m", "--cluster", node).status()).isEqualTo(2);
-    slicewatch("retention", "--keep-verdicts", "1s", "--max-size", "1g", "--cluster", node).outIfOk();
+    assertThat(slicewatch("retention", "--max-size", "1m", "--cluster", node).status())
+        .isEqualTo(2);
+    slicewatch("retention", "--keep-verdicts", "1s", "--max-size", "1g", "--cluster", node)
+        .outIfOk();
     JsonNode report =
         eventually(() -> api.get("/v1/retention").json(), now -> now.path("verdicts").asInt() == 0);
 

@@ -137,7 +137,7 @@ class VerdictAppenderTest implements Log, Actor {
   public long append(byte[] entry) {
     entries.add(entry);
     context.schedule(1_000_000, this::commitNext);
-    return entries.size() - 1;
+    return entries.size() - 1L;
   }
 
   private void commitNext() {

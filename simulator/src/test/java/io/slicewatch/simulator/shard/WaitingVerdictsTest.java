@@ -59,7 +59,8 @@ class WaitingVerdictsTest {
               .collect(
                   Collectors.groupingBy(
                       Verdict::binding, Collectors.mapping(Verdict::timeNs, Collectors.toList())));
-      long lastNs = rig.subscriber.violations().stream().mapToLong(Verdict::timeNs).max().orElseThrow();
+      long lastNs =
+          rig.subscriber.violations().stream().mapToLong(Verdict::timeNs).max().orElseThrow();
       assertThat(timesByKey).hasSize(KEYS);
       timesByKey.forEach((_, times) -> {
         long firstNs = times.stream().mapToLong(Long::longValue).min().orElseThrow();
