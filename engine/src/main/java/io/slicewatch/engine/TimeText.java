@@ -1,10 +1,9 @@
 package io.slicewatch.engine;
 
-import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 
 /** Writes a time as {@link java.time.Instant#toString} does, in a tenth of the time. */
-public final class TimeText {
+final class TimeText {
   private static final long SECOND_NS = 1_000_000_000L;
   private static final long DAY_NS = 86_400 * SECOND_NS;
 
@@ -39,12 +38,5 @@ public final class TimeText {
       text[at] = (byte) ('0' + number - 10 * rest);
       number = rest;
     }
-  }
-
-  /** Returns a time as a verdict shows it. */
-  public static String format(long epochNs) {
-    ByteWriter out = new ByteWriter(32);
-    write(epochNs, out);
-    return new String(out.array(), 0, out.size(), StandardCharsets.US_ASCII);
   }
 }

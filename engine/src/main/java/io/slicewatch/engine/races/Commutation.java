@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Glimpse;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Transition;
@@ -129,6 +130,7 @@ final class Commutation {
 
   boolean commute(int trigger, int other, int state) {
     return alwaysCommute(trigger, other)
+        || state == Glimpse.FROZEN
         || (isSum(trigger, state) && sumTargets[trigger][state] == sumTargets[other][state]);
   }
 

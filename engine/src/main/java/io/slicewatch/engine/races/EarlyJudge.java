@@ -77,7 +77,7 @@ public final class EarlyJudge {
                 && event.span().firstNs() - reachNs() <= engine.cutNs(rule);
         Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing);
         crossing = ruling.crossing() != null ? ruling.crossing() : crossing;
-        if (isNearCut || ruling.race() != null) {
+        if (isNearCut || !ruling.stands()) {
           return false;
         }
       }

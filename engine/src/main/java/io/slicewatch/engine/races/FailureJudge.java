@@ -45,12 +45,12 @@ final class FailureJudge {
     return slices.chains.equals(chains);
   }
 
-  /** Names the race that makes a violation, or a gap's suspect, unsure. Null if there is none. */
-  @Nullable String raceOf(RuleRaces races, Verdict verdict) {
+  /** Whether a violation, or a gap's suspect, failed by too small a margin to be sure. */
+  boolean isUnsure(RuleRaces races, Verdict verdict) {
     if (!races.commutation().hasGuardsOnTimeOrVariables()
         || verdict.evidence().isEmpty()
         || !(verdict.evidence().getLast() instanceof Evidence.Event)) {
-      return null;
+      return false;
     }
     Binding binding = Binding.of(races.rule(), verdict.binding());
     Slice slice = slice(races, binding);
@@ -64,10 +64,10 @@ final class FailureJudge {
         if (crossing != null) {
           races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
         }
-        return ruling.race();
+        return !ruling.stands();
       }
     }
-    return null;
+    return false;
   }
 
   private Slice slice(RuleRaces races, Binding binding) {
@@ -107,7 +107,7 @@ final class FailureJudge {
     Instance row = engine.find(races.rule().index(), binding);
     return row != null && row.story().openedNs() <= crossing.latestNs() + RACE_NS
         ? crossing
-        : new Crossing(crossing.latestNs(), new long[crossing.slack().length], "");
+        : new Crossing(crossing.latestNs(), new long[crossing.slack().length]);
   }
 
   /** Forgets the failures that no longer bear on any other. */

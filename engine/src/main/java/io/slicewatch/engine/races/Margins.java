@@ -35,7 +35,7 @@ final class Margins {
    * @param slack how far each variable may be off, since a failure did not add what a sum would
    *     have
    */
-  record Crossing(long latestNs, long[] slack, String race) {
+  record Crossing(long latestNs, long[] slack) {
     boolean hasSlack() {
       return Arrays.stream(slack).anyMatch(amount -> amount != 0);
     }
@@ -45,7 +45,6 @@ final class Margins {
       out.writeLong(latestNs);
       out.writeVarint(slack.length);
       Arrays.stream(slack).forEach(out::writeVarint);
-      out.writeString(race);
       return out.toArray();
     }
 
@@ -54,13 +53,13 @@ final class Margins {
       long latestNs = in.readLong();
       long[] slack = new long[in.readCount()];
       Arrays.setAll(slack, _ -> in.readVarint());
-      return new Crossing(latestNs, slack, in.readString());
+      return new Crossing(latestNs, slack);
     }
   }
 
-  /** The race that makes a failure a suspect, if one does, and what to remember, if anything. */
-  record Ruling(@Nullable String race, @Nullable Crossing crossing) {
-    static final Ruling STANDS = new Ruling(null, null);
+  /** Whether a failure is a violation, and what to remember, if anything. */
+  record Ruling(boolean stands, @Nullable Crossing crossing) {
+    static final Ruling STANDS = new Ruling(true, null);
   }
 
   /** The least and the greatest that each variable could be, less what it is. */
@@ -118,7 +117,7 @@ final class Margins {
     if (steps.commutation.testsTime(event.trigger())
         && !(fails(line(event, met, new long[0], -errorNs))
             && fails(line(event, met, new long[0], errorNs)))) {
-      return new Ruling(Reasons.window(event), null);
+      return new Ruling(false, null);
     }
     return steps.commutation.testsVariables(event.trigger())
         ? judgeTotals(index, met, failed, earlier)
@@ -135,17 +134,13 @@ final class Margins {
     List<Integer> racers = isSum || isObserver ? racers(index, event.span(), met) : List.of();
     if (racers.isEmpty() && (earlier == null || !earlier.hasSlack())) {
       return isSum && !isObserver
-          ? new Ruling(null, new Crossing(event.span().lastNs(), slack, ""))
+          ? new Ruling(true, new Crossing(event.span().lastNs(), slack))
           : Ruling.STANDS;
     }
-    String race =
-        earlier != null && racers.isEmpty()
-            ? earlier.race
-            : Reasons.race(event, slice.get(racers.getFirst()).describe());
     boolean isCertain =
         isSum && failsThroughout(event, met, new long[0], box(index, racers, met, slack));
     if (isObserver) {
-      return new Ruling(isCertain ? null : race, null);
+      return new Ruling(isCertain, null);
     }
     boolean isFirst =
         earlier == null
@@ -162,7 +157,7 @@ final class Margins {
       widen(wider, isSum && !racers.isEmpty() ? amounts(index, met) : new long[0]);
     }
     long latestNs = Math.max(event.span().lastNs(), earlier == null ? 0 : earlier.latestNs);
-    return new Ruling(stands ? null : race, new Crossing(latestNs, wider, race));
+    return new Ruling(stands, new Crossing(latestNs, wider));
   }
 
   private static void widen(long[] slack, long[] amounts) {

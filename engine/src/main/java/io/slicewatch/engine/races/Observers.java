@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.races.Orders.Stage;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ final class Observers {
       List<SliceEvent> writers,
       int first,
       long latestNs,
-      List<Scenario> during,
+      List<Stage> stages,
       List<Scenario> after) {}
 
   private final ScenarioSteps steps;
@@ -86,7 +87,7 @@ final class Observers {
   /**
    * Notes the scenarios in and after a group. The first call has no writers, and gives the start.
    */
-  void passed(List<SliceEvent> writers, List<Scenario> during, List<Scenario> after) {
+  void passed(List<SliceEvent> writers, List<Stage> stages, List<Scenario> after) {
     if (inStretch.isEmpty()) {
       return;
     }
@@ -95,7 +96,7 @@ final class Observers {
     for (SliceEvent writer : writers) {
       latestNs = Math.max(latestNs, writer.span().lastNs());
     }
-    groups.add(new Group(writers, first, latestNs, during, after));
+    groups.add(new Group(writers, first, latestNs, stages, after));
   }
 
   /**
@@ -103,7 +104,7 @@ final class Observers {
    *
    * @param playedNs every writer that may have happened before this has been played
    */
-  void judge(long playedNs, BiConsumer<Long, String> suspects, LongConsumer undecided) {
+  void judge(long playedNs, LongConsumer suspects, LongConsumer undecided) {
     int own = 0;
     for (Placed observer : failing) {
       SliceEvent event = observer.event;
@@ -112,61 +113,65 @@ final class Observers {
       }
       if (event.span().lastNs() >= playedNs) {
         undecided.accept(event.timeNs());
+      } else if (!alwaysFails(observer, own)) {
+        suspects.accept(event.timeNs());
+      }
+    }
+  }
+
+  /** Whether an observer fails wherever it came, given the last group that starts before it. */
+  private boolean alwaysFails(Placed observer, int own) {
+    ScenarioSet met = new ScenarioSet();
+    int first = own;
+    while (first > 0 && groups.get(first).latestNs > observer.event.span().firstNs()) {
+      first--;
+    }
+    for (int i = first + 1; i < groups.size(); i++) {
+      Group group = groups.get(i);
+      int all = (1 << group.writers.size()) - 1;
+      int earlier = writersKnown(observer, i, true);
+      int later = writersKnown(observer, i, false);
+      if (earlier == all || later == all) {
         continue;
       }
-      String race = raceThatSpares(observer, own);
-      if (race != null) {
-        suspects.accept(event.timeNs(), race);
+      for (Stage stage : group.stages) {
+        if (stage.scenarios().isEmpty()) {
+          return false;
+        } else if (stage.taken() == Stage.UNTRIED
+            || ((stage.taken() & earlier) == earlier && (stage.taken() & later) == 0)) {
+          stage.scenarios().forEach(met::add);
+        }
       }
     }
-  }
-
-  /** Names a race by which an observer could pass, given the last group that starts before it. */
-  private @Nullable String raceThatSpares(Placed observer, int own) {
-    SliceEvent event = observer.event;
-    int from = own;
-    int to = own;
-    SliceEvent racer = null;
-    for (int i = own; i > 0 && groups.get(i).latestNs > event.span().firstNs(); i--) {
-      SliceEvent found = racer(observer, i);
-      from = found == null ? from : i - 1;
-      racer = racer == null ? found : racer;
-    }
-    for (int i = own + 1; i < groups.size(); i++) {
-      SliceEvent found = racer(observer, i);
-      to = found == null ? to : i;
-      racer = racer == null ? found : racer;
-    }
     Group last = groups.get(own);
-    from =
-        last.first + last.writers.size() > observer.writersBefore ? Math.min(from, own - 1) : from;
-    ScenarioSet met = new ScenarioSet();
-    groups.get(from).after.forEach(met::add);
-    for (Group group : groups.subList(from + 1, to + 1)) {
-      group.during.forEach(met::add);
-      group.after.forEach(met::add);
+    if (last.first + last.writers.size() <= observer.writersBefore) {
+      if (last.after.isEmpty()) {
+        return false;
+      }
+      last.after.forEach(met::add);
     }
-    if (!groups.get(to).after.isEmpty() && orders.alwaysFails(met.list(), event)) {
-      return null;
-    }
-    return racer == null ? Reasons.SOME_RACE : Reasons.race(event, racer.describe());
+    return orders.alwaysFails(met.list(), observer.event);
   }
 
-  /** A writer of a group that could be on either side of an observer, and is not a racing sum. */
-  private @Nullable SliceEvent racer(Placed observer, int index) {
+  /**
+   * The bits of a group's writers that are known to be on one side of an observer. A sum that it
+   * commutes with counts as staying where the trace has it.
+   */
+  private int writersKnown(Placed observer, int index, boolean areEarlier) {
     Group group = groups.get(index);
-    if (group.writers.size() == 1
-        && steps.commutes(
-            group.writers.getFirst(), observer.event.trigger(), groups.get(index - 1).after)) {
-      return null;
-    }
+    SliceEvent event = observer.event;
+    boolean commutes =
+        group.writers.size() == 1
+            && steps.commutes(group.writers.getFirst(), event.trigger(), groups.get(index - 1).after);
+    int bits = 0;
     for (int i = 0; i < group.writers.size(); i++) {
       SliceEvent writer = group.writers.get(i);
       boolean isEarlier = group.first + i < observer.writersBefore;
-      if (!(isEarlier ? writer.precedes(observer.event) : observer.event.precedes(writer))) {
-        return writer;
+      if (isEarlier == areEarlier
+          && (commutes || (isEarlier ? writer.precedes(event) : event.precedes(writer)))) {
+        bits |= 1 << i;
       }
     }
-    return null;
+    return bits;
   }
 }

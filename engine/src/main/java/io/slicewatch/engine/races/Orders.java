@@ -30,6 +30,12 @@ final class Orders {
   private static final int FEW_STEPS = 2000;
   private static final int MOST_SCENARIOS = 512;
 
+  /** The scenarios after some of a race's events, which are given as bits, have been taken. */
+  record Stage(int taken, List<Scenario> scenarios) {
+    /** Stands for any of the events of a race that was not tried. */
+    static final int UNTRIED = -1;
+  }
+
   private final ScenarioSteps steps;
   private int stepsLeft;
 
@@ -41,10 +47,10 @@ final class Orders {
    * Returns the scenarios that some events can lead to, or null if there are too many to try.
    *
    * @param span contains all the events, and is when any of them is taken to have failed
-   * @param during receives every scenario on the way
+   * @param stages receives the scenarios on the way
    */
   @Nullable List<Scenario> tryAll(
-      List<Scenario> before, List<SliceEvent> events, Span span, List<Scenario> during) {
+      List<Scenario> before, List<SliceEvent> events, Span span, List<Stage> stages) {
     stepsLeft = events.size() <= FEW_EVENTS ? MANY_STEPS : FEW_STEPS;
     int[] earlier = earlierSets(events);
     TreeMap<Integer, ScenarioSet> byTaken = new TreeMap<>();
@@ -54,7 +60,7 @@ final class Orders {
       Map.Entry<Integer, ScenarioSet> entry = byTaken.pollFirstEntry();
       int taken = entry.getKey();
       List<Scenario> scenarios = entry.getValue().list();
-      during.addAll(scenarios);
+      stages.add(new Stage(taken, scenarios));
       if (stepsLeft < 0 || scenarios.size() > MOST_SCENARIOS) {
         return null;
       } else if (Integer.bitCount(taken) == events.size()) {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.Arrays;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
@@ -22,11 +23,18 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
    *
    * @param scenarios empty if nothing is known
    * @param untriedUntilNs events that may have happened by then are part of a race too large to try
-   * @param race names what raced, for a suspect's reason
    */
-  record Doubt(List<Scenario> scenarios, long untriedUntilNs, String race) {
+  record Doubt(List<Scenario> scenarios, long untriedUntilNs) {
     Doubt with(List<Scenario> others) {
-      return new Doubt(others, untriedUntilNs, race);
+      return new Doubt(others, untriedUntilNs);
+    }
+
+    /** Whether no race that a parent alone would not know of is under way at a time. */
+    boolean isAtRest(long timeNs) {
+      return untriedUntilNs < timeNs
+          && scenarios.stream()
+              .flatMap(scenario -> Arrays.stream(scenario.instances()))
+              .allMatch(each -> each.hasOpenTimer() || each.due().firstNs() > timeNs);
     }
 
     /** Whether every order agrees with a trace about the instances from a level on. */
@@ -42,7 +50,7 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
         && trace.deadlineNs() > cutNs
         && (doubt == null
             || (trace.top() > 0
-                && doubt.untriedUntilNs < cutNs
+                && doubt.isAtRest(cutNs)
                 && doubt.agreesWith(trace, trace.top())));
   }
 
@@ -81,7 +89,6 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
       out.writeVarint(doubt.scenarios.size());
       doubt.scenarios.forEach(scenario -> scenario.write(out));
       out.writeLong(doubt.untriedUntilNs);
-      out.writeString(doubt.race);
     }
     out.writeVarint(pending.size());
     pending.forEach(event -> event.write(out));
@@ -97,7 +104,7 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
       for (int left = in.readCount(); left > 0; left--) {
         scenarios.add(Scenario.read(in));
       }
-      doubt = new Doubt(scenarios, in.readLong(), in.readString());
+      doubt = new Doubt(scenarios, in.readLong());
     }
     List<SliceEvent> pending = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {

@@ -44,6 +44,15 @@ import org.jspecify.annotations.Nullable;
 public final class Races implements Lookahead, VerdictSink {
   private static final int FORMAT = 1;
 
+  /**
+   * It names no events. Which race began a binding's doubt depends on when the binding was last
+   * replayed, and a verdict must read the same from every engine.
+   */
+  public static final String REASON =
+      "race: events of this slice are closer to each other, or to a deadline, than their clocks can"
+          + " order, and another order may not break the rule. A causal tag proves which of two"
+          + " events came first.";
+
   private record Replayed(RuleRaces races, Binding binding, SliceReplay replay) {}
 
   private final Engine engine;
@@ -137,8 +146,8 @@ public final class Races implements Lookahead, VerdictSink {
 
   private void keep(List<Replayed> replays, long untilNs) {
     for (Replayed each : replays) {
-      each.replay.suspects.forEach((timeNs, race) ->
-          each.races.suspects.put(new Step(each.binding.toMap(each.races.rule()), timeNs), race));
+      each.replay.suspects.forEach(timeNs ->
+          each.races.suspects.add(new Step(each.binding.toMap(each.races.rule()), timeNs)));
       RacedBinding kept = each.replay.kept();
       if (kept.isRedundant(untilNs)) {
         each.races.raced.remove(each.binding);
@@ -226,15 +235,13 @@ public final class Races implements Lookahead, VerdictSink {
       return races.isHeldBack(verdict);
     }
     FailureJudge judge = judges[races.rule().index()];
-    String byMargins = judge == null ? null : judge.raceOf(races, verdict);
-    String race =
-        races.suspects.isEmpty()
-            ? byMargins
-            : races.suspects.getOrDefault(new Step(verdict.binding(), verdict.timeNs()), byMargins);
-    if (race == null) {
+    boolean isUnsure = judge != null && judge.isUnsure(races, verdict);
+    if (!isUnsure
+        && (races.suspects.isEmpty()
+            || !races.suspects.contains(new Step(verdict.binding(), verdict.timeNs())))) {
       return false;
     } else if (verdict.isViolation()) {
-      sink.accept(Verdicts.suspect(verdict, Reasons.reason(race), List.of()));
+      sink.accept(Verdicts.suspect(verdict, REASON, List.of()));
     } else {
       races.holdBack(verdict);
       sink.accept(verdict);

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -31,8 +33,8 @@ final class RuleRaces {
   /** Holds what {@link Margins} remembers of failures. */
   final BindingMap crossings;
 
-  /** The failures that are only suspects and that may yet be raised, with their races. */
-  final Map<Step, String> suspects = new HashMap<>();
+  /** The failures that are only suspects and that may yet be raised. */
+  final Set<Step> suspects = new HashSet<>();
 
   /** The times of each binding's failures that a gap holds back, and that a race bears on too. */
   final BindingMap heldBack;

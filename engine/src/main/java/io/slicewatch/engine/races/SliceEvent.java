@@ -22,7 +22,6 @@ record SliceEvent(
     long timeNs,
     Span span,
     long tagNs,
-    String source,
     long incarnation,
     long sequence,
     boolean isLost,
@@ -36,7 +35,6 @@ record SliceEvent(
         block.timeNs(event),
         new Span(block.earliestNs(event), block.latestNs(event)),
         block.tagNs(event),
-        sources.name(block.source(event)),
         sources.incarnation(block.source(event)),
         block.sequence(event),
         block.flags(event) != 0,
@@ -75,11 +73,7 @@ record SliceEvent(
   SliceEvent forLevels(int count) {
     int fewer = Math.min(levels, count);
     return new SliceEvent(
-        route, timeNs, span, tagNs, source, incarnation, sequence, isLost, fewer, bytes, offset);
-  }
-
-  String describe() {
-    return source.isEmpty() ? route.type().name() : route.type().name() + " from " + source;
+        route, timeNs, span, tagNs, incarnation, sequence, isLost, fewer, bytes, offset);
   }
 
   void write(ByteWriter out) {
@@ -90,7 +84,6 @@ record SliceEvent(
     out.writeVarint(timeNs - span.firstNs());
     out.writeVarint(span.lastNs() - timeNs);
     out.writeVarint(tagNs);
-    out.writeString(source);
     out.writeLong(incarnation);
     out.writeVarint(sequence);
     out.writeByte(isLost ? 1 : 0);
@@ -106,7 +99,6 @@ record SliceEvent(
         timeNs,
         new Span(timeNs - in.readVarint(), timeNs + in.readVarint()),
         in.readVarint(),
-        in.readString(),
         in.readLong(),
         in.readVarint(),
         in.readByte() != 0,

@@ -1,5 +1,8 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.races.Orders.Stage;
+import java.util.HashSet;
+import java.util.Set;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.races.RacedBinding.Doubt;
 import java.util.ArrayDeque;
@@ -32,10 +35,10 @@ final class SliceReplay {
   record Stretch(long cutNs, long untilNs, long horizonNs) {}
 
   /** A failure in the trace's order that has yet to be judged. */
-  private record Failure(long timeNs, Span span, String race) {}
+  private record Failure(long timeNs, Span span) {}
 
-  /** The times of the stretch's failures that are only suspects, and their races. */
-  final TreeMap<Long, String> suspects = new TreeMap<>();
+  /** The times of the stretch's failures that are only suspects. */
+  final Set<Long> suspects = new HashSet<>();
 
   private final ScenarioSteps steps;
   private final Orders orders;
@@ -170,7 +173,7 @@ final class SliceReplay {
         doubt =
             current.with(current.scenarios().stream().map(s -> s.reporting(failure.span)).toList());
       } else if (spared.isEmpty() || spared.stream().anyMatch(s -> isPast(s, failure.span))) {
-        suspect(failure.timeNs, failure.race);
+        suspect(failure.timeNs);
       } else {
         return;
       }
@@ -193,11 +196,7 @@ final class SliceReplay {
       return false;
     }
     if (doubt == null && due.lastNs() >= floorsNs[next]) {
-      int racer = next;
-      while (writers.get(racer).span().firstNs() > due.lastNs()) {
-        racer++;
-      }
-      startDoubt(Reasons.deadline(writers.get(racer)));
+      startDoubt();
     }
     follow(steps.timerAsRows(trace), deadlineNs, due);
     return true;
@@ -209,7 +208,6 @@ final class SliceReplay {
       return false;
     }
     int end = next + 1;
-    int racer = next;
     Span span = writers.get(next).span();
     for (int member = next; member < end; member++) {
       span = span.hull(writers.get(member).span());
@@ -217,20 +215,19 @@ final class SliceReplay {
         return false;
       } else if (end - next <= Orders.MOST_EVENTS) {
         int last = lastRacer(member);
-        racer = member == next ? last : racer;
         end = Math.min(Math.max(end, last + 1), next + Orders.MOST_EVENTS + 1);
       }
     }
     List<SliceEvent> group = writers.subList(next, end);
-    if (doubt == null && racer > next) {
-      startDoubt(Reasons.race(group.getFirst(), writers.get(racer).describe()));
-    } else if (doubt == null && trace.earliestTimerNs() < span.lastNs()) {
-      startDoubt(Reasons.deadline(group.getFirst()));
-    } else if (doubt == null && steps.dependsOnClock(trace, group.getFirst())) {
-      startDoubt(Reasons.window(group.getFirst()));
+    if (doubt == null
+        && (group.size() > 1
+            || trace.earliestTimerNs() < span.lastNs()
+            || steps.dependsOnClock(trace, group.getFirst()))) {
+      startDoubt();
     }
-    List<Scenario> during = new ArrayList<>();
-    doubt = doubt == null ? null : tryOrders(doubt, group, span, during);
+    List<Stage> stages = new ArrayList<>();
+    List<Scenario> before = scenarios();
+    doubt = doubt == null ? null : tryOrders(doubt, group, span, stages);
     for (SliceEvent event : group) {
       while (trace.deadlineNs() < event.timeNs()) {
         follow(steps.timerAsRows(trace), trace.deadlineNs(), trace.due());
@@ -239,22 +236,27 @@ final class SliceReplay {
       follow(steps.asRows(trace, event), event.timeNs(), span);
       observers.reached(trace);
     }
-    observers.passed(group, during, scenarios());
+    if (doubt == null) {
+      stages = List.of(new Stage(0, before), new Stage(1, scenarios()));
+    }
+    observers.passed(group, stages, scenarios());
     return true;
   }
 
-  private Doubt tryOrders(Doubt before, List<SliceEvent> group, Span span, List<Scenario> during) {
+  private Doubt tryOrders(Doubt before, List<SliceEvent> group, Span span, List<Stage> stages) {
     List<Scenario> after =
         group.size() > Orders.MOST_EVENTS || span.firstNs() <= before.untriedUntilNs()
             ? null
-            : orders.tryAll(before.scenarios(), group, span, during);
+            : orders.tryAll(before.scenarios(), group, span, stages);
     if (after != null) {
       return before.with(after);
     }
     long byNs = Math.max(before.untriedUntilNs(), span.lastNs());
     List<Scenario> anything = orders.anythingAfter(before.scenarios(), group, byNs);
-    during.addAll(anything);
-    return new Doubt(anything, group.size() > 1 ? byNs : before.untriedUntilNs(), before.race());
+    stages.clear();
+    stages.add(new Stage(0, before.scenarios()));
+    stages.add(new Stage(Stage.UNTRIED, anything));
+    return new Doubt(anything, group.size() > 1 ? byNs : before.untriedUntilNs());
   }
 
   /** The index of the last writer that races to some effect with this one, or else its own. */
@@ -290,20 +292,14 @@ final class SliceReplay {
     return rivals;
   }
 
-  private void startDoubt(String race) {
-    // A child's doubt may be its own or its parent's by when it was last replayed, and a verdict's
-    // text must not depend on that.
-    doubt =
-        new Doubt(
-            List.of(trace),
-            Long.MIN_VALUE,
-            steps.rule.levels().length == 1 ? race : Reasons.SOME_RACE);
+  private void startDoubt() {
+    doubt = new Doubt(List.of(trace), Long.MIN_VALUE);
   }
 
   /** Moves the trace on by a step, whose failure must be judged if there is doubt. */
   private void follow(Scenario after, long timeNs, Span span) {
     if (doubt != null && !after.failures().isEmpty()) {
-      unjudged.add(new Failure(timeNs, span, doubt.race()));
+      unjudged.add(new Failure(timeNs, span));
     }
     hasRaced |= doubt != null;
     trace = after.failures().isEmpty() ? after : after.withFailures(List.of());
@@ -343,9 +339,9 @@ final class SliceReplay {
     undecidedNs = isInStretch(timeNs) ? Math.min(undecidedNs, timeNs) : undecidedNs;
   }
 
-  private void suspect(long timeNs, String race) {
+  private void suspect(long timeNs) {
     if (isInStretch(timeNs)) {
-      suspects.putIfAbsent(timeNs, race);
+      suspects.add(timeNs);
     }
   }
 }

@@ -82,7 +82,7 @@ final class RacesTest {
 
     assertThat(check(Tallyfin.TEXT)).containsExactly("suspect: neither captured nor released");
     assertThat(verdicts.getFirst().suspect()).isTrue();
-    assertThat(verdicts.getFirst().reason()).contains("capture from pay", "hold from auth");
+    assertThat(verdicts.getFirst().reason()).startsWith("race:");
     assertThat(keptBindings).isZero();
   }
 
