@@ -127,11 +127,17 @@ final class Orders {
     return met.list();
   }
 
-  /** Fires the timers that may be due by one time and are sure to fire before another. */
+  /**
+   * Fires the timers that may be due by one time and are sure to fire before another. The result is
+   * empty, which stands for knowing nothing, if that makes too many scenarios.
+   */
   List<Scenario> fire(List<Scenario> scenarios, long dueByNs, long beforeNs) {
     ScenarioSet settled = new ScenarioSet();
     Deque<Scenario> waiting = new ArrayDeque<>(scenarios);
     while (!waiting.isEmpty()) {
+      if (waiting.size() + settled.list().size() > 2 * MOST_SCENARIOS) {
+        return List.of();
+      }
       Scenario scenario = waiting.remove();
       int level = scenario.top();
       while (level >= 0 && !isSure(scenario.instances()[level].due(), dueByNs, beforeNs)) {
@@ -140,8 +146,11 @@ final class Orders {
       if (level < 0) {
         settled.add(scenario);
       } else {
+        int before = waiting.size() + 1;
         fire(scenario, level, scenario.instances()[level].due(), waiting);
-        waiting = waiting.size() > 1 ? new ArrayDeque<>(ScenarioSet.distinct(waiting)) : waiting;
+        if (waiting.size() > before) {
+          waiting = new ArrayDeque<>(ScenarioSet.distinct(waiting));
+        }
       }
     }
     return settled.list();
@@ -153,11 +162,13 @@ final class Orders {
 
   /** A failure at an unknown moment is not noted, since it can stand for no particular one. */
   private void fire(Scenario scenario, int level, Span when, Deque<Scenario> outcomes) {
-    boolean isOpen = scenario.instances()[level].hasOpenTimer();
+    InstanceState instance = scenario.instances()[level];
+    // With unknown values each timer may take any line, and the moments would multiply.
+    boolean isOpen = instance.hasOpenTimer() || instance.variables() == null;
     steps.timer(
         scenario,
         level,
-        when,
+        isOpen ? new Span(Long.MIN_VALUE, when.lastNs()) : when,
         after -> outcomes.add(isOpen ? after.withFailures(scenario.failures()) : after));
   }
 
