@@ -23,8 +23,9 @@ final class ChainKinds {
    * Triggers of one rule that may not commute, and whose shared parameters are a chain's keys.
    *
    * @param safeStates those from which they do commute
+   * @param startsTimers whether two of the chain's events could start the same timer
    */
-  record Contest(int rule, int mask, List<int[]> pairs, BitSet safeStates) {}
+  record Contest(int rule, int mask, List<int[]> pairs, BitSet safeStates, boolean startsTimers) {}
 
   /** What may race in a chain, and the shortest timer of any rule that uses it. */
   record Kind(List<Contest> contests, long shortestTimerNs) {}
@@ -71,8 +72,7 @@ final class ChainKinds {
     for (Map.Entry<Scope, BitSet> entry : triggersByScope.entrySet()) {
       RuleRaces races = ofRule.apply(entry.getKey().rule.index());
       Contest contest = contest(races, entry.getKey().mask, entry.getValue().stream().toArray());
-      if (!contest.pairs.isEmpty()
-          && contest.safeStates.cardinality() < races.rule().stateCount()) {
+      if (!contest.pairs.isEmpty() || contest.startsTimers) {
         contests.add(contest);
       }
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
@@ -83,12 +83,16 @@ final class ChainKinds {
   private static Contest contest(RuleRaces races, int mask, int[] triggers) {
     RuleVersion rule = races.rule();
     List<int[]> pairs = new ArrayList<>();
+        Commutation commutation = races.commutation();
+    boolean startsTimers = false;
     for (int one : triggers) {
       for (int other : triggers) {
-        if (one <= other
-            && (rule.route(one).mask() & rule.route(other).mask()) == mask
-            && !races.commutation().alwaysCommute(one, other)) {
-          pairs.add(new int[] {one, other});
+        if (one <= other && (rule.route(one).mask() & rule.route(other).mask()) == mask) {
+          if (!commutation.alwaysCommute(one, other)) {
+            pairs.add(new int[] {one, other});
+          }
+          int family = commutation.timerFamily(one);
+          startsTimers |= family != Commutation.NO_TIMER && family == commutation.timerFamily(other);
         }
       }
     }
@@ -97,6 +101,7 @@ final class ChainKinds {
     for (int state = 0; races.masks().length == 1 && state < rule.stateCount(); state++) {
       safeStates.set(state, races.commutation().keepCommuting(triggers, state));
     }
-    return new Contest(rule.index(), mask, pairs, safeStates);
+    boolean isSafe = safeStates.cardinality() == rule.stateCount();
+    return new Contest(rule.index(), mask, isSafe ? List.of() : pairs, safeStates, startsTimers);
   }
 }

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class Commutation {
+  static final int NO_TIMER = -1;
+
   private static final int NOT_A_SUM = -1;
 
   private final RuleVersion rule;
@@ -48,10 +50,13 @@ final class Commutation {
   /** By trigger and state, the state that a sum leaves the instance in. */
   private final int[][] sumTargets;
 
+  private final int[] timerFamilies;
+
   Commutation(RuleVersion rule) {
     this.rule = rule;
     this.text = rule.written();
     this.sumTargets = new int[text.triggers().size()][rule.stateCount()];
+    this.timerFamilies = timerFamilies(text);
     for (int trigger = 0; trigger < sumTargets.length; trigger++) {
       List<Transition> lines = new ArrayList<>();
       for (int state = 0; state < rule.stateCount(); state++) {
@@ -72,6 +77,32 @@ final class Commutation {
           trigger,
           lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.VariableRef.class)));
     }
+  }
+
+  private static int[] timerFamilies(Rule text) {
+    int[] families = new int[text.triggers().size()];
+    Arrays.fill(families, NO_TIMER);
+    for (int state = 0; state < text.states().size(); state++) {
+      int timed = state;
+      List<Integer> entering =
+          text.states().stream()
+              .flatMap(from -> from.on().stream())
+              .filter(line -> line.target() == timed && text.states().get(timed).deadline() != null)
+              .flatMap(line -> line.triggers().stream())
+              .map(text.triggers()::indexOf)
+              .toList();
+      for (int trigger : entering) {
+        int old = families[trigger];
+        Arrays.setAll(families, i -> old != NO_TIMER && families[i] == old ? timed : families[i]);
+        families[trigger] = timed;
+      }
+    }
+    return families;
+  }
+
+  /** The same number for triggers that can start the same timer, or {@link #NO_TIMER}. */
+  int timerFamily(int trigger) {
+    return timerFamilies[trigger];
   }
 
   private static boolean isSteeredByTime(List<Transition> lines) {

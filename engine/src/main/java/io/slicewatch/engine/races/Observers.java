@@ -129,8 +129,8 @@ final class Observers {
     for (int i = first + 1; i < groups.size(); i++) {
       Group group = groups.get(i);
       int all = (1 << group.writers.size()) - 1;
-      int earlier = writersKnown(observer, i, true);
-      int later = writersKnown(observer, i, false);
+      int earlier = writersKnown(observer, own, i, true);
+      int later = writersKnown(observer, own, i, false);
       if (earlier == all || later == all) {
         continue;
       }
@@ -157,12 +157,13 @@ final class Observers {
    * The bits of a group's writers that are known to be on one side of an observer. A sum that it
    * commutes with counts as staying where the trace has it.
    */
-  private int writersKnown(Placed observer, int index, boolean areEarlier) {
+  private int writersKnown(Placed observer, int own, int index, boolean areEarlier) {
     Group group = groups.get(index);
     SliceEvent event = observer.event;
     boolean commutes =
         group.writers.size() == 1
-            && steps.commutes(group.writers.getFirst(), event.trigger(), groups.get(index - 1).after);
+            && steps.commutes(group.writers.getFirst(), event.trigger(), groups.get(index - 1).after)
+ && steps.commutes(group.writers.getFirst(), event.trigger(), groups.get(own).after);
     int bits = 0;
     for (int i = 0; i < group.writers.size(); i++) {
       SliceEvent writer = group.writers.get(i);

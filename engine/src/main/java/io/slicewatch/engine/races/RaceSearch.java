@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.Collection;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.Engine;
@@ -143,11 +144,25 @@ final class RaceSearch {
         }
       }
     }
+    if (contest.startsTimers()) {
+      searchTimerStarts(races, byTrigger.values());
+    }
     for (int[] pair : contest.pairs()) {
       List<Match> some = byTrigger.getOrDefault(pair[0], List.of());
       List<Match> others = byTrigger.getOrDefault(pair[1], List.of());
       boolean fewer = some.size() <= others.size();
       search(races, contest, fewer ? some : others, fewer ? others : some);
+    }
+  }
+
+  private void searchTimerStarts(RuleRaces races, Collection<List<Match>> lists) {
+    List<Match> matches = lists.stream().flatMap(List::stream).sorted(Match.TRACE_ORDER).toList();
+    TimerStarts starts = new TimerStarts(races.commutation(), slices.events(matches));
+    Set<Binding> done = new HashSet<>();
+    for (int i = 0; i < matches.size(); i++) {
+      if ((starts.isPreceded(i) || starts.outlasts(i)) && done.add(slices.bindingOf(matches.get(i)))) {
+        pick(races, slices.bindingOf(matches.get(i)), true);
+      }
     }
   }
 

@@ -23,15 +23,21 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
    *
    * @param scenarios empty if nothing is known
    * @param untriedUntilNs events that may have happened by then are part of a race too large to try
+   * @param restartedByNs a timer that is started may count from as late as this. See {@link TimerStarts}
    */
-  record Doubt(List<Scenario> scenarios, long untriedUntilNs) {
+  record Doubt(List<Scenario> scenarios, long untriedUntilNs, long restartedByNs) {
     Doubt with(List<Scenario> others) {
-      return new Doubt(others, untriedUntilNs);
+      return new Doubt(others, untriedUntilNs, restartedByNs);
+    }
+
+    /** The doubt lasts until this time even if the scenarios agree. */
+    long leastUntilNs() {
+      return Math.max(untriedUntilNs, restartedByNs);
     }
 
     /** Whether no race that a parent alone would not know of is under way at a time. */
     boolean isAtRest(long timeNs) {
-      return untriedUntilNs < timeNs
+      return leastUntilNs() < timeNs
           && scenarios.stream()
               .flatMap(scenario -> Arrays.stream(scenario.instances()))
               .allMatch(each -> each.hasOpenTimer() || each.due().firstNs() > timeNs);
@@ -67,8 +73,8 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
   /** When this next changes if no event comes. */
   long dueNs(long cutNs) {
     long dueNs = trace.deadlineNs();
-    if (doubt != null && doubt.untriedUntilNs >= cutNs) {
-      dueNs = Math.min(dueNs, doubt.untriedUntilNs + 1);
+    if (doubt != null && doubt.leastUntilNs() >= cutNs) {
+      dueNs = Math.min(dueNs, doubt.leastUntilNs() + 1);
     }
     for (Scenario scenario : doubt == null ? List.<Scenario>of() : doubt.scenarios) {
       for (InstanceState instance : scenario.instances()) {
@@ -89,6 +95,7 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
       out.writeVarint(doubt.scenarios.size());
       doubt.scenarios.forEach(scenario -> scenario.write(out));
       out.writeLong(doubt.untriedUntilNs);
+      out.writeLong(doubt.restartedByNs);
     }
     out.writeVarint(pending.size());
     pending.forEach(event -> event.write(out));
@@ -104,7 +111,7 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
       for (int left = in.readCount(); left > 0; left--) {
         scenarios.add(Scenario.read(in));
       }
-      doubt = new Doubt(scenarios, in.readLong());
+      doubt = new Doubt(scenarios, in.readLong(), in.readLong());
     }
     List<SliceEvent> pending = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {

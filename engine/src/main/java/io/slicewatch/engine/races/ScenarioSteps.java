@@ -179,7 +179,7 @@ final class ScenarioSteps {
       return List.of(new Taken(before, null));
     }
     boolean knowsFields = !event.isLost() || commutation.isFieldless(event.trigger());
-    Span span = Span.around(event.timeNs(), event.errorNs());
+    Span span = event.timerStart();
     load(event, 0);
     List<Taken> taken = take(before, lines, knowsFields, event.timeNs(), span);
     if (taken.size() > 1 || !commutation.isSteeredByTime(event.trigger())) {

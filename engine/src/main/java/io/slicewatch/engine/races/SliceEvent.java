@@ -14,6 +14,7 @@ import java.util.Arrays;
  * An event as one rule sees it.
  *
  * @param span when it truly happened
+ * @param timerStart when a timer that it starts counts from
  * @param isLost whether it was dropped, so that {@code bytes} has only its keys
  * @param levels how many of a binding's levels have yet to take it, counted from the first
  */
@@ -21,9 +22,9 @@ record SliceEvent(
     Route route,
     long timeNs,
     Span span,
+    Span timerStart,
     long tagNs,
     long incarnation,
-    long sequence,
     boolean isLost,
     int levels,
     byte[] bytes,
@@ -34,9 +35,9 @@ record SliceEvent(
         route,
         block.timeNs(event),
         new Span(block.earliestNs(event), block.latestNs(event)),
+        Span.around(block.timeNs(event), ErrorGrade.errorNs(block.errorGrade(event))),
         block.tagNs(event),
         sources.incarnation(block.source(event)),
-        block.sequence(event),
         block.flags(event) != 0,
         route.rule().levels().length,
         block.bytes(event),
@@ -49,6 +50,10 @@ record SliceEvent(
 
   /** How far a deadline that this event starts may be off, as a row would remember it. */
   int errorNs() {
+    return errorNs(timeNs, span);
+  }
+
+  private static int errorNs(long timeNs, Span span) {
     long widestNs = Math.max(timeNs - span.firstNs(), span.lastNs() - timeNs);
     return ErrorGrade.errorNs(ErrorGrade.of((int) widestNs));
   }
@@ -73,7 +78,12 @@ record SliceEvent(
   SliceEvent forLevels(int count) {
     int fewer = Math.min(levels, count);
     return new SliceEvent(
-        route, timeNs, span, tagNs, incarnation, sequence, isLost, fewer, bytes, offset);
+        route, timeNs, span, timerStart, tagNs, incarnation, isLost, fewer, bytes, offset);
+  }
+
+  SliceEvent withTimerStart(Span start) {
+    return new SliceEvent(
+        route, timeNs, span, start, tagNs, incarnation, isLost, levels, bytes, offset);
   }
 
   void write(ByteWriter out) {
@@ -85,7 +95,6 @@ record SliceEvent(
     out.writeVarint(span.lastNs() - timeNs);
     out.writeVarint(tagNs);
     out.writeLong(incarnation);
-    out.writeVarint(sequence);
     out.writeByte(isLost ? 1 : 0);
     out.writeVarint(levels);
     out.writeBytes(Arrays.copyOfRange(bytes, offset, end));
@@ -94,13 +103,14 @@ record SliceEvent(
   static SliceEvent read(ByteReader in, RuleVersion rule) {
     Route route = rule.routes().get(in.readCount());
     long timeNs = in.readLong();
+    Span span = new Span(timeNs - in.readVarint(), timeNs + in.readVarint());
     return new SliceEvent(
         route,
         timeNs,
-        new Span(timeNs - in.readVarint(), timeNs + in.readVarint()),
+        span,
+        Span.around(timeNs, errorNs(timeNs, span)),
         in.readVarint(),
         in.readLong(),
-        in.readVarint(),
         in.readByte() != 0,
         in.readCount(),
         in.readBytes(),

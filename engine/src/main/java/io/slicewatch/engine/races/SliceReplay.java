@@ -46,6 +46,7 @@ final class SliceReplay {
   private final List<SliceEvent> writers = new ArrayList<>();
   private final BitSet triggers = new BitSet();
   private final Observers observers;
+  private final TimerStarts timerStarts;
   private final Deque<Failure> unjudged = new ArrayDeque<>();
 
   /** For each writer, a time before which neither it nor any later one happened. */
@@ -60,6 +61,7 @@ final class SliceReplay {
   private int keptWriters;
   private long undecidedNs = Long.MAX_VALUE;
   private boolean hasRaced;
+  private boolean isPastObservers;
 
   /** Plays a binding from what was kept, given its events after the cut. */
   SliceReplay(ScenarioSteps steps, RacedBinding start, List<SliceEvent> events, Stretch stretch) {
@@ -78,6 +80,7 @@ final class SliceReplay {
         writers.add(event);
       }
     }
+    this.timerStarts = new TimerStarts(steps.commutation, writers);
     this.floorsNs = new long[writers.size() + 1];
     floorsNs[writers.size()] = Times.plus(stretch.horizonNs, 1);
     for (int i = writers.size() - 1; i >= 0; i--) {
@@ -113,9 +116,9 @@ final class SliceReplay {
     boolean isKnown = true;
     while (isKnown) {
       keep();
-      doubt = settled(floorsNs[next]);
+      settle();
       judge();
-      doubt = settled(floorsNs[next]);
+      settle();
       long eventNs = next < writers.size() ? writers.get(next).timeNs() : Long.MAX_VALUE;
       long deadlineNs = trace.deadlineNs();
       if (Math.min(eventNs, deadlineNs) > stretch.untilNs
@@ -137,12 +140,19 @@ final class SliceReplay {
 
   /** Remembers this point, if nothing after the stretch can need an earlier one. */
   private void keep() {
-    if (unjudged.isEmpty() && lastStepNs <= stretch.untilNs && latestNs < observers.floorNs()) {
+    if (unjudged.isEmpty() && !isPastObservers && lastStepNs <= stretch.untilNs && latestNs < observers.floorNs()) {
       long floorNs = Math.min(floorsNs[next], observers.floorNs());
       Doubt rest = settled(Math.min(floorNs, Times.plus(stretch.untilNs, 1)));
       kept = new RacedBinding(trace, rest, List.of());
       keptWriters = next;
     }
+  }
+
+  /** Fires the scenarios' timers, and passes a later observer only to judge a failure. */
+  private void settle() {
+    long floorNs = floorsNs[next];
+    isPastObservers |= !unjudged.isEmpty() && floorNs > observers.floorNs();
+    doubt = settled(isPastObservers ? floorNs : Math.min(floorNs, observers.floorNs()));
   }
 
   /** The doubt once the timers have fired that come before the trace's next, and before a time. */
@@ -157,7 +167,7 @@ final class SliceReplay {
     List<Scenario> fired = orders.fire(doubt.scenarios(), dueByNs, floorNs);
     Doubt rest =
         doubt.with(ScenarioSet.distinct(fired.stream().map(s -> s.forgetting(neededNs)).toList()));
-    return unjudged.isEmpty() && floorNs > rest.untriedUntilNs() && rest.agreesWith(trace, 0)
+    return unjudged.isEmpty() && floorNs > rest.leastUntilNs() && rest.agreesWith(trace, 0)
         ? null
         : rest;
   }
@@ -221,6 +231,7 @@ final class SliceReplay {
     List<SliceEvent> group = writers.subList(next, end);
     if (doubt == null
         && (group.size() > 1
+ || timerStarts.isPreceded(next) || timerStarts.outlasts(next)
             || trace.earliestTimerNs() < span.lastNs()
             || steps.dependsOnClock(trace, group.getFirst()))) {
       startDoubt();
@@ -244,19 +255,27 @@ final class SliceReplay {
   }
 
   private Doubt tryOrders(Doubt before, List<SliceEvent> group, Span span, List<Stage> stages) {
+    List<SliceEvent> widened = new ArrayList<>();
+    long restartedByNs = before.restartedByNs();
+    for (int i = next; i < next + group.size(); i++) {
+      widened.add(timerStarts.widened(i, restartedByNs));
+      if (timerStarts.outlasts(i)) {
+        restartedByNs = Math.max(restartedByNs, writers.get(i).span().lastNs());
+      }
+    }
     List<Scenario> after =
         group.size() > Orders.MOST_EVENTS || span.firstNs() <= before.untriedUntilNs()
             ? null
-            : orders.tryAll(before.scenarios(), group, span, stages);
+            : orders.tryAll(before.scenarios(), widened, span, stages);
     if (after != null) {
-      return before.with(after);
+      return new Doubt(after, before.untriedUntilNs(), restartedByNs);
     }
     long byNs = Math.max(before.untriedUntilNs(), span.lastNs());
     List<Scenario> anything = orders.anythingAfter(before.scenarios(), group, byNs);
     stages.clear();
     stages.add(new Stage(0, before.scenarios()));
     stages.add(new Stage(Stage.UNTRIED, anything));
-    return new Doubt(anything, group.size() > 1 ? byNs : before.untriedUntilNs());
+    return new Doubt(anything, group.size() > 1 ? byNs : before.untriedUntilNs(), restartedByNs);
   }
 
   /** The index of the last writer that races to some effect with this one, or else its own. */
@@ -293,7 +312,7 @@ final class SliceReplay {
   }
 
   private void startDoubt() {
-    doubt = new Doubt(List.of(trace), Long.MIN_VALUE);
+    doubt = new Doubt(List.of(trace), Long.MIN_VALUE, Long.MIN_VALUE);
   }
 
   /** Moves the trace on by a step, whose failure must be judged if there is doubt. */

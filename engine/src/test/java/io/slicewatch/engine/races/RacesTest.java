@@ -163,6 +163,31 @@ final class RacesTest {
   }
 
   @Test
+  void eitherOfTwoLikeEventsMayHaveStartedTheTimer() {
+    hold(0, "auth", "h");
+    TraceEvent again = TraceEvent.of("hold", "slow", RandomCase.START_NS + 1000, holdOf("h"));
+    events.add(new Stamped(again, 0, 500 * ERROR_NS, Tags.NONE));
+    emit(30 * SECOND + 100_000, "pay", "capture", holdOf("h"));
+    emit(60 * SECOND, "web", "login", Map.of("user", "u"));
+    TraceEvent lifted =
+        TraceEvent.of("login", "slow", RandomCase.START_NS + 60_200L * ERROR_NS, Map.of("user", "u"));
+    events.add(new Stamped(lifted, 700 * ERROR_NS, 0, Tags.NONE));
+    emit(69 * SECOND + 800_000, "api", "use", Map.of("user", "u"));
+
+    assertThat(
+            check(
+                Tallyfin.TEXT
+                    + """
+                    event login(user: key) event use(user: key)
+                    rule wait per user {
+                      state start { on login -> early }
+                      state early { on use fail "too soon"  after 10s -> done }
+                    }
+                    """))
+        .containsExactly("violation: neither captured nor released", "suspect: too soon");
+  }
+
+  @Test
   void aTimerThatFailsNothingRacesToo() {
     emit(0, "web", "login", Map.of("user", "u"));
     emit(60 * SECOND + 500, "api", "use", Map.of("user", "u"));
