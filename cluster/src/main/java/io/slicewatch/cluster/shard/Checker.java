@@ -154,9 +154,13 @@ final class Checker {
 
   /** Whether a rule stays just short of its frontier, for events that could race with its next. */
   private boolean awaitsRacers(int rule, Frontiers frontiers) {
-    return parts.isWhole()
-        && !stormTurns.holds(rule)
-        && parts.whole().races().awaits(rule, frontiers.ofRule(rule));
+    for (Engine engine : parts.engines()) {
+      if (engine.cutNs(rule) == parts.cutNs(rule)
+          && !engine.races().awaits(rule, frontiers.ofRule(rule))) {
+        return false;
+      }
+    }
+    return !stormTurns.holds(rule);
   }
 
   private long leastCutNs() {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.Comparator;
 import io.slicewatch.engine.races.Orders.Stage;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ final class Observers {
       long latestNs,
       List<Stage> stages,
       List<Scenario> after) {}
+
+  /** The bits of a group's writers that are known to come before an observer, and after it. */
+  private record Sides(int earlier, int later) {}
 
   private final ScenarioSteps steps;
   private final Orders orders;
@@ -126,11 +130,12 @@ final class Observers {
     while (first > 0 && groups.get(first).latestNs > observer.event.span().firstNs()) {
       first--;
     }
+    List<Sides> sides = sides(observer, own, first + 1);
     for (int i = first + 1; i < groups.size(); i++) {
       Group group = groups.get(i);
       int all = (1 << group.writers.size()) - 1;
-      int earlier = writersKnown(observer, own, i, true);
-      int later = writersKnown(observer, own, i, false);
+      int earlier = sides.get(i - first - 1).earlier;
+      int later = sides.get(i - first - 1).later;
       if (earlier == all || later == all) {
         continue;
       }
@@ -151,6 +156,31 @@ final class Observers {
       last.after.forEach(met::add);
     }
     return orders.alwaysFails(met.list(), observer.event);
+  }
+
+  /**
+   * Places an observer in each group from one on. Like events cannot be told apart, so in a run of
+   * them it matters only how many are on each side.
+   */
+  private List<Sides> sides(Placed observer, int own, int from) {
+    List<Sides> sides = new ArrayList<>();
+    int run = 0;
+    for (int i = from; i < groups.size(); i++) {
+      sides.add(new Sides(writersKnown(observer, own, i, true), writersKnown(observer, own, i, false)));
+      if (i + 1 == groups.size() || !areAlike(groups.get(i), groups.get(i + 1))) {
+        sides.subList(run, sides.size()).sort(Comparator.comparingInt(s -> s.later - s.earlier));
+        run = sides.size();
+      }
+    }
+    return sides;
+  }
+
+  private boolean areAlike(Group one, Group other) {
+    int trigger = one.writers.getFirst().trigger();
+    return one.writers.size() == 1
+        && other.writers.size() == 1
+        && trigger == other.writers.getFirst().trigger()
+        && steps.commutation.isFieldless(trigger);
   }
 
   /**

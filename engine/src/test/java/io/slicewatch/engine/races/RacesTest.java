@@ -121,6 +121,16 @@ final class RacesTest {
   }
 
   @Test
+  void aSecondCloseThatRacesDoesNotSpareAHoldAfterTheFirst() {
+    emit(0, "risk", "close", Map.of("account", "a"));
+    emit(100, "ops", "close", Map.of("account", "a"));
+    hold(200, "ops", "h");
+    emit(SECOND, "pay", "release", holdOf("h"));
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("violation: new hold on a closed account");
+  }
+
+  @Test
   void aLaterTagFromAThirdSourceProvesNothing() {
     emit(0, "ops", "close", Map.of("account", "a"));
     long unrelated = Tags.sign(RandomCase.START_NS + 100_000, "gateway".hashCode());
