@@ -83,7 +83,7 @@ final class ChainKinds {
   private static Contest contest(RuleRaces races, int mask, int[] triggers) {
     RuleVersion rule = races.rule();
     List<int[]> pairs = new ArrayList<>();
-        Commutation commutation = races.commutation();
+    Commutation commutation = races.commutation();
     boolean startsTimers = false;
     for (int one : triggers) {
       for (int other : triggers) {
@@ -92,7 +92,8 @@ final class ChainKinds {
             pairs.add(new int[] {one, other});
           }
           int family = commutation.timerFamily(one);
-          startsTimers |= family != Commutation.NO_TIMER && family == commutation.timerFamily(other);
+          startsTimers |=
+              family != Commutation.NO_TIMER && family == commutation.timerFamily(other);
         }
       }
     }

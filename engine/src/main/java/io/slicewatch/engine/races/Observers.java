@@ -1,13 +1,11 @@
 package io.slicewatch.engine.races;
 
-import java.util.Comparator;
 import io.slicewatch.engine.races.Orders.Stage;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the events of a {@link SliceReplay} that change nothing. One that fails in the trace's
@@ -166,7 +164,8 @@ final class Observers {
     List<Sides> sides = new ArrayList<>();
     int run = 0;
     for (int i = from; i < groups.size(); i++) {
-      sides.add(new Sides(writersKnown(observer, own, i, true), writersKnown(observer, own, i, false)));
+      sides.add(
+          new Sides(writersKnown(observer, own, i, true), writersKnown(observer, own, i, false)));
       if (i + 1 == groups.size() || !areAlike(groups.get(i), groups.get(i + 1))) {
         sides.subList(run, sides.size()).sort(Comparator.comparingInt(s -> s.later - s.earlier));
         run = sides.size();
@@ -192,8 +191,9 @@ final class Observers {
     SliceEvent event = observer.event;
     boolean commutes =
         group.writers.size() == 1
-            && steps.commutes(group.writers.getFirst(), event.trigger(), groups.get(index - 1).after)
- && steps.commutes(group.writers.getFirst(), event.trigger(), groups.get(own).after);
+            && steps.commutes(
+                group.writers.getFirst(), event.trigger(), groups.get(index - 1).after)
+            && steps.commutes(group.writers.getFirst(), event.trigger(), groups.get(own).after);
     int bits = 0;
     for (int i = 0; i < group.writers.size(); i++) {
       SliceEvent writer = group.writers.get(i);

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.Collection;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.Engine;
@@ -16,6 +15,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -160,7 +160,8 @@ final class RaceSearch {
     TimerStarts starts = new TimerStarts(races.commutation(), slices.events(matches));
     Set<Binding> done = new HashSet<>();
     for (int i = 0; i < matches.size(); i++) {
-      if ((starts.isPreceded(i) || starts.outlasts(i)) && done.add(slices.bindingOf(matches.get(i)))) {
+      if ((starts.isPreceded(i) || starts.outlasts(i))
+          && done.add(slices.bindingOf(matches.get(i)))) {
         pick(races, slices.bindingOf(matches.get(i)), true);
       }
     }

@@ -1,11 +1,11 @@
 package io.slicewatch.engine.races;
 
-import java.util.Arrays;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,8 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
    *
    * @param scenarios empty if nothing is known
    * @param untriedUntilNs events that may have happened by then are part of a race too large to try
-   * @param restartedByNs a timer that is started may count from as late as this. See {@link TimerStarts}
+   * @param restartedByNs a timer that is started may count from as late as this. See {@link
+   *     TimerStarts}
    */
   record Doubt(List<Scenario> scenarios, long untriedUntilNs, long restartedByNs) {
     Doubt with(List<Scenario> others) {
@@ -55,9 +56,7 @@ record RacedBinding(Scenario trace, @Nullable Doubt doubt, List<SliceEvent> pend
     return pending.isEmpty()
         && trace.deadlineNs() > cutNs
         && (doubt == null
-            || (trace.top() > 0
-                && doubt.isAtRest(cutNs)
-                && doubt.agreesWith(trace, trace.top())));
+            || (trace.top() > 0 && doubt.isAtRest(cutNs) && doubt.agreesWith(trace, trace.top())));
   }
 
   /** This parent's doubt as that of a child, which has none of its own and has had every event. */

@@ -1,17 +1,16 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.races.Orders.Stage;
-import java.util.HashSet;
-import java.util.Set;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.races.Orders.Stage;
 import io.slicewatch.engine.races.RacedBinding.Doubt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +139,10 @@ final class SliceReplay {
 
   /** Remembers this point, if nothing after the stretch can need an earlier one. */
   private void keep() {
-    if (unjudged.isEmpty() && !isPastObservers && lastStepNs <= stretch.untilNs && latestNs < observers.floorNs()) {
+    if (unjudged.isEmpty()
+        && !isPastObservers
+        && lastStepNs <= stretch.untilNs
+        && latestNs < observers.floorNs()) {
       long floorNs = Math.min(floorsNs[next], observers.floorNs());
       Doubt rest = settled(Math.min(floorNs, Times.plus(stretch.untilNs, 1)));
       kept = new RacedBinding(trace, rest, List.of());
@@ -231,7 +233,8 @@ final class SliceReplay {
     List<SliceEvent> group = writers.subList(next, end);
     if (doubt == null
         && (group.size() > 1
- || timerStarts.isPreceded(next) || timerStarts.outlasts(next)
+            || timerStarts.isPreceded(next)
+            || timerStarts.outlasts(next)
             || trace.earliestTimerNs() < span.lastNs()
             || steps.dependsOnClock(trace, group.getFirst()))) {
       startDoubt();

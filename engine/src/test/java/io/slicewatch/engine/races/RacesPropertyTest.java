@@ -117,7 +117,9 @@ final class RacesPropertyTest {
         .collect(groupingBy(each -> slice(each.rule().name(), each.binding()), counting()))
         .forEach((slice, violations) ->
             assertThat(violations)
-                .as("%s in%n%s%s%n%s%n%s", slice, story.given.text, story.stamped, story.truth, verdicts)
+                .as(
+                    "%s in%n%s%s%n%s%n%s",
+                    slice, story.given.text, story.stamped, story.truth, verdicts)
                 .isLessThanOrEqualTo(truly.getOrDefault(slice, 0L)));
   }
 

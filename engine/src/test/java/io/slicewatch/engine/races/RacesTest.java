@@ -180,7 +180,8 @@ final class RacesTest {
     emit(30 * SECOND + 100_000, "pay", "capture", holdOf("h"));
     emit(60 * SECOND, "web", "login", Map.of("user", "u"));
     TraceEvent lifted =
-        TraceEvent.of("login", "slow", RandomCase.START_NS + 60_200L * ERROR_NS, Map.of("user", "u"));
+        TraceEvent.of(
+            "login", "slow", RandomCase.START_NS + 60_200L * ERROR_NS, Map.of("user", "u"));
     events.add(new Stamped(lifted, 700 * ERROR_NS, 0, Tags.NONE));
     emit(69 * SECOND + 800_000, "api", "use", Map.of("user", "u"));
 
