@@ -3,6 +3,7 @@ package io.slicewatch.engine;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Rehearsal;
+import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.rules.program.Route;
 import java.util.List;
 import java.util.function.Consumer;
@@ -74,8 +75,14 @@ public interface GapHooks {
   /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
   Rehearsal rehearse(int rule);
 
-  /** Returns what a snapshot of part of the engine's range must carry. */
-  byte[] snapshot(PositionRange part);
+  /** Returns what a snapshot must carry of the gaps themselves. */
+  byte[] snapshot();
+
+  /** Copies what a snapshot must carry about the bindings in part of the engine's range. */
+  SavedEntries snapshotEntries(PositionRange part);
+
+  /** Takes in one piece of what {@link #snapshotEntries} copied. */
+  void restoreEntries(byte[] piece);
 
   /** Takes in the result of {@link #snapshot}, once for each snapshot that is being merged. */
   void restore(byte[] saved);

@@ -18,8 +18,36 @@ final class MassLoss {
   /** A loss has ended when it has not grown for this long. */
   private static final long PAUSE_NS = TimeUnit.SECONDS.toNanos(10);
 
-  private final long[] seconds = new long[COUNTED_SECONDS];
-  private final long[] drops = new long[COUNTED_SECONDS];
+  /** The first drops of a source, until it has this many in a row, are strays. */
+  private static final int SHORTEST_RUN = 4;
+
+  /** Counts drops by the second of their event time. */
+  private static final class Rate {
+    private final long[] seconds = new long[COUNTED_SECONDS];
+    private final long[] drops = new long[COUNTED_SECONDS];
+
+    /** Adds drops, and returns those of their second so far or of the one before, if more. */
+    long add(long count, long timeNs) {
+      long second = timeNs / SECOND_NS;
+      drops[slot(second)] = dropsIn(second) + count;
+      seconds[slot(second)] = second;
+      return Math.max(dropsIn(second), dropsIn(second - 1));
+    }
+
+    private long dropsIn(long second) {
+      return seconds[slot(second)] == second ? drops[slot(second)] : 0;
+    }
+
+    private static int slot(long second) {
+      return Math.floorMod(second, COUNTED_SECONDS);
+    }
+  }
+
+  private final Rate all = new Rate();
+
+  /** Counted apart too, so that one source's loss does not cost the others the keys of theirs. */
+  private final Rate strays = new Rate();
+
   private long lostEvents;
   private long goesOnUntilNs;
 
@@ -30,15 +58,12 @@ final class MassLoss {
    */
   boolean includes(Source source, long stated, long timeNs, long nowNs) {
     long count = Math.clamp(stated, 1, Integer.MAX_VALUE);
-    long second = timeNs / SECOND_NS;
-    long inSecond = dropsIn(second) + count;
-    seconds[slot(second)] = second;
-    drops[slot(second)] = inSecond;
     source.dropsInARow += count;
-    long most = Math.max(source.dropsInARow, inSecond);
+    long most = Math.max(source.dropsInARow, all.add(count, timeNs));
     // Its size includes the drops that led up to it, although those kept their keys.
     lostEvents = nowNs < goesOnUntilNs ? lostEvents + count : most;
-    boolean isMassLoss = most > MOST_KEYED_DROPS || dropsIn(second - 1) > MOST_KEYED_DROPS;
+    boolean isStray = source.dropsInARow < SHORTEST_RUN;
+    boolean isMassLoss = (isStray ? strays.add(count, timeNs) : most) > MOST_KEYED_DROPS;
     goesOnUntilNs = isMassLoss ? nowNs + PAUSE_NS : goesOnUntilNs;
     return isMassLoss;
   }
@@ -46,13 +71,5 @@ final class MassLoss {
   /** The size of the latest loss so far. */
   long lostEvents() {
     return lostEvents;
-  }
-
-  private long dropsIn(long second) {
-    return seconds[slot(second)] == second ? drops[slot(second)] : 0;
-  }
-
-  private static int slot(long second) {
-    return Math.floorMod(second, COUNTED_SECONDS);
   }
 }

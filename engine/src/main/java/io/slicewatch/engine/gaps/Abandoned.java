@@ -23,10 +23,6 @@ final class Abandoned {
     return dropsByBinding.size() == 0;
   }
 
-  long digest() {
-    return dropsByBinding.digest();
-  }
-
   boolean has(Binding binding) {
     return dropsByBinding.has(binding);
   }
@@ -83,11 +79,11 @@ final class Abandoned {
     return DoubtCodec.readAll(new ByteReader(bytes, 0, bytes.length), DoubtCodec::readStretch);
   }
 
-  void write(ByteWriter out, Predicate<Binding> isWanted) {
-    DoubtCodec.writeEntries(
-        out, dropsByBinding, isWanted, (_, drops, _) -> out.writeRaw(drops, 0, drops.length));
+  BindingMap map() {
+    return dropsByBinding;
   }
 
+  /** Reads a snapshot of format 1 or 2. */
   void read(ByteReader in, Predicate<Binding> isWanted) {
     for (int left = in.readCount(); left > 0; left--) {
       Binding binding = DoubtCodec.readBinding(in);

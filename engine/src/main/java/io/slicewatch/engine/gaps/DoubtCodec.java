@@ -55,39 +55,18 @@ final class DoubtCodec {
     items.forEach(item -> writer.accept(out, item));
   }
 
-  /** Writes the bindings of some of a map's entries, each followed by what the visitor writes. */
-  static void writeEntries(
-      ByteWriter out, BindingMap map, Predicate<Binding> isWanted, BindingMap.Visitor rest) {
-    int[] count = {0};
-    map.forEach((binding, _, _) -> count[0] += isWanted.test(binding) ? 1 : 0);
-    out.writeVarint(count[0]);
-    map.forEach((binding, value, dueNs) -> {
-      if (isWanted.test(binding)) {
-        writeBinding(out, binding);
-        rest.visit(binding, value, dueNs);
-      }
-    });
-  }
-
-  static void writeMap(ByteWriter out, BindingMap map, Predicate<Binding> isWanted) {
-    writeEntries(
-        out,
-        map,
-        isWanted,
-        (_, value, dueNs) -> {
-          out.writeBytes(value);
-          out.writeLong(dueNs);
-        });
-  }
-
   static void readMap(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
     for (int left = in.readCount(); left > 0; left--) {
-      Binding binding = readBinding(in);
-      byte[] value = in.readBytes();
-      long dueNs = in.readLong();
-      if (isWanted.test(binding)) {
-        map.put(binding, value, dueNs);
-      }
+      readEntry(in, map, isWanted);
+    }
+  }
+
+  static void readEntry(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
+    Binding binding = readBinding(in);
+    byte[] value = in.readBytes();
+    long dueNs = in.readLong();
+    if (isWanted.test(binding)) {
+      map.put(binding, value, dueNs);
     }
   }
 

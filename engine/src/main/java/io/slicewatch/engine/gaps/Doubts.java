@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * left to do is to report what was held back.
  */
 public final class Doubts implements GapHooks {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final int FORMAT_WITHOUT_MARKS = 1;
   private static final int REMEMBERED_REPORTS = 1 << 16;
 
@@ -313,7 +313,7 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public byte[] snapshot(PositionRange part) {
+  public byte[] snapshot() {
     ByteWriter out = new ByteWriter(64);
     out.writeByte(FORMAT);
     out.writeBytes(started.toByteArray());
@@ -322,34 +322,63 @@ public final class Doubts implements GapHooks {
     for (Tracker tracker : trackers()) {
       int rule = tracker.cases.shape().version.index();
       out.writeVarint(rule);
-      tracker.write(out, isIn(part, rule));
+      tracker.write(out);
     }
     return out.toArray();
+  }
+
+  @Override
+  public SavedEntries snapshotEntries(PositionRange part) {
+    SavedEntries saved = new SavedEntries(room);
+    for (Tracker tracker : trackers()) {
+      int rule = tracker.cases.shape().version.index();
+      tracker.cases.marker.catchUp();
+      List<BindingMap> maps = tracker.maps();
+      for (int index = 0; index < maps.size(); index++) {
+        saved.add(rule, index, maps.get(index), isIn(part, rule));
+      }
+    }
+    return saved;
+  }
+
+  @Override
+  public void restoreEntries(byte[] piece) {
+    ByteReader in = new ByteReader(piece, 0, piece.length);
+    int rule = in.readCount();
+    SavedEntries.read(
+        in, savedTracker(rule).maps().get(in.readCount()), isIn(engine.range(), rule));
   }
 
   @Override
   public void restore(byte[] saved) {
     ByteReader in = new ByteReader(saved, 0, saved.length);
     int format = in.readByte();
-    if (format != FORMAT && format != FORMAT_WITHOUT_MARKS) {
+    if (format < FORMAT_WITHOUT_MARKS || format > FORMAT) {
       throw new IllegalArgumentException("gaps are saved in the unknown format " + format);
     }
     started.or(BitSet.valueOf(in.readBytes()));
     ledger.read(in);
     for (int left = in.readCount(); left > 0; left--) {
       int rule = in.readCount();
-      if (rule >= engine.program().rules().size()) {
-        throw new IllegalArgumentException(
-            "the snapshot has gaps of a rule that the program lacks");
+      Tracker tracker = savedTracker(rule);
+      tracker.read(in);
+      if (format < FORMAT) {
+        tracker.readOldMaps(
+            in, isIn(engine.range(), rule), format != FORMAT_WITHOUT_MARKS, engine.cutNs(rule));
       }
-      tracker(engine.program().rule(rule))
-          .read(in, isIn(engine.range(), rule), format == FORMAT, engine.cutNs(rule));
     }
+  }
+
+  private Tracker savedTracker(int rule) {
+    if (rule >= engine.program().rules().size()) {
+      throw new IllegalArgumentException("the snapshot has gaps of a rule that the program lacks");
+    }
+    return tracker(engine.program().rule(rule));
   }
 
   private Predicate<Binding> isIn(PositionRange part, int rule) {
     RuleVersion version = engine.program().rule(rule);
-    return binding -> part.overlaps(binding.range(engine.program(), version));
+    return key -> part.overlaps(HeldBack.bindingIn(key).range(engine.program(), version));
   }
 
   @Override

@@ -90,10 +90,6 @@ final class HeldBack {
     map.trim();
   }
 
-  long digest() {
-    return map.digest();
-  }
-
   /**
    * The key has the violation's ID. One that has waited its day is left out, since twins free those
    * at different times.
@@ -107,8 +103,9 @@ final class HeldBack {
     return map.size() == 0;
   }
 
-  void clear() {
-    map.clear();
+  /** Returns the binding in a key of this map or of any other. */
+  static Binding bindingIn(Binding key) {
+    return key.project(~ID_PARAMETER);
   }
 
   private boolean hasExpired(Held held, long nowNs) {
@@ -150,17 +147,11 @@ final class HeldBack {
     return in.readBytes();
   }
 
-  void write(ByteWriter out, Predicate<Binding> isWanted) {
-    DoubtCodec.writeAll(
-        out,
-        select(held -> isWanted.test(held.key.project(~ID_PARAMETER))),
-        (_, held) -> {
-          DoubtCodec.writeBinding(out, held.key.project(~ID_PARAMETER));
-          DoubtCodec.writeCause(out, held.cause);
-          out.writeBytes(verdictBytes(value(held.key)));
-        });
+  BindingMap map() {
+    return map;
   }
 
+  /** Reads a snapshot of format 1 or 2. */
   void read(ByteReader in, Predicate<Binding> isWanted) {
     for (int left = in.readCount(); left > 0; left--) {
       Binding binding = DoubtCodec.readBinding(in);

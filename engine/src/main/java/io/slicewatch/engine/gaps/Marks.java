@@ -62,10 +62,6 @@ final class Marks {
     return map.size() == 0;
   }
 
-  long digest() {
-    return map.digest();
-  }
-
   /** A mark that has expired is left out, since twins remove those at different times. */
   private static int fingerprint(byte[] bytes, long dueNs) {
     long timeNs = new ByteReader(bytes, 0, bytes.length).readLong();
@@ -175,10 +171,6 @@ final class Marks {
     idle.forEach(map::remove);
   }
 
-  void clear() {
-    map.clear();
-  }
-
   private boolean hasRowOpenedBy(Binding binding, long timeNs) {
     List<Instance> old = new ArrayList<>(1);
     rows.forEachContaining(
@@ -227,10 +219,11 @@ final class Marks {
         in.readVarint());
   }
 
-  void write(ByteWriter out, Predicate<Binding> isWanted) {
-    DoubtCodec.writeMap(out, map, isWanted);
+  BindingMap map() {
+    return map;
   }
 
+  /** Reads a snapshot of format 1 or 2. */
   void read(ByteReader in, Predicate<Binding> isWanted) {
     DoubtCodec.readMap(in, map, isWanted);
   }

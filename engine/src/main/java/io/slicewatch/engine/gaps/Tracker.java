@@ -375,7 +375,12 @@ final class Tracker {
     } else {
       timeline.close(ended.gapId(), ended.atNs(), ended.untilNs());
     }
-    gapsShrank(before, ended.atNs());
+    if (ended.known() || ended.untilNs() < ended.atNs() - 1) {
+      gapsShrank(before, ended.atNs());
+    } else if (!before.equals(timeline.coverage())) {
+      // Only the future has changed, so no binding need be visited.
+      reconsider(ended.atNs());
+    }
   }
 
   void dismiss(long gapId, long atNs) {
@@ -432,39 +437,37 @@ final class Tracker {
   /** A hash of all that bears on later verdicts, which is 0 if nothing does. */
   long digest() {
     long digest = timeline.digest(!presumption.isExact()) + presumption.digest();
-    for (long part :
-        List.of(
-            cases.table.digest(),
-            cases.marks.digest(),
-            cases.abandoned.digest(),
-            judge.heldBack.digest())) {
-      digest = digest * 31 + part;
+    for (BindingMap map : maps()) {
+      digest = digest * 31 + map.digest();
     }
     return digest;
   }
 
+  /** All that is kept by binding. The order is part of the stored format. */
+  List<BindingMap> maps() {
+    return List.of(cases.table, cases.marks.map(), cases.abandoned.map(), judge.heldBack.map());
+  }
+
   /** Gives back the memory. */
   void close() {
-    cases.table.clear();
-    cases.marks.clear();
-    cases.abandoned.clear();
-    judge.heldBack.clear();
+    maps().forEach(BindingMap::clear);
   }
 
-  void write(ByteWriter out, Predicate<Binding> isWanted) {
-    marker.catchUp();
+  /** Writes all but the {@link #maps}. */
+  void write(ByteWriter out) {
     timeline.write(out);
     presumption.write(out);
-    DoubtCodec.writeMap(out, cases.table, isWanted);
-    cases.abandoned.write(out, isWanted);
-    judge.heldBack.write(out, isWanted);
-    cases.marks.write(out, isWanted);
   }
 
-  /** Takes in what {@link #write} wrote at a cut. The first format had no marks. */
-  void read(ByteReader in, Predicate<Binding> isWanted, boolean hasMarks, long cutNs) {
+  /** Takes in what {@link #write} wrote. */
+  void read(ByteReader in) {
     timeline.read(in, cases.shape());
     presumption.read(in);
+    Arrays.fill(interests, null);
+  }
+
+  /** Takes in the maps that followed that in formats 1 and 2. The first had no marks. */
+  void readOldMaps(ByteReader in, Predicate<Binding> isWanted, boolean hasMarks, long cutNs) {
     in.skip(hasMarks ? 0 : 2);
     DoubtCodec.readMap(in, cases.table, isWanted);
     cases.abandoned.read(in, isWanted);
@@ -475,6 +478,5 @@ final class Tracker {
       blur(presumption.causeAt(cutNs));
       presumption.reconsider(cutNs);
     }
-    Arrays.fill(interests, null);
   }
 }

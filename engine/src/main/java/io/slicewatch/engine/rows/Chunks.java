@@ -11,6 +11,7 @@ import java.util.zip.CRC32C;
  * chunk  = version, kind, its number in the snapshot, body, CRC32C of all that in 8 bytes
  * HEAD   = seed, range, each rule's cut
  * GAPS   = a piece of: the length of what the gap hooks saved, that, and what races saved
+ * DOUBTS = a piece of what the gap hooks keep by binding
  * ROWS   = { rule's index, rule's key, level, { a row as in RowCodec, its keys }, 0 }
  * END    = how many rows there were
  * </pre>
@@ -20,6 +21,7 @@ final class Chunks {
   static final int ROWS = 1;
   static final int END = 2;
   static final int GAPS = 3;
+  static final int DOUBTS = 4;
 
   static final int VERSION = 4;
 

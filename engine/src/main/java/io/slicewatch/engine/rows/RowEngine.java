@@ -297,7 +297,7 @@ public final class RowEngine implements Engine {
   /** Returns what a snapshot must carry of the reasoning about gaps and races. */
   byte[] saveDoubts(PositionRange part) {
     ByteWriter out = new ByteWriter(256);
-    out.writeBytes(watchers.hooks.snapshot(part));
+    out.writeBytes(watchers.hooks.snapshot());
     races.write(out, part);
     return out.toArray();
   }

@@ -60,6 +60,8 @@ final class SnapshotReader implements Restore {
     } else if (kind == Chunks.GAPS) {
       int length = in.readCount();
       gaps.writeRaw(in.array(), in.skip(length), length);
+    } else if (kind == Chunks.DOUBTS) {
+      engine.gaps().restoreEntries(in.readBytes());
     } else if (kind == Chunks.ROWS) {
       while (in.hasMore()) {
         readRun(in, codec);

@@ -3,6 +3,7 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
@@ -57,6 +58,7 @@ final class SnapshotWriter implements Snapshot {
   private final BoundKeys keys = new BoundKeys();
 
   private final byte[] gaps;
+  private final SavedEntries doubts;
 
   private int gapsWritten;
   private int chunks;
@@ -69,6 +71,7 @@ final class SnapshotWriter implements Snapshot {
     this.engine = engine;
     this.store = store;
     this.filter = range.equals(engine.range()) ? null : range;
+    this.doubts = engine.gaps().snapshotEntries(range);
     this.gaps = engine.saveDoubts(range);
     this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
     for (RuleRun run : runs) {
@@ -98,7 +101,11 @@ final class SnapshotWriter implements Snapshot {
       return null;
     }
     engine.requireOpen();
-    if (chunks > 0 && gapsWritten < gaps.length) {
+    byte[] piece = chunks > 0 ? doubts.next() : null;
+    if (piece != null) {
+      Chunks.start(out, Chunks.DOUBTS, chunks);
+      out.writeBytes(piece);
+    } else if (chunks > 0 && gapsWritten < gaps.length) {
       int length = Math.min(CHUNK_BYTES, gaps.length - gapsWritten);
       Chunks.start(out, Chunks.GAPS, chunks);
       out.writeVarint(length);
@@ -123,6 +130,7 @@ final class SnapshotWriter implements Snapshot {
     if (!closed && engine.isOpen()) {
       copies.values().forEach(store.pages::free);
       store.snapshots.remove(this);
+      doubts.close();
     }
     closed = true;
   }

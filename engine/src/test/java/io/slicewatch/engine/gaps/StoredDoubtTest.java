@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
@@ -21,6 +23,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How doubt is kept, in memory and in snapshots. */
 class StoredDoubtTest {
@@ -45,14 +49,58 @@ class StoredDoubtTest {
       xk4AAAAAAQFrBGhlbGQEbGF0ZQKAkN/ASgFzAXQAAWEDYXBwAAAAAXQEZG9uZQEBAWIAAA==
       """;
 
+  /** The same, as the first release wrote it. */
+  private static final String SECOND_FORMAT =
+      """
+      AgABLAEAGPridpO0AAAAAAAAAAAABwAAAARnb25lAAAAAQAAAAFiGPridpO0AAAAAQABNAEBGPridpO0AAAAAAAA
+      AAAABwAAAARnb25lAAAAAQAAAAFiGPridpO0AAAAf/////////8BBAAAtJN24voY/v/fxK3ijoXOAQAAtJN24voY
+      /////////3//////////fwEBBARVhx1qANbFEXri+hgAgOC6hL8DAQMDAAEEAIDojd2Mn/H6MQEB////////////
+      Af///////////wEBMwEBGPriehHF1gBiV065VQhj6QAAAANhcHAAAAABAAAAAWEY+uJ6EcXWAAcY+uJ6EcXWAAC6
+      0WV84voYAAEBBARE5U0EAMpOz3bi+hiAkN/ASlcBgqTl+PvvHsk+X6Y9485kUgCuWiN54voYAAABctzFbQOBnsZO
+      AAAAAAEBawRoZWxkBGxhdGUCgJDfwEoBcwF0AAFhA2FwcAAAAAF0BGRvbmUBAQFiAAAA
+      """;
+
   @Test
-  void theFirstFormatKeepsItsGapsCasesAndHeldBackViolations() {
+  void aSnapshotTakesDoubtOutInPiecesThatCountInTheBudget() {
+    Program program = Program.of(RuleSet.compile(RULE));
+    BitSet rules = BitSet.valueOf(new long[] {1});
+    Sources sources = new Sources();
+    EventBlock drops = new EventBlock(20_000);
+    while (!drops.isFull()) {
+      byte[] key = Keys.pack("k" + drops.size());
+      drops.markLost(
+          drops.add(
+              program.typesNamed("a").getFirst().index(),
+              at(1),
+              sources.intern("app", 0),
+              drops.size(),
+              key,
+              0));
+    }
+    try (Engine engine = Engine.create(program, PositionRange.ALL, sources, _ -> {})) {
+      engine.apply(drops, rules);
+      engine.advance(rules, at(2));
+      long usualBytes = engine.gaps().bytes();
+
+      try (Snapshot snapshot = engine.snapshot(PositionRange.ALL)) {
+        assertThat(engine.gaps().bytes()).isGreaterThan(usualBytes + (1 << 20));
+        assertThat(engine.gaps().snapshot()).hasSizeLessThan(1_000);
+        assertThat(snapshot.nextChunk()).isNotNull();
+      }
+
+      assertThat(engine.gaps().bytes()).isEqualTo(usualBytes);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {FIRST_FORMAT, SECOND_FORMAT})
+  void anOlderFormatKeepsItsGapsCasesAndHeldBackViolations(String saved) {
     List<Verdict> verdicts = new ArrayList<>();
     Program program = Program.of(RuleSet.compile(RULE));
     BitSet rules = BitSet.valueOf(new long[] {1});
     try (Engine engine = Engine.create(program, PositionRange.ALL, new Sources(), verdicts::add)) {
       engine.advance(rules, at(20));
-      engine.gaps().restore(Base64.getMimeDecoder().decode(FIRST_FORMAT));
+      engine.gaps().restore(Base64.getMimeDecoder().decode(saved));
       engine.apply(new GapNotice.Ended(at(21), 7, at(21), true), rules);
       engine.advance(rules, at(99));
 

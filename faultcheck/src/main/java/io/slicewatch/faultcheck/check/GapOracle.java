@@ -24,6 +24,9 @@ final class GapOracle {
   /** Slices that fail on the accepted events. Each needs a verdict, of either kind. */
   final List<Slice> failing = new ArrayList<>();
 
+  /** When the slices that an overflow may have touched were live. */
+  final Map<Slice, Span> livesInOverflows = new HashMap<>();
+
   final List<Stretch> stretches = new ArrayList<>();
 
   private final Oracle oracle;
@@ -124,6 +127,7 @@ final class GapOracle {
     Truth broken = after(oracle.timeOf("deliver", parcel), deadline);
     Span life = new Span(parcel.time().earliestNs(), deadline.latestNs());
     if (overflows.stream().anyMatch(life::overlaps)) {
+      livesInOverflows.put(slice, life);
       doubt(slice, oracle.wasLost("deliver", parcel) ? Truth.YES : broken);
       broken = broken.and(Truth.MAYBE);
     }

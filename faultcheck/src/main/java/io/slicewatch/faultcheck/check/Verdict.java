@@ -2,6 +2,7 @@ package io.slicewatch.faultcheck.check;
 
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
+import io.slicewatch.faultcheck.history.Span;
 import io.slicewatch.faultcheck.history.Times;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -52,6 +53,16 @@ record Verdict(
   /** Whether it hangs on a gap with this cause. */
   boolean blames(String cause) {
     return tree().path("gaps").findValuesAsString("cause").contains(cause);
+  }
+
+  /** The size of the mass loss that it stands for, or 0. */
+  long lostEvents() {
+    return tree().path("lost_events").asLong(0);
+  }
+
+  /** The stretch of the gap that it reports. */
+  Span stretch() {
+    return new Span(timeNs, Times.parse(tree().path("gaps").path(0).path("until").asString()));
   }
 
   private JsonNode tree() {

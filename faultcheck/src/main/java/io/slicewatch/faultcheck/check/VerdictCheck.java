@@ -18,6 +18,9 @@ import java.util.stream.LongStream;
 
 /** Compares the verdicts that readers got with those that the {@link Oracle} expects. */
 final class VerdictCheck {
+  private static final int MOST_KEYED_DROPS = 1000;
+  private static final int SAMPLE_SIZE = 250;
+
   private record Failure(Slice slice, String message) {}
 
   /** One source's drops in one second are one gap, which is reported at that second's start. */
@@ -40,19 +43,46 @@ final class VerdictCheck {
     List<Verdict> ours = all.stream().filter(v -> !began.shared() || isOf(began, v)).toList();
     checkViolations(ours.stream().filter(Verdict::violation).toList());
     checkDoubts(ours.stream().filter(v -> !v.violation()).toList());
-    Set<Slice> judged = ours.stream().map(Verdict::slice).collect(Collectors.toSet());
-    for (Slice slice : gapOracle.failing) {
-      findings.require(
-          Promise.NO_LOST_ALERT,
-          judged.contains(slice),
-          () -> "no verdict of any kind for " + slice);
-    }
+    checkSuspects(ours);
     for (Entry.RulesEdited edit : only(Entry.RulesEdited.class, history)) {
       findings.require(
           Promise.RULES_CHANGE_AT_ONE_TIME,
           edit.badFileStatus() == 400,
           () -> "a bad file got " + edit.badFileStatus());
     }
+  }
+
+  /** Each slice that fails has a verdict, but for a mass loss, of whose suspects a sample does. */
+  private void checkSuspects(List<Verdict> verdicts) {
+    Set<Slice> judged = verdicts.stream().map(Verdict::slice).collect(Collectors.toSet());
+    List<Verdict> losses =
+        verdicts.stream().filter(v -> v.key().isEmpty() && v.lostEvents() > 0).toList();
+    long size = losses.stream().mapToLong(Verdict::lostEvents).max().orElse(0);
+    long dropped = only(Entry.Sent.class, history).stream().filter(Entry.Sent::lost).count();
+    findings.require(
+        Promise.DROPS_ARE_REPORTED,
+        losses.isEmpty() || (size > MOST_KEYED_DROPS && size <= dropped),
+        () -> "a mass loss of " + size + " events, of " + dropped + " that were dropped");
+    List<Span> stretches =
+        losses.stream().filter(v -> v.rule().equals("delivered")).map(Verdict::stretch).toList();
+    List<Slice> sampled = new ArrayList<>();
+    for (Slice slice : gapOracle.failing) {
+      Span life = gapOracle.livesInOverflows.get(slice);
+      if (life != null && stretches.stream().anyMatch(life::overlaps)) {
+        sampled.add(slice);
+      } else {
+        findings.require(
+            Promise.NO_LOST_ALERT,
+            judged.contains(slice),
+            () -> "no verdict of any kind for " + slice);
+      }
+    }
+    long listed = sampled.stream().filter(judged::contains).count();
+    double expected = sampled.isEmpty() ? 0 : (double) sampled.size() * SAMPLE_SIZE / size;
+    findings.require(
+        Promise.NO_LOST_ALERT,
+        listed >= expected - 5 * Math.sqrt(expected),
+        () -> "only " + listed + " of a mass loss's " + sampled.size() + " suspects are listed");
   }
 
   private static boolean isOf(Entry.Began run, Verdict verdict) {

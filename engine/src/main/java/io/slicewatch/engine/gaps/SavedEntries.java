@@ -1,0 +1,80 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot's copy of what doubt keeps by binding. That can be as large as the memory for
+ * instances, so the copy is in pieces, off the heap, and counts in that memory until they are
+ * taken.
+ *
+ * <pre>
+ * piece = rule's index, the map's index in its {@link Tracker}, { binding, value, due time }
+ * </pre>
+ */
+public final class SavedEntries {
+  private static final int PIECE_BYTES = 192 << 10;
+
+  private final Room room;
+  private final Deque<Room.Area> pieces = new ArrayDeque<>();
+  private final ByteWriter piece = new ByteWriter(0);
+
+  SavedEntries(Room room) {
+    this.room = room;
+  }
+
+  void add(int rule, int mapIndex, BindingMap map, Predicate<Binding> isWanted) {
+    map.forEach((binding, value, dueNs) -> {
+      if (isWanted.test(binding)) {
+        if (piece.size() == 0) {
+          piece.writeVarint(rule);
+          piece.writeVarint(mapIndex);
+        }
+        DoubtCodec.writeBinding(piece, binding);
+        piece.writeBytes(value);
+        piece.writeLong(dueNs);
+      }
+      if (piece.size() >= PIECE_BYTES) {
+        endPiece();
+      }
+    });
+    endPiece();
+  }
+
+  private void endPiece() {
+    if (piece.size() > 0) {
+      pieces.add(room.new Area(piece.size()));
+      pieces.getLast().putBytes(0, piece.toArray());
+      piece.clear();
+    }
+  }
+
+  /** Reads the rest of a piece, after its two indexes. */
+  static void read(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
+    while (in.hasMore()) {
+      DoubtCodec.readEntry(in, map, isWanted);
+    }
+  }
+
+  /** Takes out the next piece, or returns null if there is none. */
+  public byte @Nullable [] next() {
+    Room.Area area = pieces.poll();
+    if (area == null) {
+      return null;
+    }
+    byte[] bytes = area.getBytes(0, (int) area.size());
+    area.free();
+    return bytes;
+  }
+
+  /** Frees the pieces that were not taken. */
+  public void close() {
+    pieces.forEach(Room.Area::free);
+    pieces.clear();
+  }
+}
