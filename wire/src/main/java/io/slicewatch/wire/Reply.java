@@ -217,12 +217,16 @@ public sealed interface Reply {
    */
   record LaneAddress(int id, String primary, boolean takesNew) {}
 
-  /** Returns a reply's payload as protocol 2 has it, where a clock reading states no error. */
+  /** Returns a reply's payload as protocol 2 has it, where a clock reading states no error. A reading whose error is too great to go unsaid becomes {@link ClockReading#NONE}. */
   static byte[] forV2(byte[] payload) {
     return switch (payload[0]) {
       case Welcome.TYPE, Ack.TYPE, Move.TYPE, Directory.TYPE -> {
         byte[] shorter = Arrays.copyOf(payload, payload.length - ClockReading.ERROR_BYTES);
-        Checksums.append(new CRC32C(), shorter, 0, shorter.length - Checksums.BYTES);
+        int end = shorter.length - Checksums.BYTES;
+        if (BigEndian.getLong(payload, end) > 2 * Protocol.V2_ERROR_NS) {
+          Arrays.fill(shorter, end - 3 * Long.BYTES, end, (byte) 0);
+        }
+        Checksums.append(new CRC32C(), shorter, 0, end);
         yield shorter;
       }
       default -> payload;

@@ -83,6 +83,8 @@ class TimingTest {
     Request.Hello read = (Request.Hello) Request.decode(hello, 0, hello.length);
     assertThat(List.of(read.earliestNs(), read.unstatedErrorNs())).containsExactly(7L, 50_000_000L);
 
+    assertThat(Reply.forV2(new Reply.Ack(1, 2, 3, new ClockReading(5, 6, 7, 500_000_000)).encode()))
+        .isEqualTo(Reply.forV2(new Reply.Ack(1, 2, 3, ClockReading.NONE).encode()));
     ClockReading clock = new ClockReading(-5, 6, 7, 8);
     assertThat(Reply.forV2(new Reply.Ack(1, 2, 3, clock).encode()))
         .isEqualTo(

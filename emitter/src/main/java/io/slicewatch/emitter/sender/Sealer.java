@@ -21,8 +21,6 @@ final class Sealer {
   /** A lift this small goes into the bound, which costs no bytes. */
   private static final long SMALL_LIFT_NS = 200_000;
 
-  private static final long BOUND_SLACK_NS = 100_000;
-
   /** A promise stays this far back, so that later records' bounds can be rounded up. */
   private static final long PROMISE_MARGIN_NS = 1_000_000;
 
@@ -33,12 +31,12 @@ final class Sealer {
   private final boolean ownTimes;
   private final boolean adopted;
   private final ClockHistory.Interval interval = new ClockHistory.Interval();
+  private final SteadyBound early = new SteadyBound();
+  private final SteadyBound late = new SteadyBound();
 
   /** No record that is not sealed yet counts as happening before this moment. */
   private long floorMonotonicNs = Long.MIN_VALUE;
 
-  private long earlyNs;
-  private long lateNs;
   private long lastSealedNs;
 
   Sealer(Spool spool, SourceClock clock, ClusterTime time, boolean adopted) {
@@ -130,10 +128,8 @@ final class Sealer {
             ? spool.earliestNs()
             : Math.max(interval.earliestNs, spool.earliestNs());
     long unliftedNs = Math.min(beganNs, interval.latestNs + SMALL_LIFT_NS);
-    earlyNs = steady(earlyNs, unliftedNs - earliestNs);
-    if (timeNs <= interval.latestNs) {
-      lateNs = steady(lateNs, interval.latestNs - timeNs);
-    }
+    long earlyNs = early.cover(Math.max(0, unliftedNs - earliestNs), timeNs);
+    long lateNs = late.cover(Math.max(0, interval.latestNs - timeNs), timeNs);
     long liftNs = Math.max(0, beganNs - earliestNs - earlyNs);
     sealWithinPromises(record, timeNs, beganNs, earlyNs, lateNs, liftNs);
   }
@@ -145,20 +141,14 @@ final class Sealer {
         && spool.anchoredEarliestNs(monotonicNs) != 0;
   }
 
-  /** Keeps a bound while it is enough and not far too much, since each change takes bytes. */
-  private static long steady(long boundNs, long neededNs) {
-    boolean fits = boundNs >= neededNs && boundNs <= neededNs + neededNs / 2 + BOUND_SLACK_NS;
-    return fits ? boundNs : Records.roundUp(neededNs + Math.min(neededNs / 8, BOUND_SLACK_NS));
-  }
-
   /** Rounding must not take a record back past what earlier ones allowed to be promised. */
   private void sealWithinPromises(
-      RingReader.Cursor record, long timeNs, long beganNs, long early, long late, long liftNs) {
+      RingReader.Cursor record, long timeNs, long beganNs, long earlyNs, long lateNs, long liftNs) {
     long roomNs = Math.max(0, beganNs - spool.earliestNs());
-    if (early + liftNs <= roomNs) {
-      record.seal(timeNs, early, late, liftNs);
+    if (earlyNs + liftNs <= roomNs) {
+      record.seal(timeNs, earlyNs, lateNs, liftNs);
     } else {
-      record.seal(timeNs, 0, late, roomNs);
+      record.seal(timeNs, 0, lateNs, roomNs);
     }
   }
 

@@ -6,6 +6,7 @@ import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.Uptime;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +130,11 @@ final class FakeContext implements Context {
   @Override
   public long monotonicNs() {
     return host.monotonicNs();
+  }
+
+  @Override
+  public Uptime uptime() {
+    return host.uptime();
   }
 
   @Override

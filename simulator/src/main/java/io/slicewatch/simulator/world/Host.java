@@ -4,6 +4,7 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.runtime.Uptime;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ public final class Host {
   private final Map<Address, FakeContext> actors = new LinkedHashMap<>();
   private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
   private long wallErrorNs;
+  private long poweredAtNs;
   private long sleptNs;
   private long suspendedAtNs = AWAKE;
   private long life;
@@ -75,6 +77,12 @@ public final class Host {
 
   public long wallNs() {
     return world.trueTimeNs() + wallErrorNs;
+  }
+
+  /** Starts again from 0 after a loss of power. */
+  Uptime uptime() {
+    long elapsedNs = world.elapsedNs() - poweredAtNs;
+    return new Uptime(id + "@" + poweredAtNs, elapsedNs - elapsedNs % Uptime.GRAIN_NS);
   }
 
   /** Makes the wall clock jump to this far from the truth. */
@@ -140,6 +148,7 @@ public final class Host {
   public void losePower() {
     end(false);
     disk.losePower();
+    poweredAtNs = world.elapsedNs();
   }
 
   /** Starts a new process with no actors. */

@@ -61,6 +61,20 @@ class ClusterTimeTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"60", "-60", "-5"})
+  void machinesThatStayedUpOutvoteWallClocksThatWereSetWhileNoNodeRan(int wallErrorS) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(20);
+      NODES.forEach(node -> rig.host(node).kill());
+      NODES.forEach(node -> rig.host(node).setWallError(Duration.ofSeconds(wallErrorS)));
+      rig.run(10);
+      NODES.forEach(rig::boot);
+      rig.await("the cluster is back", 5, rig::allReady);
+      NODES.forEach(node -> assertThat(rig.clockError(node).abs()).isLessThan(Duration.ofMillis(12)));
+    }
+  }
+
   @Test
   void aWipedNodeOutvotesAPartnerWhoseWallClockJumpedDuringAnOutage() {
     try (ControlRig rig = ControlRig.started(1, 2, 2)) {
