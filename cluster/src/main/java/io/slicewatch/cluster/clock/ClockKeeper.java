@@ -32,6 +32,12 @@ public final class ClockKeeper {
   /** After this long without a probe or a tick, this node may not have been the reference. */
   private static final long ABSENCE_NS = Duration.ofMillis(1500).toNanos();
 
+  /**
+   * A leader that hears no probes may be cut off and already replaced, so it lets its error grow. If
+   * it still leads after this long, there is nobody else.
+   */
+  private static final long SURELY_LEADING_NS = Duration.ofSeconds(5).toNanos();
+
   private static final int PROBES_THAT_A_CLAIM_LASTS = 5;
 
   /** The least offset that a node's last probe allows. */
@@ -42,12 +48,14 @@ public final class ClockKeeper {
   private final Map<Integer, Claim> claims = new TreeMap<>();
   private long leanedNs;
   private long keptNs;
+  private long probedNs;
   private long errorNs;
 
   public ClockKeeper(SlewedClock clock, int self, long nowNs) {
     this.clock = clock;
     this.election = new ClockElection(self, nowNs);
     this.leanedNs = nowNs;
+    this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
   }
 
@@ -74,6 +82,7 @@ public final class ClockKeeper {
     if (!clock.isSet()) {
       return null;
     }
+    probedNs = nowNs;
     long periodNs = ClockMessage.probePeriodNs(members);
     if (probe.earliestNs() != 0) {
       claims.put(node, new Claim(probe.earliestNs() - nowNs, nowNs));
@@ -113,7 +122,9 @@ public final class ClockKeeper {
     if (Math.abs(skewNs) > CLOSE_TO_WALL_NS) {
       clock.aimAt(clock.targetOffsetNs() - Math.clamp(skewNs, -reachNs, reachNs));
     }
-    keep(nowNs, ABSENCE_NS / 2);
+    if (nowNs - probedNs > SURELY_LEADING_NS) {
+      keep(nowNs, ABSENCE_NS / 2);
+    }
   }
 
   private void measureSkew(long nowNs) {
