@@ -217,7 +217,10 @@ public sealed interface Reply {
    */
   record LaneAddress(int id, String primary, boolean takesNew) {}
 
-  /** Returns a reply's payload as protocol 2 has it, where a clock reading states no error. A reading whose error is too great to go unsaid becomes {@link ClockReading#NONE}. */
+  /**
+   * Returns a reply's payload as protocol 2 has it, where a clock reading states no error. A
+   * reading whose error is too great to go unsaid becomes {@link ClockReading#NONE}.
+   */
   static byte[] forV2(byte[] payload) {
     return switch (payload[0]) {
       case Welcome.TYPE, Ack.TYPE, Move.TYPE, Directory.TYPE -> {

@@ -33,8 +33,8 @@ public final class ClockKeeper {
   private static final long ABSENCE_NS = Duration.ofMillis(1500).toNanos();
 
   /**
-   * A leader that hears no probes may be cut off and already replaced, so it lets its error grow. If
-   * it still leads after this long, there is nobody else.
+   * A leader that hears no probes may be cut off and already replaced, so it lets its error grow.
+   * If it still leads after this long, there is nobody else.
    */
   private static final long SURELY_LEADING_NS = Duration.ofSeconds(5).toNanos();
 

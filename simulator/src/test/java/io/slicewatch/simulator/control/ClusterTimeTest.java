@@ -71,7 +71,8 @@ class ClusterTimeTest {
       rig.run(10);
       NODES.forEach(rig::boot);
       rig.await("the cluster is back", 5, rig::allReady);
-      NODES.forEach(node -> assertThat(rig.clockError(node).abs()).isLessThan(Duration.ofMillis(12)));
+      NODES.forEach(
+          node -> assertThat(rig.clockError(node).abs()).isLessThan(Duration.ofMillis(12)));
     }
   }
 
