@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.balance;
 
+import java.util.function.ToDoubleFunction;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -34,6 +35,7 @@ final class Budget {
   private final Map<Integer, Double> loading = new HashMap<>();
   private final Map<Integer, Double> givingBytes = new HashMap<>();
   private final Set<Integer> backlogged = new HashSet<>();
+  private final double share;
   private double spareCores;
   private double rangesLeft;
 
@@ -56,9 +58,16 @@ final class Budget {
         takes(copy.node(), weight);
       }
     }
+    ToDoubleFunction<Member> running =
+        node -> cost.on(node).cores() - beyondThreads.getOrDefault(node.id(), 0.0);
+    double busiest =
+        nodes.stream()
+            .mapToDouble(node -> running.applyAsDouble(node) / (USABLE_SHARE * loads.capacity(node)))
+            .reduce(1, Math::max);
+    // A cluster that is behind runs at the pace of its busiest node, which leaves others idle.
+    this.share = loads.behind() ? SHARE_WHILE_BEHIND * busiest : USABLE_SHARE;
     for (Member node : nodes) {
-      double running = cost.on(node).cores() - beyondThreads.getOrDefault(node.id(), 0.0);
-      spareCores += Math.max(0, ceiling(node) - running);
+      spareCores += Math.max(0, ceiling(node) - running.applyAsDouble(node));
     }
   }
 
@@ -116,6 +125,6 @@ final class Budget {
 
   /** The cores of work that a node may be given. */
   double ceiling(Member node) {
-    return (loads.behind() ? SHARE_WHILE_BEHIND : USABLE_SHARE) * loads.capacity(node);
+    return share * loads.capacity(node);
   }
 }

@@ -274,6 +274,18 @@ class BalancerTest {
   }
 
   @Test
+  void anOverloadThatLeavesHalfOfTheNodesIdleIsSpreadOverThem() {
+    Model model = new Model(1, 4, 4, 1);
+    model.nodesSaturate = true;
+    model.spread(ALL, 0.2, 2e6);
+    model.run(30);
+    model.spread(ALL, 1, 0);
+    model.addHotAccount(1.1, 0);
+    model.run(90);
+    assertThat(model.busiest()).isLessThan(1.25);
+  }
+
+  @Test
   void nodesThatJoinAnOverloadedClusterAreUsed() {
     Model model = new Model(1, 4, 4, 2);
     model.nodesSaturate = true;
