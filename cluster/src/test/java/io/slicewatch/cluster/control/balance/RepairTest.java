@@ -1,0 +1,43 @@
+package io.slicewatch.cluster.control.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.ShardCopy;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+  private static final long MIDDLE = Long.MAX_VALUE;
+
+  /** Copies 100 and 101 are being split. Of each half, one new copy is live, on a given node. */
+  private static List<Long> leavingAfterFinishing(int nodeOfLiveHalves, LongPredicate proven) {
+    ClusterMap map = new Model(1, 4, 4, 1).map;
+    for (ShardCopy copy : map.shards()) {
+      map = map.withoutShard(copy.id());
+    }
+    map =
+        map.with(new ShardCopy(100, 0, 0, -1, false, true, true))
+            .with(new ShardCopy(101, 1, 0, -1, false, true, true))
+            .with(new ShardCopy(102, nodeOfLiveHalves, 0, MIDDLE, false, true, false))
+            .with(new ShardCopy(103, 3, 0, MIDDLE, false, false, false))
+            .with(new ShardCopy(104, nodeOfLiveHalves, MIDDLE + 1, -1, false, true, false))
+            .with(new ShardCopy(105, 3, MIDDLE + 1, -1, false, false, false));
+    Plan plan = new Plan(map, Loads.NONE);
+    Repair.finishMoves(plan, proven);
+    return plan.map().shards().stream().filter(ShardCopy::leaving).map(ShardCopy::id).toList();
+  }
+
+  @Test
+  void aHalfDoneSplitKeepsOneOldCopyOnAnotherMachineThanTheNewOnes() {
+    assertThat(leavingAfterFinishing(2, _ -> true)).hasSize(1);
+    assertThat(leavingAfterFinishing(0, _ -> true)).containsExactly(101L);
+    assertThat(leavingAfterFinishing(1, _ -> true)).containsExactly(100L);
+  }
+
+  @Test
+  void aCopyThatHasShownNoCheckpointSinceItsNodeStartedReplacesNothing() {
+    assertThat(leavingAfterFinishing(2, copy -> copy != 104)).containsExactly(100L, 101L);
+  }
+}
