@@ -25,6 +25,22 @@ Instead each slot takes a settlement if one is due and otherwise a hold, and the
 **Lost is told from late by the cluster's own word.** The first version stopped after 60 s without a new alert, and called
 whatever was absent missing. It now waits until every rule's cut, in every range of keys, is past the run's end.
 
+## A run that lost 44 alerts
+
+One `moving-hot` run at 1M events/s on a slow host fell 27 s behind, dropped nothing, and ended with 44 alerts missing. We do not
+have its output. We tried two causes, on the nodes of 0.1.0, with one run each.
+
+| Starved | How | Result |
+|---|---|---|
+| The cluster | Four one-core nodes, a busy loop on each core, 400,000 events/s from 1,000 sources | 46 s behind, alerts up to 95 s late, 8.7M drops. None missing or false |
+| | The same at 330,000 events/s from 6,000 sources | 53 s behind, alerts up to 76 s late, 14,568 drops. All 10,483 planted alerts came |
+| The generator | Stopped for 9 s, at 20,000 events/s | **34 missing** with the old generator and 1 with the new, on a cluster that kept up |
+
+So a late cluster lost nothing, and a late generator is enough to make the symptom. It planned a release 14 s after a close, to miss a
+deadline of 10 s. When the close was played over 4 s late and the release on time, the rule was not broken at all. The release now waits for the
+clock. That this is what happened in the first run is likely, and not proved. The same pause also made 5 and 7 alerts that the plan did not expect, and
+the one that is still missing, as the generator missed deadlines that it meant to keep. A failed run now says when its load was that late.
+
 ## Wrong guesses
 
 - One chain of tags through a story seemed enough. But a tag proves only that its own cause came first, and a rule sees only its

@@ -9,10 +9,10 @@ Every lane sends to every node that has a shard, and every rule waits for every 
 
 A relay through groups of √N nodes would cut frames, but every byte would cross the network once more, alerts would wait for
 another hop, and a relay's death would stall lanes that are well. We bounded the two numbers instead. A cluster gets at most
-128 lanes and 128 shards for its size, and more only for load. 2M events/s do not need 1,000 copies. The tick follows the
+128 lanes for its size, and more only for load. Past 128 shards it gets only as many as give each other node one copy. The tick follows the
 nodes that have copies.
 
-`GrowthTest` counted frames in and out for each idle simulated node, before lanes got nodes of their own:
+`GrowthTest` counted frames in and out for each idle simulated node, before lanes got nodes of their own, and with at most 128 shards:
 
 | Nodes | Mean a second | Busiest | Busiest while a lane fails over |
 |---|---|---|---|

@@ -14,14 +14,15 @@ It cut the range 40 s later, when emitters had overflowed.
 | The shard divides its CPU by the event time that it covered | The true cost, for any rule | The messenger is the one that drowns, and its core is busy receiving. A cold compiler makes every range look too hot. Not built |
 | The lanes sample where their events go | Known within a tick, by nodes that are not in trouble | Steps are not CPU |
 
-We built the third, and kept the shards' own reports for rules whose steps are dear. To need no cost for a step, the test is
-relative: a range is cut when it gets 2.5 times a core's share of all steps. A cluster that is busy all over is then left
-alone. A floor keeps small loads from splitting anything. All lanes together sample at most about 4,096 events a round.
+We built the third, and kept the shards' own reports for rules whose steps are dear. When a range's steps double, they forecast its
+[demand](balancing.md) at 400 ns each, or at what steps have cost if that is less. All lanes together sample at most about 4,096 events a round.
 
 New copies still take their state from the drowning one. We expected that to be the slow part, and planned to start from a
 checkpoint. It was not: a turn is at most 32,768 events, and a key that is cut out whole has few rows.
 
 ## Results
+
+These are of the first balancer, which cut a range at 2.5 times a core's share of all steps.
 
 Separate one-core machines, `--profile no-total`, 20,000 events/s and 200 sources for each. One run each, from cold.
 

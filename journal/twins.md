@@ -26,5 +26,5 @@ copy and it still missed the limit of 4 s:
 
 Twins also check each other. Their digests are the only test of determinism that runs in production.
 
-Twins need not do everything alike. Only one scouts during a stall, and the other [catches up first](stragglers.md#at-full-load).
+Twins need not do everything alike. When CPU is short, the one that trails [gives way](giving-way.md). Only one scouts during a stall, and the other [catches up first](stragglers.md#at-full-load).
 Letting one take longer turns all the time [saved too little](ordering.md#longer-turns).

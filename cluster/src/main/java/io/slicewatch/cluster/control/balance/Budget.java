@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.function.ToDoubleFunction;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Which steps the nodes can afford now. A step runs new copies beside the old ones until they have
@@ -62,7 +62,8 @@ final class Budget {
         node -> cost.on(node).cores() - beyondThreads.getOrDefault(node.id(), 0.0);
     double busiest =
         nodes.stream()
-            .mapToDouble(node -> running.applyAsDouble(node) / (USABLE_SHARE * loads.capacity(node)))
+            .mapToDouble(
+                node -> running.applyAsDouble(node) / (USABLE_SHARE * loads.capacity(node)))
             .reduce(1, Math::max);
     // A cluster that is behind runs at the pace of its busiest node, which leaves others idle.
     this.share = loads.behind() ? SHARE_WHILE_BEHIND * busiest : USABLE_SHARE;
