@@ -64,6 +64,17 @@ class RespiteTest {
   }
 
   @Test
+  void eachBlindStretchOfARestingSourceStartsWhereTheLastEnded() {
+    play(2, 0);
+    play(120, 20);
+
+    assertThat(host.lane.only().records)
+        .filteredOn(record -> record.text().startsWith("OVERFLOW x"))
+        .hasSizeGreaterThan(2)
+        .allMatch(stretch -> stretch.earlyNs() < 10 * MS);
+  }
+
+  @Test
   void aRestingSourceClosesCleanly() {
     play(2, 0);
     play(40, 20);

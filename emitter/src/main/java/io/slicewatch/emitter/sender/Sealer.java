@@ -107,6 +107,7 @@ final class Sealer {
       boolean lifted = errorNs > 0 && record.origin() > 0 && record.kind() != Records.BLIND;
       long liftNs = lifted ? Math.max(0, timeNs - record.origin()) : 0;
       sealWithinPromises(record, timeNs, beganNs, errorNs, errorNs, liftNs);
+      passStretch(record, timeNs - errorNs);
     }
   }
 
@@ -132,6 +133,14 @@ final class Sealer {
     long lateNs = late.cover(Math.max(0, interval.latestNs - timeNs), timeNs);
     long liftNs = Math.max(0, beganNs - earliestNs - earlyNs);
     sealWithinPromises(record, timeNs, beganNs, earlyNs, lateNs, liftNs);
+    passStretch(record, Math.min(timeNs, interval.earliestNs) - PROMISE_MARGIN_NS);
+  }
+
+  /** What follows a blind stretch is after its end, so a run of stretches still moves promises. */
+  private void passStretch(RingReader.Cursor record, long earliestEndNs) {
+    if (record.kind() == Records.BLIND) {
+      spool.raiseEarliest(earliestEndNs);
+    }
   }
 
   /** An adopter's readings cannot show whether the host was suspended before the first of them. */
