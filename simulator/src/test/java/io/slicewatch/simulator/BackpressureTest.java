@@ -115,6 +115,35 @@ class BackpressureTest {
     assertThat(subscriber.verdicts()).isEmpty();
   }
 
+  @Test
+  void aSourceThatOverflowsForLongHoldsNobodyBackOnceTheShardsHaveRoom() {
+    world.runUntil(cluster::isReady, Duration.ofSeconds(5));
+    sources.add(new Application(cluster, "busy", schemas, 256 << 10, 100));
+    sources.add(new Application(cluster, "quiet", schemas, 4 << 20, 100));
+    world.runUntil(() -> sources.stream().allMatch(Application::isWatched), Duration.ofSeconds(9));
+    play(2);
+
+    // A busy application emits between any two steps of its sender.
+    world
+        .network()
+        .setFrameObserver(
+            _ -> sources.getFirst().emit("tick", Map.of("counter", "extra", "n", 0L)));
+    // Shards get their input in brief spells, so the cluster stays behind while it moves on.
+    world
+        .network()
+        .setFilter(
+            (_, _, message) -> message instanceof FeedMessage.Delivery && rounds % 200 < 196);
+    play(120);
+    world.network().setFilter((_, _, _) -> false);
+    play(30);
+
+    assertThat(sources.getFirst().dropped()).isGreaterThan(10_000);
+    for (int lane = 0; lane < 2; lane++) {
+      LaneStatus status = status(lane);
+      assertThat(status.nowNs() - status.frontier().ofType("tick")).isLessThan(10 * ROUND_NS);
+    }
+  }
+
   private void play(int seconds) {
     for (int end = rounds + 10 * seconds; rounds < end; rounds++) {
       for (Application source : sources) {

@@ -128,6 +128,15 @@ public sealed interface Reply {
     public static final long UNLIMITED = Long.MAX_VALUE;
     private static final int TYPE = 0x2C;
 
+    /**
+     * Returns whether a credit covers a record. One with a wide early bound holds its source's
+     * promise back by more than that bound, and must not wait for a credit that waits for the
+     * promise.
+     */
+    public static boolean covers(long untilNs, long timeNs, long earlyNs) {
+      return timeNs - 2 * earlyNs <= untilNs;
+    }
+
     @Override
     public byte[] encode() {
       return new FrameWriter(TYPE).int64(untilNs).finish();

@@ -6,6 +6,7 @@ import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventCursor;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.WireException;
 import java.util.Arrays;
 import java.util.List;
@@ -120,7 +121,9 @@ final class Intake {
       if (sequence < source.nextSequence) {
         continue;
       }
-      if (timeNs > latestNs && (timeNs <= wildNs || horizonNs < nowNs)) {
+      if (timeNs > latestNs
+          && (timeNs > aheadNs || !Reply.Credit.covers(horizonNs, timeNs, cursor.earlyNs()))
+          && (timeNs <= wildNs || horizonNs < nowNs)) {
         logRun(source, frame);
         long errorNs = source.unstatedErrorNs > 0 ? source.unstatedErrorNs : Protocol.MAX_ERROR_NS;
         watch.promised(source, Math.min(timeNs - 1, nowNs) - errorNs, nowNs);

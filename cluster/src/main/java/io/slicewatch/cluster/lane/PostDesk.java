@@ -126,6 +126,7 @@ public final class PostDesk implements Actor {
     final long submittedNs;
     long epoch;
     long pauseNs;
+    int unansweredCopies;
     Context.@Nullable Timer resending;
 
     Open(Address caller, Forward forward, int lane, long earliestNs, long submittedNs) {
@@ -266,6 +267,7 @@ public final class PostDesk implements Actor {
     LogChain lane = map.log(post.lane);
     post.epoch = lane.open().epoch();
     post.pauseNs = pauseNs;
+    post.unansweredCopies++;
     context.send(lane.primary(), post.forward);
     post.resending = context.schedule(pauseNs, () -> resend(post));
   }
@@ -291,10 +293,12 @@ public final class PostDesk implements Actor {
   }
 
   private void answered(Return answer) {
-    Open post = open.remove(answer.id());
-    if (post == null) {
+    Open post = open.get(answer.id());
+    // Backpressure says that nothing was taken, which is known only once every copy has had it.
+    if (post == null || (answer.busy() != null && --post.unansweredCopies > 0)) {
       return;
     }
+    open.remove(answer.id());
     requireNonNull(post.resending).cancel();
     Post.Taken taken = answer.taken();
     if (taken == null) {

@@ -99,7 +99,11 @@ final class Outbox {
       return false;
     }
     seal(next);
-    return next.beganNs() > creditNs;
+    return !isCovered(creditNs);
+  }
+
+  private boolean isCovered(long creditNs) {
+    return Reply.Credit.covers(creditNs, next.beganNs(), next.earlyNs() + next.liftNs());
   }
 
   boolean needsReadings() {
@@ -143,7 +147,7 @@ final class Outbox {
     int end = start;
     while (end - start < budgetBytes && hasSendable()) {
       seal(next);
-      if (next.beganNs() > creditNs) {
+      if (!isCovered(creditNs)) {
         break;
       }
       end = writeRecord(target, end, next.timeNs());

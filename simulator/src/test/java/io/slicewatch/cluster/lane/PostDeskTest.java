@@ -1,0 +1,71 @@
+package io.slicewatch.cluster.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.Posted;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A desk whose lane is slow, so that it has sent a post twice. The test answers for the lane. */
+class PostDeskTest {
+  private static final String RULES =
+      "event tick(id: key) rule r per id { state s { on tick fail \"x\" } }";
+  private static final Post.Busy BUSY = new Post.Busy("behind");
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
+  private final Operator operator = new Operator(cluster);
+  private final List<PostDesk.Forward> copies = new ArrayList<>();
+  private final List<Message> answers = new ArrayList<>();
+
+  PostDeskTest() {
+    world.runFor(Duration.ofSeconds(5));
+    world
+        .network()
+        .setFilter((_, _, message) -> message instanceof PostDesk.Forward copy && copies.add(copy));
+    Post post = new Posted(RuleSet.compile(RULES)).event("", "tick", "a").unnumbered();
+    long nowNs = world.host(0).monotonicNs();
+    operator.ask(
+        PostDesk.address(0), new PostDesk.Submit(post, false, false, nowNs, nowNs), answers::add);
+    world.runUntil(() -> copies.size() == 2, Duration.ofSeconds(1));
+  }
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @Test
+  void backpressureOnOneCopyIsNotPassedOnWhileAnotherMayBeTaken() {
+    Post.Taken taken = new Post.Taken(0, false, Map.of(), 1, 0);
+
+    answer(BUSY);
+    answer(taken);
+
+    assertThat(answers).containsExactly(taken);
+  }
+
+  @Test
+  void backpressureOnEveryCopyIs() {
+    answer(BUSY);
+    answer(BUSY);
+
+    assertThat(answers).containsExactly(BUSY);
+  }
+
+  private void answer(LaneMessage answer) {
+    operator.ask(PostDesk.address(0), PostDesk.Return.of(copies.getFirst().id(), answer), _ -> {});
+    world.runFor(Duration.ofMillis(10));
+  }
+}
