@@ -8,6 +8,7 @@ import io.slicewatch.simulator.Posted;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,15 +30,27 @@ class PostDeskTest {
   private final List<PostDesk.Forward> copies = new ArrayList<>();
   private final List<Message> answers = new ArrayList<>();
 
+  /** It has no lane, so its messages cross the network. */
+  private final int node;
+
   PostDeskTest() {
     world.runFor(Duration.ofSeconds(5));
     world
         .network()
         .setFilter((_, _, message) -> message instanceof PostDesk.Forward copy && copies.add(copy));
     Post post = new Posted(RuleSet.compile(RULES)).event("", "tick", "a").unnumbered();
-    long nowNs = world.host(0).monotonicNs();
+    node =
+        cluster.hosts().stream()
+            .map(Host::id)
+            .filter(
+                id -> cluster.map().lanes().stream().noneMatch(lane -> lane.primary().node() == id))
+            .findFirst()
+            .orElseThrow();
+    long nowNs = world.host(node).monotonicNs();
     operator.ask(
-        PostDesk.address(0), new PostDesk.Submit(post, false, false, nowNs, nowNs), answers::add);
+        PostDesk.address(node),
+        new PostDesk.Submit(post, false, false, nowNs, nowNs),
+        answers::add);
     world.runUntil(() -> copies.size() == 2, Duration.ofSeconds(1));
   }
 
@@ -65,7 +78,8 @@ class PostDeskTest {
   }
 
   private void answer(LaneMessage answer) {
-    operator.ask(PostDesk.address(0), PostDesk.Return.of(copies.getFirst().id(), answer), _ -> {});
+    operator.ask(
+        PostDesk.address(node), PostDesk.Return.of(copies.getFirst().id(), answer), _ -> {});
     world.runFor(Duration.ofMillis(10));
   }
 }
