@@ -55,7 +55,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final RequestDecoder decoder = new RequestDecoder(this::countWhileWaiting);
   private final HeldBytes.Holder closer;
   private final HeldBytes.Holder bodyDropper = this::dropBody;
-  private ByteBuf body = Unpooled.EMPTY_BUFFER;
+  private final ArrivingBody body = new ArrivingBody();
   private @Nullable HttpRequest request;
   private @Nullable Route route;
   private @Nullable HttpFailure refusal;
@@ -136,8 +136,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       checkSize(bodyBytes);
     }
     if (refusal == null && bytes.isReadable()) {
-      body = body.isReadable() ? body : Unpooled.buffer(bytes.readableBytes());
-      budget.transfers.hold(bodyDropper, channel.eventLoop(), body.writeBytes(bytes).capacity());
+      body.add(bytes);
+      budget.transfers.hold(bodyDropper, channel.eventLoop(), body.heldBytes());
     } else if (refusal != null && bodyBytes > MAX_SKIPPED_BYTES) {
       refuseAndClose(refusal);
     }
@@ -173,15 +173,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void releaseBody() {
-    body.release();
-    body = Unpooled.EMPTY_BUFFER;
+    body.clear();
     budget.transfers.release(bodyDropper);
   }
 
   private void finish(HttpRequest head) {
     decoder.pause(channel.pipeline());
     cancelTimeout();
-    byte[] bytes = ByteBufUtil.getBytes(body);
+    byte[] bytes = body.toBytes();
     request = null;
     releaseBody();
     Arrivals arrivals = service.arrivals();

@@ -18,7 +18,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
 
   /** The half-sent frames and unread replies of all emitters, on whatever loops. */
   private static final HeldBytes HELD =
-      new HeldBytes(Math.min(Runtime.getRuntime().maxMemory() / 8, 128L << 20));
+      new HeldBytes(Math.min(Runtime.getRuntime().maxMemory() / 16, 128L << 20));
 
   private final Listening listening;
   private final @Nullable Token token;

@@ -116,9 +116,9 @@ abstract class FrameSplitter implements HeldBytes.Holder {
   /** Says whether the connection is still being read, since it may be the one to give way. */
   private boolean makeRoom(int bytes) {
     if (bytes > partial.length && !stopped) {
-      partial =
-          Arrays.copyOf(
-              partial, Math.max(bytes, Math.min(2 * bytes, maxFrameBytes + Integer.BYTES)));
+      // Room to spare is of use only in a buffer that is kept for the next frame.
+      long usefulBytes = Math.max(wantedBytes(), maxKeptBytes());
+      partial = Arrays.copyOf(partial, (int) Math.max(bytes, Math.min(2L * bytes, usefulBytes)));
       held.hold(this, loop, partial.length);
     }
     return !stopped;

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Control traffic has a loop of its own, and the rest shares a few. A message is dropped when
  * its link's queue is full, or when all queues together hold a quarter of the heap, or for control
- * traffic a little more. Half-read messages may take another quarter, and then the link that has
+ * traffic a little more. Half-read messages may take an eighth, and then the link that has
  * been slowest is closed.
  */
 public final class Peers implements AutoCloseable {
@@ -38,7 +38,7 @@ public final class Peers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final long MAX_QUEUED_CONTROL_BYTES = MAX_QUEUED_BYTES * 5 / 4;
-  private static final HeldBytes HALF_READ = new HeldBytes(Runtime.getRuntime().maxMemory() / 4);
+  private static final HeldBytes HALF_READ = new HeldBytes(Runtime.getRuntime().maxMemory() / 8);
 
   // A link keeps its read buffer between messages, as long as all of them together stay small.
   private static final long MAX_KEPT_BYTES = 2 << 20;
