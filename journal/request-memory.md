@@ -42,7 +42,17 @@ Three such nodes and the clients shared two cores. All traffic went to one node,
 - **3,000 clients that pipelined requests and read nothing** kept `/healthz` from answering for 20 s, with the heap in bounds. We
   suspected the kernel's send buffers, and limited them to 128 KiB. The cause was not proved.
 
+- **Five floods at once ended the node**: posts, readers, and half-sent heads, bodies and frames. A body's buffer doubled to just over
+  4 MiB, and so took two regions of the heap that no bound counted. Bodies now stay in pieces, a frame's buffer stops at its length,
+  and two bounds were halved. The same run then left the node up, and so did a second round on the same nodes.
+
+With those floods but for the posts, one after another, `bench` at 20,000 events a second on such nodes had no false or missing alert.
+
 ## Left
+
+The margin under five floods is thin: a full collection left up to 204 MB of 256, and `/healthz` once took over 20 s. In a heap dump most
+large arrays were buffers of lanes and shards, which had grown to fit entries of 70,000 events or more.
+
 
 Costs are estimates from a body's bytes, not measurements of allocation. The bounds on HTTP, emitters, links and shards each hold alone,
 but their sum is more than the heap. TLS sessions live outside the heap, and only the limit on connections bounds them.

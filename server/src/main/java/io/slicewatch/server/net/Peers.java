@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Control traffic has a loop of its own, and the rest shares a few. A message is dropped when
  * its link's queue is full, or when all queues together hold a quarter of the heap, or for control
- * traffic a little more. Half-read messages may take an eighth, and then the link that has
- * been slowest is closed.
+ * traffic a little more. Half-read messages may take an eighth, and then the link that has been
+ * slowest is closed.
  */
 public final class Peers implements AutoCloseable {
   /** Takes the messages that arrive, on a link's thread. */
