@@ -57,7 +57,7 @@ final class FailureJudge {
     List<SliceEvent> events = slice.margins.slice();
     int index = slice.margins.firstFrom(verdict.timeNs());
     for (; index < events.size() && events.get(index).timeNs() == verdict.timeNs(); index++) {
-      if (isOf(verdict, binding, slice.matches.get(index))) {
+      if (isOf(races, verdict, binding, slice.matches.get(index))) {
         InstanceState met = races.steps().met(races.steps().read(engine, binding));
         Margins.Ruling ruling = slice.margins.judge(index, met, crossing(engine, races, binding));
         Crossing crossing = ruling.crossing();
@@ -83,7 +83,7 @@ final class FailureJudge {
     return slice;
   }
 
-  private boolean isOf(Verdict verdict, Binding binding, Match match) {
+  private boolean isOf(RuleRaces races, Verdict verdict, Binding binding, Match match) {
     VerdictId id =
         Verdicts.id(
             Verdict.Kind.VIOLATION,
@@ -92,7 +92,9 @@ final class FailureJudge {
             engine.sources(),
             slices.chains.block(),
             match.event());
-    return verdict.id().equals(verdict.isViolation() ? id : Verdicts.suspectId(id));
+    return verdict
+        .id()
+        .equals(verdict.isViolation() ? id : races.underGap(binding, verdict.timeNs(), id));
   }
 
   /**

@@ -5,6 +5,7 @@ import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -102,11 +103,11 @@ final class Observers {
   }
 
   /**
-   * Reports the times of the failures that are suspects, and of those that cannot be judged yet.
+   * Reports the failures that are suspects, and the times of those that cannot be judged yet.
    *
    * @param playedNs every writer that may have happened before this has been played
    */
-  void judge(long playedNs, LongConsumer suspects, LongConsumer undecided) {
+  void judge(long playedNs, Consumer<SliceEvent> suspects, LongConsumer undecided) {
     int own = 0;
     for (Placed observer : failing) {
       SliceEvent event = observer.event;
@@ -116,7 +117,7 @@ final class Observers {
       if (event.span().lastNs() >= playedNs) {
         undecided.accept(event.timeNs());
       } else if (!alwaysFails(observer, own)) {
-        suspects.accept(event.timeNs());
+        suspects.accept(event);
       }
     }
   }
@@ -158,17 +159,26 @@ final class Observers {
 
   /**
    * Places an observer in each group from one on. Like events cannot be told apart, so in a run of
-   * them it matters only how many are on each side.
+   * them it matters only how many are on each side. A sum that it commutes with counts as staying
+   * where the trace has it.
    */
   private List<Sides> sides(Placed observer, int own, int from) {
+    int[] earlier = writersProved(observer, from, true);
+    int[] later = writersProved(observer, from, false);
     List<Sides> sides = new ArrayList<>();
     int run = 0;
     for (int i = from; i < groups.size(); i++) {
-      sides.add(
-          new Sides(writersKnown(observer, own, i, true), writersKnown(observer, own, i, false)));
+      sides.add(new Sides(earlier[i - from], later[i - from]));
       if (i + 1 == groups.size() || !areAlike(groups.get(i), groups.get(i + 1))) {
         sides.subList(run, sides.size()).sort(Comparator.comparingInt(s -> s.later - s.earlier));
         run = sides.size();
+      }
+    }
+    for (int i = from; i < groups.size(); i++) {
+      if (commutes(observer.event, own, i)) {
+        sides.set(
+            i - from,
+            groups.get(i).first < observer.writersBefore ? new Sides(1, 0) : new Sides(0, 1));
       }
     }
     return sides;
@@ -182,25 +192,34 @@ final class Observers {
         && steps.commutation.isFieldless(trigger);
   }
 
+  private boolean commutes(SliceEvent observer, int own, int index) {
+    List<SliceEvent> writers = groups.get(index).writers;
+    return writers.size() == 1
+        && steps.commutes(writers.getFirst(), observer.trigger(), groups.get(index - 1).after)
+        && steps.commutes(writers.getFirst(), observer.trigger(), groups.get(own).after);
+  }
+
   /**
-   * The bits of a group's writers that are known to be on one side of an observer. A sum that it
-   * commutes with counts as staying where the trace has it.
+   * For each group from one on, the bits of its writers that are proved to be on one side of an
+   * observer, directly or through other writers.
    */
-  private int writersKnown(Placed observer, int own, int index, boolean areEarlier) {
-    Group group = groups.get(index);
-    SliceEvent event = observer.event;
-    boolean commutes =
-        group.writers.size() == 1
-            && steps.commutes(
-                group.writers.getFirst(), event.trigger(), groups.get(index - 1).after)
-            && steps.commutes(group.writers.getFirst(), event.trigger(), groups.get(own).after);
-    int bits = 0;
-    for (int i = 0; i < group.writers.size(); i++) {
-      SliceEvent writer = group.writers.get(i);
-      boolean isEarlier = group.first + i < observer.writersBefore;
-      if (isEarlier == areEarlier
-          && (commutes || (isEarlier ? writer.precedes(event) : event.precedes(writer)))) {
-        bits |= 1 << i;
+  private int[] writersProved(Placed observer, int from, boolean areEarlier) {
+    int[] bits = new int[groups.size() - from];
+    List<SliceEvent> links = new ArrayList<>(List.of(observer.event));
+    for (int step = 0; step < bits.length; step++) {
+      int index = areEarlier ? bits.length - 1 - step : step;
+      Group group = groups.get(from + index);
+      for (int count = 0; count < group.writers.size(); count++) {
+        int i = areEarlier ? group.writers.size() - 1 - count : count;
+        SliceEvent writer = group.writers.get(i);
+        if ((group.first + i < observer.writersBefore) == areEarlier
+            && links.stream()
+                .anyMatch(link -> areEarlier ? writer.precedes(link) : link.precedes(writer))) {
+          bits[index] |= 1 << i;
+          if (links.size() <= Orders.MOST_EVENTS) {
+            links.add(writer);
+          }
+        }
       }
     }
     return bits;

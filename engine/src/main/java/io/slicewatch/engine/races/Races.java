@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -11,10 +13,10 @@ import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Room;
-import io.slicewatch.engine.races.RuleRaces.Step;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
@@ -118,7 +120,7 @@ public final class Races implements Lookahead, VerdictSink {
               .min()
               .orElse(Long.MAX_VALUE);
       if (undecidedNs == Long.MAX_VALUE) {
-        keep(replays, untilNs);
+        keep(replays, around, untilNs);
         startJudging(rules, new FailureJudge(engine, slices));
         gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
         hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
@@ -144,10 +146,22 @@ public final class Races implements Lookahead, VerdictSink {
     return replays;
   }
 
-  private void keep(List<Replayed> replays, long untilNs) {
+  private void suspect(Replayed replayed, SliceReplay.Step step, EventBlock block) {
+    RuleRaces races = replayed.races;
+    Binding binding = replayed.binding;
+    SliceEvent event = step.event();
+    VerdictId id =
+        event == null
+            ? Verdicts.id(VIOLATION, binding, races.rule(), step.timeNs())
+            : Verdicts.id(
+                VIOLATION, binding, event.route(), engine.sources(), block, event.place());
+    races.suspects.add(id);
+    races.suspects.add(races.underGap(binding, step.timeNs(), id));
+  }
+
+  private void keep(List<Replayed> replays, EventBlock block, long untilNs) {
     for (Replayed each : replays) {
-      each.replay.suspects.forEach(timeNs ->
-          each.races.suspects.add(new Step(each.binding.toMap(each.races.rule()), timeNs)));
+      each.replay.suspects.forEach(step -> suspect(each, step, block));
       RacedBinding kept = each.replay.kept();
       if (kept.isRedundant(untilNs)) {
         each.races.raced.remove(each.binding);
@@ -236,9 +250,7 @@ public final class Races implements Lookahead, VerdictSink {
     }
     FailureJudge judge = judges[races.rule().index()];
     boolean isUnsure = judge != null && judge.isUnsure(races, verdict);
-    if (!isUnsure
-        && (races.suspects.isEmpty()
-            || !races.suspects.contains(new Step(verdict.binding(), verdict.timeNs())))) {
+    if (!isUnsure && !races.suspects.contains(verdict.id())) {
       return false;
     } else if (verdict.isViolation()) {
       sink.accept(Verdicts.suspect(verdict, REASON, List.of()));

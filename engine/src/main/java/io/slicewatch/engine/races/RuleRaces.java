@@ -7,6 +7,8 @@ import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.BindingMap;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.rules.program.Route;
@@ -16,26 +18,24 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /** All that one engine keeps about one rule's races. */
 final class RuleRaces {
-  /** A failure, known by its binding as a verdict spells it, and its time. */
-  record Step(Map<String, String> binding, long timeNs) {}
-
   /** Holds a {@link RacedBinding} for each binding that needs one. */
   final BindingMap raced;
 
   /** Holds what {@link Margins} remembers of failures. */
   final BindingMap crossings;
 
-  /** The failures that are only suspects and that may yet be raised. */
-  final Set<Step> suspects = new HashSet<>();
+  /** The IDs under which the failures that are only suspects may yet be raised. */
+  final Set<VerdictId> suspects = new HashSet<>();
 
-  /** The times of each binding's failures that a gap holds back, and that a race bears on too. */
+  /**
+   * Half of the ID of each binding's suspects that a gap holds back, and that a race bears on too.
+   */
   final BindingMap heldBack;
 
   private final Glimpse scratch;
@@ -135,19 +135,26 @@ final class RuleRaces {
     return new RacedBinding(steps.read(engine, binding), null, List.of());
   }
 
+  /** The ID of the suspect that a gap makes of a violation. */
+  VerdictId underGap(Binding binding, long timeNs, VerdictId violation) {
+    return Verdicts.id(binding, rule(), timeNs, violation.low());
+  }
+
   void holdBack(Verdict suspect) {
     Binding binding = Binding.of(rule(), suspect.binding());
-    byte[] times = Objects.requireNonNullElse(heldBack.get(binding), new byte[0]);
-    ByteBuffer more = ByteBuffer.allocate(times.length + Long.BYTES).put(times);
-    heldBack.put(binding, more.putLong(suspect.timeNs()).array(), Long.MAX_VALUE);
+    byte[] ids = Objects.requireNonNullElse(heldBack.get(binding), new byte[0]);
+    ByteBuffer more = ByteBuffer.allocate(ids.length + Long.BYTES).put(ids);
+    heldBack.put(binding, more.putLong(suspect.id().low()).array(), Long.MAX_VALUE);
   }
 
   /** Whether a violation that a gap has let go of is one that a race bears on. */
   boolean isHeldBack(Verdict violation) {
-    byte[] times =
+    byte[] ids =
         heldBack.size() == 0 ? null : heldBack.get(Binding.of(rule(), violation.binding()));
-    for (int at = 0; times != null && at < times.length; at += Long.BYTES) {
-      if (ByteBuffer.wrap(times).getLong(at) == violation.timeNs()) {
+    for (int at = 0; ids != null && at < ids.length; at += Long.BYTES) {
+      if (ByteBuffer.wrap(ids).getLong(at)
+          == underGap(Binding.of(rule(), violation.binding()), violation.timeNs(), violation.id())
+              .low()) {
         return true;
       }
     }

@@ -16,6 +16,8 @@ import java.util.Arrays;
  * @param span when it truly happened
  * @param timerStart when a timer that it starts counts from
  * @param isLost whether it was dropped, so that {@code bytes} has only its keys
+ * @param place its index in the block that it came in, or {@link #STORED} if it was kept from
+ *     before
  * @param levels how many of a binding's levels have yet to take it, counted from the first
  */
 record SliceEvent(
@@ -28,7 +30,10 @@ record SliceEvent(
     boolean isLost,
     int levels,
     byte[] bytes,
-    int offset) {
+    int offset,
+    int place) {
+
+  static final int STORED = -1;
 
   static SliceEvent of(Route route, Sources sources, EventBlock block, int event) {
     return new SliceEvent(
@@ -41,7 +46,8 @@ record SliceEvent(
         block.flags(event) != 0,
         route.rule().levels().length,
         block.bytes(event),
-        block.offset(event));
+        block.offset(event),
+        event);
   }
 
   int trigger() {
@@ -78,12 +84,12 @@ record SliceEvent(
   SliceEvent forLevels(int count) {
     int fewer = Math.min(levels, count);
     return new SliceEvent(
-        route, timeNs, span, timerStart, tagNs, incarnation, isLost, fewer, bytes, offset);
+        route, timeNs, span, timerStart, tagNs, incarnation, isLost, fewer, bytes, offset, place);
   }
 
   SliceEvent withTimerStart(Span start) {
     return new SliceEvent(
-        route, timeNs, span, start, tagNs, incarnation, isLost, levels, bytes, offset);
+        route, timeNs, span, start, tagNs, incarnation, isLost, levels, bytes, offset, place);
   }
 
   void write(ByteWriter out) {
@@ -114,6 +120,7 @@ record SliceEvent(
         in.readByte() != 0,
         in.readCount(),
         in.readBytes(),
-        0);
+        0,
+        STORED);
   }
 }

@@ -7,10 +7,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +32,13 @@ final class SliceReplay {
   record Stretch(long cutNs, long untilNs, long horizonNs) {}
 
   /** A failure in the trace's order that has yet to be judged. */
-  private record Failure(long timeNs, Span span) {}
+  private record Failure(long timeNs, Span span, @Nullable SliceEvent event) {}
 
-  /** The times of the stretch's failures that are only suspects. */
-  final Set<Long> suspects = new HashSet<>();
+  /** A failing step, which is a deadline if it has no event. Several may share an instant. */
+  record Step(long timeNs, @Nullable SliceEvent event) {}
+
+  /** The stretch's failures that are only suspects. */
+  final List<Step> suspects = new ArrayList<>();
 
   private final ScenarioSteps steps;
   private final Orders orders;
@@ -130,7 +131,7 @@ final class SliceReplay {
     keep();
     unjudged.forEach(failure -> undecided(failure.timeNs));
     failUnplayed();
-    observers.judge(floorsNs[next], this::suspect, this::undecided);
+    observers.judge(floorsNs[next], event -> suspect(event.timeNs(), event), this::undecided);
   }
 
   private List<Scenario> scenarios() {
@@ -185,7 +186,7 @@ final class SliceReplay {
         doubt =
             current.with(current.scenarios().stream().map(s -> s.reporting(failure.span)).toList());
       } else if (spared.isEmpty() || spared.stream().anyMatch(s -> isPast(s, failure.span))) {
-        suspect(failure.timeNs);
+        suspect(failure.timeNs, failure.event);
       } else {
         return;
       }
@@ -210,7 +211,7 @@ final class SliceReplay {
     if (doubt == null && due.lastNs() >= floorsNs[next]) {
       startDoubt();
     }
-    follow(steps.timerAsRows(trace), deadlineNs, due);
+    follow(steps.timerAsRows(trace), deadlineNs, due, null);
     return true;
   }
 
@@ -244,10 +245,10 @@ final class SliceReplay {
     doubt = doubt == null ? null : tryOrders(doubt, group, span, stages);
     for (SliceEvent event : group) {
       while (trace.deadlineNs() < event.timeNs()) {
-        follow(steps.timerAsRows(trace), trace.deadlineNs(), trace.due());
+        follow(steps.timerAsRows(trace), trace.deadlineNs(), trace.due(), null);
       }
       observers.reach(next++);
-      follow(steps.asRows(trace, event), event.timeNs(), span);
+      follow(steps.asRows(trace, event), event.timeNs(), span, event);
       observers.reached(trace);
     }
     if (doubt == null) {
@@ -319,9 +320,9 @@ final class SliceReplay {
   }
 
   /** Moves the trace on by a step, whose failure must be judged if there is doubt. */
-  private void follow(Scenario after, long timeNs, Span span) {
+  private void follow(Scenario after, long timeNs, Span span, @Nullable SliceEvent event) {
     if (doubt != null && !after.failures().isEmpty()) {
-      unjudged.add(new Failure(timeNs, span));
+      unjudged.add(new Failure(timeNs, span, event));
     }
     hasRaced |= doubt != null;
     trace = after.failures().isEmpty() ? after : after.withFailures(List.of());
@@ -361,9 +362,9 @@ final class SliceReplay {
     undecidedNs = isInStretch(timeNs) ? Math.min(undecidedNs, timeNs) : undecidedNs;
   }
 
-  private void suspect(long timeNs) {
+  private void suspect(long timeNs, @Nullable SliceEvent event) {
     if (isInStretch(timeNs)) {
-      suspects.add(timeNs);
+      suspects.add(new Step(timeNs, event));
     }
   }
 }

@@ -104,6 +104,46 @@ final class RacesTest {
   }
 
   @Test
+  void ofTwoFailuresInOneInstantOnlyTheOneThatRacesIsASuspect() {
+    emit(0, "ops", "close", Map.of("account", "a"));
+    hold(200, "auth", "h");
+    spend(200, "auth", 1);
+
+    assertThat(
+            check(
+                SPEND
+                    + """
+                    event close(account: key)
+                    event hold(account: key, hold: key, amount: int)
+                    rule closed per account {
+                      state start  { on close -> closed  on spend fail "spent" }
+                      state closed { on hold fail "held"  on spend fail "spent" }
+                    }
+                    """))
+        .containsExactlyInAnyOrder("suspect: held", "violation: spent");
+  }
+
+  @Test
+  void aHoldThatRacesWithTwoClosesMayHaveComeBeforeBoth() {
+    emit(0, "ops", "close", Map.of("account", "a"));
+    emit(1, "ops", "close", Map.of("account", "a"));
+    hold(200, "auth", "h");
+    emit(SECOND, "pay", "release", holdOf("h"));
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("suspect: new hold on a closed account");
+  }
+
+  @Test
+  void aTagOrdersTheLaterEventsOfItsSourceToo() {
+    Stamped reopen = emit(0, "ops", "reopen", Map.of("account", "a"));
+    emit(100, "auth", "close", Map.of("account", "a"), reopen.tag());
+    hold(200, "auth", "h");
+    emit(SECOND, "pay", "release", holdOf("h"));
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("violation: new hold on a closed account");
+  }
+
+  @Test
   void aTagOrOneSourceProvesTheOrder() {
     Stamped close = emit(0, "ops", "close", Map.of("account", "a"));
     emit(200, "auth", "hold", holdOf("tagged"), close.tag());
