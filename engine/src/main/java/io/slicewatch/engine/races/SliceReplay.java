@@ -227,7 +227,9 @@ final class SliceReplay {
       if (span.lastNs() > stretch.horizonNs) {
         return false;
       } else if (end - next <= Orders.MOST_EVENTS) {
-        int last = lastRacer(member);
+        // Once an event may come after a racer, the state that it meets is no longer known.
+        boolean isAlone = member == next && lastRacer(member, true) == member;
+        int last = isAlone ? member : lastRacer(member, false);
         end = Math.min(Math.max(end, last + 1), next + Orders.MOST_EVENTS + 1);
       }
     }
@@ -283,9 +285,9 @@ final class SliceReplay {
   }
 
   /** The index of the last writer that races to some effect with this one, or else its own. */
-  private int lastRacer(int index) {
+  private int lastRacer(int index, boolean isNext) {
     SliceEvent event = writers.get(index);
-    BitSet rivals = rivals(event, index == next);
+    BitSet rivals = rivals(event, isNext);
     List<SliceEvent> followers = new ArrayList<>(List.of(event));
     int last = index;
     for (int i = index + 1;

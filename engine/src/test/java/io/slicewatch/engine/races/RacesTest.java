@@ -144,6 +144,38 @@ final class RacesTest {
   }
 
   @Test
+  void anIgnoredEventMayHaveStartedATimerAfterEventsThatWereLifted() {
+    hold(0, "auth", "h");
+    emit(34_000, "pay", "capture", holdOf("h"));
+    emit(560_000, "pay", "capture", holdOf("h"));
+    lifted(975_000, 752_000, "release");
+    lifted(975_044, 470_000, "hold");
+    emit(1_190_000, "pay", "capture", holdOf("h"));
+    hold(1_958_000, "auth", "h");
+    emit(3_067_000, "auth", "release", holdOf("h"));
+
+    assertThat(
+            check(
+                """
+                event hold(account: key, hold: key, amount: int)
+                event capture(hold: key)
+                event release(hold: key)
+                rule once per hold {
+                  state start    { on hold -> open }
+                  state open     { on capture -> captured  on release -> done  after 3277ms -> done }
+                  state captured { on release fail "both" -> done  after 2s -> done }
+                }
+                """))
+        .containsExactly("violation: both", "suspect: both");
+  }
+
+  private void lifted(long micros, int liftMicros, String type) {
+    TraceEvent event =
+        TraceEvent.of(type, "auth", RandomCase.START_NS + micros * 1000, holdOf("h"));
+    events.add(new Stamped(event, liftMicros * 1000, ERROR_NS, Tags.NONE));
+  }
+
+  @Test
   void aTagOrOneSourceProvesTheOrder() {
     Stamped close = emit(0, "ops", "close", Map.of("account", "a"));
     emit(200, "auth", "hold", holdOf("tagged"), close.tag());
