@@ -54,7 +54,8 @@ final class Timeline {
    * judged. So an event counts once, and only after every rule has seen it in every range of keys.
    */
   double checked(int second) {
-    long judgedMs = Math.max(0, at(Series.JUDGED_MS, second));
+    // A range seems to go back when its leading copy is lost, but what it judged stays judged.
+    long judgedMs = peak(Series.JUDGED_MS, 0, second + 1);
     int whole = (int) (judgedMs / 1000);
     long before = at(Series.KEPT, whole);
     return before + (at(Series.KEPT, whole + 1) - before) * (judgedMs % 1000 / 1e3);

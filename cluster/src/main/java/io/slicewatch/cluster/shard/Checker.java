@@ -113,7 +113,7 @@ final class Checker {
       }
       merging = parts.merge();
       scouts = !full && scouting.turn(parts, intake.inbox(), frontiers);
-      storms = !full && stormTurns.resume();
+      storms = !full && stormTurns.resume(startNs);
       home.publisher.flush();
     }
     boolean more = merging || scouts || storms;

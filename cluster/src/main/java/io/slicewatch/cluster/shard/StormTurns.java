@@ -43,8 +43,22 @@ final class StormTurns {
     }
   }
 
-  /** Gives each interrupted rule its part of the turn, and tells whether there was any. */
-  boolean resume() {
+  /**
+   * Gives the interrupted rules their part of a turn, and tells whether there were any. They get as
+   * much time as the other rules have had. On a busy copy they would otherwise hardly move.
+   */
+  boolean resume(long turnStartNs) {
+    long nowNs = home.context.monotonicNs();
+    long untilNs = nowNs + (nowNs - turnStartNs);
+    boolean any = resumeEach();
+    for (boolean more = any; more && home.context.monotonicNs() - untilNs < 0 && !home.isBackedUp(); ) {
+      start();
+      more = resumeEach();
+    }
+    return any;
+  }
+
+  private boolean resumeEach() {
     if (!parts.isWhole()) {
       return resumeParts();
     }
