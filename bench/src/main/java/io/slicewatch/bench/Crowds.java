@@ -98,7 +98,8 @@ record Crowds(Workload workload, Script script, Payments payments, Expectations 
           if (planted && payments.dropped() == droppedBefore) {
             String binding = "lease=" + payments.ids().uuid(first + i);
             expectations.expect(
-                new Expectations.Identity("lease_runs_out", binding, "the lease ran out"),
+                new Expectations.Identity(
+                    "lease_runs_out" + Workload.SUFFIX, binding, "the lease ran out"),
                 new Moment(clusterStartNs + dueNs, clusterStartNs + dueNs),
                 Alert.DEADLINE,
                 dueNs,

@@ -21,10 +21,13 @@ record Team(
     EventType reopen) {
   /** One player's share of a hot account's total, and how many players there are. */
   static final EventType AUDIT =
-      EventType.named("audit").key("account").integer("amount").integer("players");
+      EventType.named("audit" + Workload.SUFFIX)
+          .key("account")
+          .integer("amount")
+          .integer("players");
 
   static final EventType LEASE =
-      EventType.named("lease").key("lease").integer("due").bool("planted");
+      EventType.named("lease" + Workload.SUFFIX).key("lease").integer("due").bool("planted");
 
   /** No account's real total comes near this. */
   static final long LIMIT = 1_000_000_000_000_000L;
@@ -87,17 +90,17 @@ record Team(
   /** The total is right only if every event of the account was applied exactly once. */
   private static final String AUDIT_LINES =
       """
-      on audit if audits + 1 < players set total = total - amount, audits = audits + 1
-                      on audit if total != amount fail "the total is not what was sent" -> done
-                      on audit -> done\
+      on audit$ if audits + 1 < players set total = total - amount, audits = audits + 1
+                      on audit$ if total != amount fail "the total is not what was sent" -> done
+                      on audit$ -> done\
       """;
 
   private static final String LEASE_RULE =
       """
-      rule lease_runs_out per lease {
+      rule lease_runs_out$ per lease {
         var ends: int = 0
         var loud: bool = false
-        state start   { on lease set ends = due, loud = planted -> running }
+        state start   { on lease$ set ends = due, loud = planted -> running }
         state running { at ends if loud fail "the lease ran out" -> done
                         at ends -> done }
       }
@@ -117,7 +120,7 @@ record Team(
     List<Team> teams = new ArrayList<>();
     boolean many = workload.has(Profile.MANY_RULES);
     for (int i = 0; i < (many ? MANY : 1); i++) {
-      teams.add(of(many ? "_" + i : "", !workload.has(Profile.HOLD_ONLY)));
+      teams.add(of((many ? "_" + i : "") + Workload.SUFFIX, !workload.has(Profile.HOLD_ONLY)));
     }
     return teams;
   }
@@ -148,7 +151,7 @@ record Team(
     }
     if (workload.has(Profile.TIMERS)) {
       declare(LEASE, text);
-      text.append(LEASE_RULE);
+      text.append(LEASE_RULE.replace("$", Workload.SUFFIX));
     }
     return text.toString();
   }

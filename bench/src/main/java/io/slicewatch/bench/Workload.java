@@ -19,6 +19,12 @@ public record Workload(
     Set<Profile> profiles,
     int parts,
     Overload overload) {
+  /**
+   * Ends the name of every event type and rule. So a cluster's own rules neither clash with the
+   * workload's nor see its events.
+   */
+  public static final String SUFFIX = "_bench";
+
   static final long SECOND_NS = 1_000_000_000L;
   static final long MILLISECOND_NS = 1_000_000L;
 

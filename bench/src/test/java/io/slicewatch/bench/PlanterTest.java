@@ -58,7 +58,7 @@ class PlanterTest {
 
     @Override
     public Source event(EventType of) {
-      type = of.schema().name();
+      type = of.schema().name().replace(Workload.SUFFIX, "");
       keys = new HashMap<>();
       return this;
     }

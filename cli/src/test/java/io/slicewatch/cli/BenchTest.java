@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs the commands that start their own cluster in a shell that is set up for another. */
+/** The commands that play traffic of their own leave a user's cluster and rules alone. */
 class BenchTest {
   @TempDir Path folder;
 
@@ -40,6 +40,24 @@ class BenchTest {
     JsonNode result = JsonMapper.shared().readTree(out.lines().toList().getLast());
     assertThat(result.path("accepted").asLong()).isGreaterThan(900);
     assertThat(result.path("judged_to_end").asBoolean()).isTrue();
+  }
+
+  @Test
+  void benchOnAClusterWithTallyfinsRulesNeitherReplacesNorFeedsThem() throws IOException {
+    try (ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2))) {
+      String cluster = "--cluster=" + scratch.cluster().endpoints().getFirst();
+      Processes.slicewatch("rules", "apply", "../examples/tallyfin.rules", cluster).outIfOk();
+
+      Processes.slicewatch("bench", cluster, "--rate=500", "--sources=6", "--seconds=2", "--seed=3")
+          .outIfOk();
+
+      JsonNode rules =
+          new ClusterClient(scratch.cluster().endpoints(), null).status().path("rules");
+      assertThat(rules)
+          .filteredOn(rule -> !rule.path("name").asString().endsWith("_bench"))
+          .hasSize(4)
+          .allMatch(rule -> rule.path("matches").asLong() == 0);
+    }
   }
 
   @Test

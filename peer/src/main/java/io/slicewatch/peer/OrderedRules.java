@@ -1,5 +1,6 @@
 package io.slicewatch.peer;
 
+import io.slicewatch.bench.Workload;
 import java.io.Serial;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -115,7 +116,7 @@ abstract class OrderedRules extends AbstractStreamOperator<String>
             "verdict",
             "violation",
             "rule",
-            rule,
+            rule + Workload.SUFFIX,
             "binding",
             binding,
             "message",

@@ -1,9 +1,11 @@
 package io.slicewatch.peer;
 
+import io.slicewatch.bench.Workload;
 import java.io.IOException;
 import java.io.Serial;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
 import org.apache.flink.types.Value;
@@ -19,7 +21,9 @@ public final class Payment implements Value {
   static final byte AUDIT = 5;
   static final byte PROMISE = 6;
   static final List<String> TYPES =
-      List.of("hold", "capture", "release", "close", "reopen", "audit");
+      Stream.of("hold", "capture", "release", "close", "reopen", "audit")
+          .map(type -> type + Workload.SUFFIX)
+          .toList();
 
   @Serial private static final long serialVersionUID = 1;
 

@@ -33,17 +33,18 @@ public record NodeServices(
         memoryBytes,
         programs,
         new SourceTables(memoryBytes),
-        rowBudget(memoryBytes),
+        new MemoryBudget(rowBytes(memoryBytes)),
         new DiskBudget(),
         new RightOfWay());
   }
 
   /**
-   * A quarter of the memory is the heap's, and the budget may be exceeded by an eighth. A node too
-   * small to be real, as the simulator makes them, sends every idle row to its cold store.
+   * The memory for a node's rows. A quarter of the memory is the heap's, and the budget may be
+   * exceeded by an eighth. A node too small to be real, as the simulator makes them, sends every
+   * idle row to its cold store.
    */
-  private static MemoryBudget rowBudget(long memoryBytes) {
+  public static long rowBytes(long memoryBytes) {
     long bytes = Math.max(memoryBytes / 8, memoryBytes * 3 / 5 - FIXED_BYTES);
-    return new MemoryBudget(memoryBytes < FIXED_BYTES / 4 ? 0 : bytes);
+    return memoryBytes < FIXED_BYTES / 4 ? 0 : bytes;
   }
 }

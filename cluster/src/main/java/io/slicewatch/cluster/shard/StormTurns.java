@@ -51,7 +51,8 @@ final class StormTurns {
     long nowNs = home.context.monotonicNs();
     long untilNs = nowNs + (nowNs - turnStartNs);
     boolean any = resumeEach();
-    for (boolean more = any; more && home.context.monotonicNs() - untilNs < 0 && !home.isBackedUp(); ) {
+    for (boolean more = any;
+        more && home.context.monotonicNs() - untilNs < 0 && !home.isBackedUp(); ) {
       start();
       more = resumeEach();
     }

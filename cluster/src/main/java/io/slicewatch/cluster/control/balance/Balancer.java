@@ -17,9 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each range has a {@link Demand}. One that is too large for a shard is {@linkplain Cuts cut}.
  * Any other step is taken if it lowers the nodes' {@link Cost} by more than its price, as often as
- * {@link Steadiness} allows. Every step must fit the {@link Budget}, except the cut of a range that
- * no thread can carry. Lag is never a reason for a step: it shows only as a range's demand, or as a
- * node's {@linkplain Capacities capacity}.
+ * {@link Steadiness} allows. Every step must fit the {@link Budget}. Lag is never a reason for a
+ * step: it shows only as a range's demand, or as a node's {@linkplain Capacities capacity}.
  */
 public final class Balancer {
   /** A move must leave the taker this much less loaded than the giver was, in mean nodes' loads. */
@@ -102,7 +101,8 @@ public final class Balancer {
       boolean urgent =
           count < mostRanges
               && cuts.isHot(load, URGENT_SIZE)
-              && range.runningCopies(plan.map()) > 0;
+              && range.runningCopies(plan.map()) > 0
+              && budget.canRescue(plan.weightOf(range));
       if (!at.isEmpty() && (urgent || canReplace(range))) {
         cut(
             range,
@@ -290,7 +290,7 @@ public final class Balancer {
   private boolean canReplace(Range range) {
     List<Member> hosts = plan.hostsOf(range);
     return plan.isFree(range)
-        && budget.hasCoresFor(plan.weightOf(range))
+        && budget.canRunAgain(plan.weightOf(range))
         && budget.canGive(hosts)
         && hosts.stream().allMatch(budget::canLoad);
   }

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.control.balance;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.node.NodeServices;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +25,7 @@ final class Budget {
   private static final double LARGE_STATE_BYTES = 256e6;
   private static final double LEAST_EFFORT = 0.25;
 
-  /** Rows are given at least this share of any node's memory, and at most about half. */
+  /** Rows are given at least this share of any node's memory. */
   private static final double LITTLE_STATE_SHARE = 1 / 8.0;
 
   /** Each new copy has the lanes route their recent log again, so few ranges start at a time. */
@@ -36,6 +37,8 @@ final class Budget {
   private final Map<Integer, Double> givingBytes = new HashMap<>();
   private final Set<Integer> backlogged = new HashSet<>();
   private final double share;
+  private final boolean hasIdleCores;
+  private double spareBytes;
   private double spareCores;
   private double rangesLeft;
 
@@ -67,9 +70,13 @@ final class Budget {
             .reduce(1, Math::max);
     // A cluster that is behind runs at the pace of its busiest node, which leaves others idle.
     this.share = loads.behind() ? SHARE_WHILE_BEHIND * busiest : USABLE_SHARE;
+    double idleCores = 0;
     for (Member node : nodes) {
-      spareCores += Math.max(0, ceiling(node) - running.applyAsDouble(node));
+      idleCores += Math.max(0, ceiling(node) - running.applyAsDouble(node));
+      spareBytes += Math.max(0, roomForRows(node));
     }
+    spareCores += idleCores;
+    hasIdleCores = idleCores >= LEAST_EFFORT;
   }
 
   /** Counts a new copy, until it is live. */
@@ -83,11 +90,28 @@ final class Budget {
   /** Counts a copy that hands its state on. */
   void gives(int node, Weight weight) {
     givingBytes.merge(node, weight.bytes(), Double::sum);
+    spareBytes -= weight.bytes();
   }
 
   /** Whether the cluster can run a range a third time. Its redundant twin gives way to a fourth. */
-  boolean hasCoresFor(Weight range) {
-    return spareCores >= Math.min(1, range.cores());
+  boolean canRunAgain(Weight range) {
+    return spareCores >= Math.min(1, range.cores()) && (!loads.behind() || hasMemoryFor(range));
+  }
+
+  /**
+   * Whether a range that no thread can carry could be helped at all, whatever else is under way.
+   */
+  boolean canRescue(Weight range) {
+    return hasIdleCores && hasMemoryFor(range);
+  }
+
+  /** Two more copies must fit with room to grow. If they push rows to disk, they never catch up. */
+  private boolean hasMemoryFor(Weight range) {
+    return spareBytes >= 3 * range.bytes();
+  }
+
+  private double roomForRows(Member node) {
+    return (double) NodeServices.rowBytes(node.memoryBytes()) - cost.on(node).bytes();
   }
 
   /** Loading a copy takes most of a core, so a node loads only a few at a time. */
@@ -106,7 +130,8 @@ final class Budget {
   /** Whether a node has the memory for a copy, or at least more than the copy's present node. */
   boolean holds(Member node, Weight weight, Member present) {
     double share = cost.on(node).plus(weight).bytes() / (double) node.memoryBytes();
-    return share <= Math.max(0.5, cost.on(present).bytes() / (double) present.memoryBytes());
+    return weight.bytes() <= roomForRows(node)
+        || share <= cost.on(present).bytes() / (double) present.memoryBytes();
   }
 
   /**

@@ -39,11 +39,13 @@ final class Cuts {
   private final double mostCores;
   private final long mostRows;
   private final boolean settled;
+  private final boolean behind;
 
   Cuts(List<Member> nodes, Loads loads) {
     double meanCores = nodes.stream().mapToInt(Member::cores).average().orElseThrow();
     this.mostCores = Math.min(MOST_CORES, MOST_SHARE_OF_A_NODE * meanCores);
     this.mostRows = mostRows(nodes);
+    this.behind = loads.behind();
     this.settled =
         loads.allowance() == Loads.Allowance.ONE || loads.allowance() == Loads.Allowance.SPENT;
   }
@@ -92,7 +94,11 @@ final class Cuts {
     if (sizeByWork(load) > 1) {
       cuts = ofWork(range, load, (int) Math.round(load.cores() / mostCores / PIECE_SIZE));
     }
-    boolean byRows = cuts.isEmpty() && sizeByRows(load) > 1 && range.canSplitAfter(load.rowSplit());
+    // Cutting by rows relieves no thread, so it waits while the cluster is behind.
+    boolean byRows =
+        cuts.isEmpty()
+            && sizeByRows(load) > (behind ? 2 : 1)
+            && range.canSplitAfter(load.rowSplit());
     return byRows ? List.of(load.rowSplit()) : cuts;
   }
 

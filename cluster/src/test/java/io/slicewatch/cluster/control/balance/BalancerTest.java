@@ -286,6 +286,20 @@ class BalancerTest {
   }
 
   @Test
+  void anOverloadedClusterCutsNothingThatItHasNoMemoryToHoldTwice() {
+    Model model = new Model(1, 3, 3, 1);
+    for (Member node : model.map.members()) {
+      model.map =
+          model.map.with(Member.of(node.id(), node.endpoint(), node.machine(), 1, 3L << 30));
+    }
+    model.spread(ALL, 0.2, 15e6);
+    model.run(60);
+    model.nodesSaturate = true;
+    model.addHotAccount(3, 9e6);
+    assertThat(model.decisionsIn(60)).noneMatch(note -> note.startsWith("split"));
+  }
+
+  @Test
   void nodesThatJoinAnOverloadedClusterAreUsed() {
     Model model = new Model(1, 4, 4, 2);
     model.nodesSaturate = true;
