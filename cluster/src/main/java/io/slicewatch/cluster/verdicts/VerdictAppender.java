@@ -142,7 +142,9 @@ final class VerdictAppender {
     while (!admitted.isEmpty() && admitted.element().lookup.isDone()) {
       Admitted next = admitted.remove();
       admittedBytes -= next.batch.length;
-      if (next.publication != null) {
+      if (next.publication == null) {
+        pagesAfterReadingBack = index.pages();
+      } else {
         int repeats = next.lookup.repeats.cardinality();
         if (repeats < next.lookup.verdicts) {
           byte[] fresh =
@@ -174,7 +176,6 @@ final class VerdictAppender {
   private void takeBack(UnindexedRuns.Part part, List<byte[]> entries) {
     entries.stream().filter(VerdictBatch::isBatch).forEach(batch -> addToIndex(null, batch));
     unindexed.remove(part.firstOffset(), part.firstOffset() + entries.size());
-    pagesAfterReadingBack = index.pages();
     advance();
   }
 

@@ -92,6 +92,22 @@ class VerdictAppenderTest implements Log, Actor {
     assertThat(reads).isPositive();
   }
 
+  @Test
+  void aBatchThatNeedsMoreReadBackThanTheIndexMayKeepStillGetsItsTurn() {
+    appender = lead(1 << 30);
+    int total = 420_000;
+    for (int first = 0; first < total; first += 60 * BATCH) {
+      publish(first, 60 * BATCH, _ -> 7);
+      settle();
+    }
+    appender = lead(1 << 20);
+
+    publish(total - 1, 2, _ -> 7);
+    settle();
+
+    assertThat(stored.cardinality()).isEqualTo(total + 1);
+  }
+
   private VerdictAppender lead(long memoryBytes) {
     return new VerdictAppender(context, this, runs, memoryBytes, () -> false);
   }
