@@ -40,10 +40,12 @@ Rules with parent instances get the first test, since the search would have to p
   the scout has passed. Its verdicts now carry the cut that it started from as the time at which they were decided.
 - **I expected a capture from before its hold to withdraw nothing.** For "never both" it does: the key may have been released in the
   three minutes before, which the evidence cannot rule out. Without that memory it withdraws nothing.
+- **Late events were first taken at their exact stamps.** The simulator found a capture that happened 1.5 µs after its hold and was
+  stamped 31 µs before it, whose false timeout stood. The lane now logs a late event's bound.
 - **The property failed in 4 of 3,000 seeds** at first, by demanding too much. It wanted a withdrawal where the step fails either way with
   another number in its message, and where the late event would have overflowed.
 
 ## Left
 
-A late event's error bound is not logged, so one that races with the violation's step is judged by its stamp. Nothing is withdrawn for
+A verdict does not keep the error bounds of its evidence, so they are taken to be 50 ms. Nothing is withdrawn for
 a rule that has been removed, since its events are no longer routed.

@@ -103,6 +103,24 @@ class WithdrawalsTest {
     assertOnlyWithdrawn(subscriber.violations().getFirst());
   }
 
+  @Test
+  void aLateEventThatRacesWithAStepMayHaveComeOnEitherSideOfIt() {
+    Application accounts = connect("close", "hold");
+    Application newcomer = startCutOff("reopen");
+    run(2);
+    newcomer.emit("reopen", Map.of("account", "a"));
+    world.runFor(Duration.ofMillis(10));
+    accounts.emit("close", Map.of("account", "a"));
+    run(2);
+    accounts.emit("hold", Map.of("account", "a"));
+    run(2);
+
+    world.network().healAll();
+    run(10);
+
+    assertOnlyWithdrawn(subscriber.violations().getFirst());
+  }
+
   /** Gives three violations, of which the unheard {@code reopen} would have averted the last. */
   private Application reopenUnheard() {
     Application accounts = connect("close", "hold");

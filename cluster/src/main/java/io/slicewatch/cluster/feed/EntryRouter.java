@@ -118,7 +118,7 @@ final class EntryRouter implements LaneRecords {
 
   @Override
   public void refused(LaneSource source, RefusedEvent event) {
-    router.setTiming(0, 0, Tags.NONE);
+    router.setTiming(event.errorNs(), event.errorNs(), Tags.NONE);
     route(
         declarations(source).plans[event.schemaIndex()],
         EventBlock.LATE,

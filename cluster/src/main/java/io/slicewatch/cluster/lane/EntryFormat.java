@@ -13,6 +13,7 @@ import java.util.TreeMap;
  */
 final class EntryFormat {
   private static final int VERSION = 3;
+  private static final int FIRST_WITH_BOUNDS = 3;
   private static final int EVENTS = 1;
   private static final int REFUSED = 2;
   private static final int NOTE = 3;
@@ -60,6 +61,7 @@ final class EntryFormat {
       out.writeByte(event.wasEvent() ? 1 : 0);
       out.writeLong(event.placeNs());
       out.writeLong(event.originalNs());
+      out.writeVarint(event.errorNs());
       out.writeVarint(event.schemaIndex());
       out.writeBytes(event.keys());
     }
@@ -109,7 +111,7 @@ final class EntryFormat {
       int tag = in.readByte();
       switch (tag) {
         case EVENTS -> readEvents(in, sink);
-        case REFUSED -> sink.refused(in.readCount(), readRefused(in));
+        case REFUSED -> sink.refused(in.readCount(), readRefused(in, version));
         case NOTE -> {
           Class<? extends Note> kind = Note.KINDS.get(in.readByte());
           sink.note(Codec.decode(in.readBytes(), kind));
@@ -133,12 +135,13 @@ final class EntryFormat {
     sink.events(ref, firstSequence, count, lastNs, in.array(), in.skip(length), length);
   }
 
-  private static RefusedEvent readRefused(ByteReader in) {
+  private static RefusedEvent readRefused(ByteReader in, int version) {
     return new RefusedEvent(
         in.readVarint(),
         in.readByte() != 0,
         in.readLong(),
         in.readLong(),
+        version < FIRST_WITH_BOUNDS ? 0 : in.readVarint(),
         in.readCount(),
         in.readBytes());
   }

@@ -274,7 +274,15 @@ final class Intake {
     byte[] keys = Arrays.copyOf(scratch, cursor.copyKeys(scratch, 0));
     long placeNs = Math.max(openNs, originalNs);
     draft.refused(
-        source.ref(), new RefusedEvent(sequence, wasEvent, placeNs, originalNs, schema, keys));
+        source.ref(),
+        new RefusedEvent(
+            sequence,
+            wasEvent,
+            placeNs,
+            originalNs,
+            Math.max(cursor.earlyNs(), cursor.lateNs()),
+            schema,
+            keys));
     if (wasEvent) {
       refusals.refused(sequence, 1, reason);
     }

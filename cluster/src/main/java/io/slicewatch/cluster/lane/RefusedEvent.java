@@ -6,7 +6,14 @@ package io.slicewatch.cluster.lane;
  * @param wasEvent false if the emitter had dropped it already, so that it counts as no refusal
  * @param placeNs its place in time, after its type's frontier
  * @param originalNs when it happened, which is no later
+ * @param errorNs how much earlier or later than that it may truly have happened
  * @param keys the values of its keys
  */
 public record RefusedEvent(
-    long sequence, boolean wasEvent, long placeNs, long originalNs, int schemaIndex, byte[] keys) {}
+    long sequence,
+    boolean wasEvent,
+    long placeNs,
+    long originalNs,
+    long errorNs,
+    int schemaIndex,
+    byte[] keys) {}

@@ -263,11 +263,12 @@ final class RefusedPosts {
     } else if (!keyless.isEmpty()) {
       stretch(source, List.copyOf(keyless), post.fromNs, post.untilNs);
     }
-    keyedBySource.forEach((name, events) -> logKeys(name, events, post.fromNs));
+    keyedBySource.forEach(
+        (name, events) -> logKeys(name, events, post.fromNs, post.untilNs - post.fromNs));
   }
 
   /** They get an incarnation of their own, so that they use up none of the client's numbers. */
-  private void logKeys(String source, List<Event> events, long timeNs) {
+  private void logKeys(String source, List<Event> events, long timeNs, long errorNs) {
     List<EventSchema> schemas = events.stream().map(Event::schema).distinct().toList();
     SourceInfo info = new SourceInfo(source, random.nextLong(), Posts.HOST, 0, true, schemas);
     int ref = draft.state().nextRef();
@@ -280,7 +281,8 @@ final class RefusedPosts {
       byte[] keys = requireNonNull(event.keys).array();
       draft.refused(
           ref,
-          new RefusedEvent(sequence++, true, placeNs, timeNs, schemas.indexOf(event.schema), keys));
+          new RefusedEvent(
+              sequence++, true, placeNs, timeNs, errorNs, schemas.indexOf(event.schema), keys));
     }
     draft.note(new Note.Standing(ref, Note.Phase.CLOSED, 0, timeNs));
   }

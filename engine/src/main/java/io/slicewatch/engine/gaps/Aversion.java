@@ -54,7 +54,7 @@ record Aversion(
             .map(e -> new Taken(e instanceof Evidence.Event on ? on.event() : "", e.from(), e.to()))
             .toList(),
         news.stretch().gap().types(),
-        !news.keys().isEmpty() && news.fromNs() == news.stretch().untilNs(),
+        !news.keys().isEmpty(),
         (int) known.stream().filter(e -> e.timeNs() < news.fromNs()).count(),
         (int) known.stream().filter(e -> e.timeNs() <= news.stretch().untilNs()).count(),
         IntStream.range(0, rule.stateCount())

@@ -51,6 +51,9 @@ final class Case {
   /** Whether the binding has been called inconclusive because of a dropped event. */
   boolean reported;
 
+  /** How many events it has taken since a dropped one left a total unknown. */
+  int stepsWithLostTotal;
+
   /** Whether a plain world may have failed at some unknown moment, since this was last cleared. */
   boolean mayHaveFailed;
 

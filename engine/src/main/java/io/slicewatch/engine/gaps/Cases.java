@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <em>pin</em>, that is added to every binding that extends it.
  */
 final class Cases {
+  private static final int MOST_STEPS_WITH_LOST_TOTAL = 1000;
+
   final Timeline timeline = new Timeline();
   final Presumption presumption;
   final BindingMap table;
@@ -63,8 +65,8 @@ final class Cases {
   boolean canOnlyHaveHastened(Cause hidden, long stepNs) {
     long fromNs = Math.min(hidden.fromNs(), presumption.causeAt(stepNs).fromNs());
     return stepNs < shape.version.drainFromNs()
-        && !timeline.unsettlesOrder(fromNs, stepNs)
-        && !timeline.allows(new Cause(shape.savingTypes(), fromNs, stepNs));
+        && !timeline.allows(new Cause(shape.savingTypes(), fromNs, stepNs))
+        && !timeline.unsettlesOrder(fromNs, stepNs);
   }
 
   /** Whether any stored case bears on a binding itself. */
@@ -272,18 +274,24 @@ final class Cases {
   }
 
   /**
-   * A running total that has missed an amount can never be certain again, so stepping it would be
-   * wasted, and it is the busiest kind of slice.
+   * A running total that has missed an amount is not stepped any more, since it is the busiest kind
+   * of slice and would cost several times what an exact one does.
    */
   private boolean abandons(Case doubt) {
     boolean isHopeless =
         shape.masks.length == 1
             && !doubt.drops.isEmpty()
-            && ((doubt.reported && doubt.hasLostTotal()) || abandoned.has(doubt.binding));
+            && ((doubt.reported && isTotalLostForGood(doubt)) || abandoned.has(doubt.binding));
     if (isHopeless) {
       doubt.drops.forEach(drop -> abandoned.add(doubt.binding, drop));
     }
     return isHopeless;
+  }
+
+  /** A rule that may forget the total is given some steps to do so. */
+  private boolean isTotalLostForGood(Case doubt) {
+    return doubt.hasLostTotal()
+        && (shape.keepsTotals || ++doubt.stepsWithLostTotal > MOST_STEPS_WITH_LOST_TOTAL);
   }
 
   /** Stores or forgets a case that, like the rows, has been brought to this time. */

@@ -25,7 +25,7 @@ final class DoubtCodec {
     out.writeLong(doubt.nextNs);
     out.writeSigned(doubt.nextNs - doubt.touchedNs);
     out.writeSigned(doubt.reviewNs - doubt.nextNs);
-    out.writeByte(doubt.reported ? 1 : 0);
+    out.writeVarint(2L * doubt.stepsWithLostTotal + (doubt.reported ? 1 : 0));
     for (int level = 0; level < doubt.base.length; level++) {
       writeWorld(out, doubt.base[level].only());
       writeAll(out, doubt.possible[level].worlds(), DoubtCodec::writeWorld);
@@ -40,7 +40,9 @@ final class DoubtCodec {
     Case doubt = new Case(shape, binding, new Belief[levels], new Belief[levels], in.readLong());
     doubt.touchedNs = doubt.nextNs - in.readSigned();
     doubt.reviewNs = doubt.nextNs + in.readSigned();
-    doubt.reported = in.readByte() != 0;
+    int stepsAndReported = in.readCount();
+    doubt.reported = stepsAndReported % 2 != 0;
+    doubt.stepsWithLostTotal = stepsAndReported / 2;
     for (int level = 0; level < levels; level++) {
       doubt.base[level] = Belief.of(readWorld(in));
       doubt.possible[level] = new Belief(readAll(in, DoubtCodec::readWorld));

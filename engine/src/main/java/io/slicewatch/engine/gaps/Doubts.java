@@ -123,7 +123,8 @@ public final class Doubts implements GapHooks {
     tracker.reach(dropped.timeNs());
     if (drop.gap().reason() == Gap.Reason.LATE) {
       if (tracker.cases.shape().isWriter(route.trigger()) && tracker.isSurprisedBy(drop)) {
-        lateNews.accept(new LateNews(rule.name(), dropped.binding().toMap(rule), drop));
+        lateNews.accept(
+            new LateNews(rule.name(), dropped.binding().toMap(rule), Drops.span(dropped, drop)));
       }
       tracker.losses.late(dropped, drop);
     } else {
@@ -164,7 +165,7 @@ public final class Doubts implements GapHooks {
     Tracker tracker = tracker(rule);
     tracker.reach(stretch.atNs());
     if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch)) {
-      lateNews.accept(new LateNews(rule.name(), Map.of(), stretch));
+      lateNews.accept(new LateNews(rule.name(), Map.of(), LateNews.widened(stretch, 0, 0)));
     }
     if (tracker.open(stretch, rule.fromNs())
         && engine.range().contains(0)

@@ -78,6 +78,15 @@ final class Drops {
     return new Stretch(event.timeNs(), gap, timeNs);
   }
 
+  /**
+   * The times at which a late event may come among others. One with an exact time has only that.
+   */
+  static Stretch span(Occasion.Event event, Stretch drop) {
+    long earlyNs = event.timeNs() - event.block().earliestNs(event.index());
+    long lateNs = event.block().latestNs(event.index()) - event.timeNs();
+    return earlyNs == 0 && lateNs == 0 ? drop : LateNews.widened(drop, earlyNs, lateNs);
+  }
+
   /** Shows a drop in the story of a verdict that no row tells. */
   static Evidence evidence(Stretch drop) {
     Gap gap = drop.gap();

@@ -8,7 +8,8 @@ import java.util.Locale;
 
 /** Says in words which source, when, why, and what would settle it. */
 final class Explanations {
-  static final String LOST_TOTAL = " A total has missed an amount, and this rule never forgets it.";
+  static final String LOST_TOTAL =
+      " A total has missed an amount, so only a dismissal ends this doubt.";
 
   static final String MASS_LOSS =
       " This stands for every binding that the loss may have touched. For ten minutes only a"

@@ -58,9 +58,13 @@ final class Feedback {
     }
   }
 
-  /** Whether every value of a variable comes from its value before, as a running total's does. */
-  boolean accumulates(int variable) {
-    return !overwritten.get(variable);
+  /** Whether a variable is computed from itself, as a running total is. */
+  boolean isTotal(int variable) {
+    return inputs[variable].get(variable);
+  }
+
+  boolean resetsATotal() {
+    return overwritten.stream().anyMatch(this::isTotal);
   }
 
   /** Widens the value that one round of an assignment gave. */

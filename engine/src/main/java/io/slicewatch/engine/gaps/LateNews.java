@@ -16,6 +16,29 @@ import java.util.Map;
  * @param stretch the events' types and times. Its place is where the rule learned of them
  */
 public record LateNews(String rule, Map<String, String> keys, Stretch stretch) {
+  /**
+   * Stands for the error bounds of the events that a late one may race with, which no verdict
+   * keeps. It is the largest that a source has by default.
+   */
+  private static final long OTHERS_ERROR_NS = 50_000_000;
+
+  /** Returns a stretch as long as all the times at which it may come among other events. */
+  static Stretch widened(Stretch stretch, long earlyNs, long lateNs) {
+    Gap gap = stretch.gap();
+    Gap earlier =
+        new Gap(
+            gap.id(),
+            gap.source(),
+            gap.types(),
+            gap.fromNs() - earlyNs - OTHERS_ERROR_NS,
+            gap.reason());
+    return new Stretch(
+        stretch.atNs(),
+        earlier,
+        Value.later(stretch.untilNs(), lateNs + OTHERS_ERROR_NS),
+        stretch.lostEvents());
+  }
+
   public long fromNs() {
     return stretch.gap().fromNs();
   }

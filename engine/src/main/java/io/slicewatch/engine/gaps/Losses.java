@@ -37,7 +37,10 @@ final class Losses {
       if (shape.isWriter(trigger) && !cases.abandoned.addIfListed(binding, drop)) {
         // A case that is abandoned at once need not know what other gaps may have done.
         boolean isHopeless =
-            plain.reported && outcome.moves().stream().map(Move::to).anyMatch(shape::hasLostTotal);
+            shape.masks.length == 1
+                && shape.keepsTotals
+                && plain.reported
+                && outcome.moves().stream().map(Move::to).anyMatch(shape::hasLostTotal);
         Case opened = isHopeless ? plain : cases.open(binding, row, event.timeNs());
         opened.reported = plain.reported;
         follow(opened, step, event, drop);
@@ -72,7 +75,7 @@ final class Losses {
     boolean wasAllowedFor =
         cases.presumption.allowsFor(new Cause(shape.typeBit(trigger), eventNs, eventNs));
     if (shape.isWriter(trigger)) {
-      judge.heldBack.forget(event.binding(), eventNs);
+      judge.heldBack.forget(event.binding(), Drops.span(event, drop).gap().fromNs());
     }
     List<Case> touched = new ArrayList<>(touchedBy(event));
     if (shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger))) {

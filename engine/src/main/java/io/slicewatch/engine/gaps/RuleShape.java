@@ -48,8 +48,10 @@ final class RuleShape {
    */
   final boolean marksEveryEnd;
 
+  /** Whether no instance ever ends, and no running total is ever set afresh. */
+  final boolean keepsTotals;
+
   private final List<Route> mintingRoutes;
-  private final boolean keepsEveryInstance;
   private final int[] maskByTrigger;
   private final long[] bitByTrigger;
   private final BitSet fieldReaders = new BitSet();
@@ -85,8 +87,10 @@ final class RuleShape {
     chooseScopes();
     this.partMasks = Arrays.stream(masks).filter(mask -> mask != version.fullMask()).toArray();
     this.mintingRoutes = version.routes().stream().filter(route -> mintedMask(route) != 0).toList();
-    this.keepsEveryInstance =
-        masks.length == 1 && !mayEnd(Step.TIMER) && Arrays.stream(writers).noneMatch(this::mayEnd);
+    this.keepsTotals =
+        !feedback.resetsATotal()
+            && !mayEnd(Step.TIMER)
+            && Arrays.stream(writers).noneMatch(this::mayEnd);
     this.staysNs = Stays.longestNs(rule);
     this.allArrows = new Arrows(version, staysNs, _ -> true);
     this.timerArrows = new Arrows(version, staysNs, _ -> false);
@@ -347,11 +351,10 @@ final class RuleShape {
     return savingTypes;
   }
 
-  /** Whether a world has lost track of a total that it will keep for ever. */
+  /** Whether a world has lost track of a running total. */
   boolean hasLostTotal(World world) {
-    return keepsEveryInstance
-        && IntStream.range(0, world.variables().length)
-            .anyMatch(i -> feedback.accumulates(i) && world.variables()[i].isUnbounded());
+    return IntStream.range(0, world.variables().length)
+        .anyMatch(i -> feedback.isTotal(i) && world.variables()[i].isUnbounded());
   }
 
   /**

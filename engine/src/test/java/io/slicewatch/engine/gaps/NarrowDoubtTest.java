@@ -8,6 +8,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +93,28 @@ class NarrowDoubtTest extends Scenarios {
     }
 
     assertThat(verdicts("r")).contains("lost 101 over", "other 101 over");
+  }
+
+  @Test
+  void aBusyTotalThatHasMissedAnAmountIsNotFollowedForEver() {
+    String rule =
+        """
+        event pay(payment: key, amount: int) event refund(payment: key, amount: int)
+        rule r per payment {
+          var sum: int = 0
+          state start { on pay set sum = sum + amount  on refund if sum > 0 fail "owing" -> done }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    money(0, "pay", "p", 1);
+    trace.lost();
+    IntStream.range(0, 2_000).forEach(_ -> money(1, "pay", "p", 1));
+    money(2, "refund", "p", 0);
+
+    assertThat(run())
+        .filteredOn(Verdict::suspect)
+        .singleElement()
+        .matches(v -> v.reason().contains("only a dismissal"));
   }
 
   @ParameterizedTest
