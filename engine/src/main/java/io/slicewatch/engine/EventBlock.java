@@ -110,21 +110,26 @@ public final class EventBlock {
   /** Returns a block with the events from one on, which are views of the same arrays. */
   public EventBlock copyFrom(int first) {
     EventBlock rest = new EventBlock(size - first);
-    for (int event = first; event < size; event++) {
-      int copy =
-          rest.add(
-              types[event],
-              timesNs[event],
-              sources[event],
-              sequences[event],
-              bytes[event],
-              offsets[event]);
-      rest.flags[copy] = flags[event];
-      rest.traceOffsets[copy] = traceOffsets[event];
-      rest.originalTimesNs[copy] = originalTimesNs[event];
-      rest.setTiming(copy, earlyNs[event], lateNs[event], tagsNs[event]);
-    }
+    rest.addAll(this, first, size);
     return rest;
+  }
+
+  /** Appends the events of another block from one index up to another. */
+  public void addAll(EventBlock from, int first, int end) {
+    int count = end - first;
+    System.arraycopy(from.bytes, first, bytes, size, count);
+    System.arraycopy(from.offsets, first, offsets, size, count);
+    System.arraycopy(from.types, first, types, size, count);
+    System.arraycopy(from.timesNs, first, timesNs, size, count);
+    System.arraycopy(from.sources, first, sources, size, count);
+    System.arraycopy(from.sequences, first, sequences, size, count);
+    System.arraycopy(from.flags, first, flags, size, count);
+    System.arraycopy(from.traceOffsets, first, traceOffsets, size, count);
+    System.arraycopy(from.originalTimesNs, first, originalTimesNs, size, count);
+    System.arraycopy(from.earlyNs, first, earlyNs, size, count);
+    System.arraycopy(from.lateNs, first, lateNs, size, count);
+    System.arraycopy(from.tagsNs, first, tagsNs, size, count);
+    size += count;
   }
 
   /** Empties the block and lets go of the arrays. */

@@ -336,7 +336,12 @@ public final class Inbox {
       block = new EventBlock(Math.min(MOST_BLOCK_EVENTS, (end - from) * 3 / 2));
     }
     for (int rank = from; rank < end; rank += block.capacity()) {
-      window.fill(block, rank, Math.min(end, rank + block.capacity()));
+      int to = Math.min(end, rank + block.capacity());
+      if (around.size() > 0) {
+        block.addAll(around, rank, to);
+      } else {
+        window.fill(block, rank, to);
+      }
       sink.apply(block, rules);
       block.clear();
     }

@@ -62,11 +62,16 @@ final class Window {
     if (from == size() || events.timesNs[event(size() - 1)] <= timeNs) {
       return size();
     }
-    int rank = from;
-    while (events.timesNs[event(rank)] <= timeNs) {
-      rank++;
+    int low = from;
+    for (int high = size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (events.timesNs[event(middle)] <= timeNs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return rank;
+    return low;
   }
 
   void clear() {

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.races.KeyChains.KeySet;
-import io.slicewatch.engine.races.KeyChains.Use;
+import io.slicewatch.engine.races.KeyLinks.KeySet;
+import io.slicewatch.engine.races.KeyLinks.Use;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,7 +33,8 @@ final class ChainKinds {
   private record Scope(RuleVersion rule, int mask) {}
 
   private final IntFunction<RuleRaces> ofRule;
-  private final Map<List<Long>, Kind> kinds = new HashMap<>();
+  private final Map<List<Integer>, Kind> kinds = new HashMap<>();
+  private final Map<Integer, int[]> rivalsByKeySet = new HashMap<>();
   private final List<KeySet> present = new ArrayList<>();
 
   ChainKinds(IntFunction<RuleRaces> ofRule) {
@@ -49,18 +50,53 @@ final class ChainKinds {
         present.add(keySet);
       }
     }
-    List<Long> ids = new ArrayList<>(present.size());
-    present.forEach(keySet -> ids.add(keySet.id));
+    return kindOf(present);
+  }
+
+  /** Returns the IDs of the key sets with which one may race to some effect, itself included. */
+  int[] rivals(KeyLinks links, int keySet) {
+    return rivalsByKeySet.computeIfAbsent(
+        keySet,
+        _ ->
+            links.keySet(keySet).uses.stream()
+                .flatMap(use -> use.route().rule().routes().stream())
+                .map(route -> route.type().index())
+                .distinct()
+                .flatMap(type -> links.keySetsOf(type).stream())
+                .filter(other -> areRivals(links.keySet(keySet), other))
+                .mapToInt(other -> other.id)
+                .toArray());
+  }
+
+  private boolean areRivals(KeySet one, KeySet other) {
+    for (Use use : one.uses) {
+      for (Use another : other.uses) {
+        if (use.mask() == another.mask() && use.route().rule().equals(another.route().rule())) {
+          int[] pair = {use.route().trigger(), another.route().trigger()};
+          Contest contest = contest(ofRule.apply(use.route().rule().index()), use.mask(), pair);
+          if ((use.route().mask() & another.route().mask()) == use.mask()
+              && (contest.startsTimers || !contest.pairs.isEmpty())) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private Kind kindOf(List<KeySet> keySets) {
+    List<Integer> ids = new ArrayList<>(keySets.size());
+    keySets.forEach(keySet -> ids.add(keySet.id));
     Collections.sort(ids);
     if (kinds.size() == MOST_KINDS) {
       kinds.clear();
     }
-    return kinds.computeIfAbsent(ids, _ -> kindOfPresent());
+    return kinds.computeIfAbsent(ids, _ -> newKind(keySets));
   }
 
-  private Kind kindOfPresent() {
+  private Kind newKind(List<KeySet> keySets) {
     Map<Scope, BitSet> triggersByScope = new LinkedHashMap<>();
-    for (KeySet keySet : present) {
+    for (KeySet keySet : keySets) {
       for (Use use : keySet.uses) {
         triggersByScope
             .computeIfAbsent(new Scope(use.route().rule(), use.mask()), _ -> new BitSet())

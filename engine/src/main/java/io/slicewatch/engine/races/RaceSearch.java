@@ -8,7 +8,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.races.ChainKinds.Contest;
-import io.slicewatch.engine.races.KeyChains.Use;
+import io.slicewatch.engine.races.KeyLinks.Use;
 import io.slicewatch.engine.races.Slices.Match;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 
 /**
  * Picks the bindings of one stretch that need a {@link SliceReplay}: those in which two events that
@@ -32,6 +33,9 @@ import java.util.function.IntFunction;
  */
 final class RaceSearch {
   private record Searched(int rule, Binding parent, boolean inRows) {}
+
+  /** A rule whose instances that are due by a time have a stretch of the {@link DueKeys}. */
+  private record DueRule(RuleRaces races, long lastNs, int from, int to) {}
 
   /** By rule, the bindings to replay. Each is at a level, and in the engine's range. */
   final Map<RuleRaces, Set<Binding>> picked = new LinkedHashMap<>();
@@ -89,22 +93,17 @@ final class RaceSearch {
   }
 
   /** Looks for events that race with each other, or with a timer that another of them starts. */
-  void searchEvents(ChainKinds kinds, long shortestTimerNs) {
-    boolean hasShortTimers = spans(cutNs, horizonNs, shortestTimerNs);
-    for (int i = 0; i < chains.repeatedCount(); i++) {
-      int last = chains.repeated(i);
-      if (!chains.isCrowded(last) && !hasShortTimers) {
-        continue;
-      }
-      ChainKinds.Kind kind = kinds.of(chains, last);
-      for (Contest contest : chains.isCrowded(last) ? kind.contests() : List.<Contest>of()) {
+  void searchEvents(Overlaps overlaps, ChainKinds kinds, long shortestTimerNs) {
+    for (int hash : overlaps.find(chains.links, block, kinds, mostEarlyNs + mostLateNs)) {
+      int last = chains.last(hash);
+      for (Contest contest : kinds.of(chains, last).contests()) {
         if (rules.get(contest.rule())) {
           search(contest, last);
         }
       }
-      if (hasShortTimers) {
-        searchTimers(last, kind.shortestTimerNs());
-      }
+    }
+    if (spans(cutNs, horizonNs, shortestTimerNs)) {
+      chains.forEachRepeated(last -> searchTimers(last, kinds.of(chains, last).shortestTimerNs()));
     }
   }
 
@@ -238,29 +237,58 @@ final class RaceSearch {
   }
 
   /**
-   * Looks for events that race with the deadlines of a rule's instances.
+   * Looks for events that race with the deadlines of instances. Few do, so a rule's instances are
+   * read a second time, in full, only if one has the keys of an event.
    *
-   * @param errorNs how far any of those deadlines may be off
+   * @param errorNs how far any of a rule's deadlines may be off
    */
-  void searchDeadlines(RuleRaces races, int errorNs) {
-    if (races.shortestTimerNs() == Long.MAX_VALUE) {
+  void searchDeadlines(DueKeys due, ToIntFunction<RuleRaces> errorNs) {
+    due.clear();
+    List<DueRule> dueRules = new ArrayList<>();
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      RuleRaces races = ofRule.apply(rule);
+      if (races.shortestTimerNs() == Long.MAX_VALUE) {
+        continue;
+      } else if (block.size() > 0 && spans(block.timeNs(0), horizonNs, races.shortestTimerNs())) {
+        untilNs = Math.min(untilNs, Times.plus(horizonNs, -mostErrorNs));
+      }
+      long lastNs = Times.plus(untilNs, mostLateNs + errorNs.applyAsInt(races));
+      int from = due.count();
+      engine.scanDue(rule, cutNs, lastNs, row -> note(races, row, due));
+      if (due.count() > from) {
+        dueRules.add(new DueRule(races, lastNs, from, due.count()));
+      }
+    }
+    if (dueRules.isEmpty()) {
       return;
     }
-    if (block.size() > 0 && spans(block.timeNs(0), horizonNs, races.shortestTimerNs())) {
-      untilNs = Math.min(untilNs, Times.plus(horizonNs, -mostErrorNs));
+    HashFilter shared = due.sharedWith(chains.links);
+    for (DueRule rule : dueRules) {
+      if (due.anyChained(rule.from, rule.to, shared, chains)) {
+        int index = rule.races.rule().index();
+        engine.scanDue(index, cutNs, rule.lastNs, row -> searchDeadline(rule.races, row, shared));
+      }
     }
-    long lastNs = Times.plus(untilNs, mostLateNs + errorNs);
-    engine.scanDue(races.rule().index(), cutNs, lastNs, row -> searchDeadline(races, row));
   }
 
-  private void searchDeadline(RuleRaces races, DueInstance row) {
+  private void note(RuleRaces races, DueInstance row, DueKeys due) {
     if (row.deadlineNs() > horizonNs - row.errorNs()) {
       untilNs = Math.min(untilNs, row.deadlineNs() - 1);
     } else if (races.timersStartTimers()) {
       untilNs = Math.min(untilNs, Math.max(row.deadlineNs(), horizonNs - row.errorNs()));
     }
     for (int mask : races.masks()) {
-      if ((mask & ~row.mask()) == 0 && chains.last(row.hash(mask)) != KeyChains.NONE) {
+      if ((mask & ~row.mask()) == 0) {
+        due.add(row.hash(mask));
+      }
+    }
+  }
+
+  private void searchDeadline(RuleRaces races, DueInstance row, HashFilter shared) {
+    for (int mask : races.masks()) {
+      if ((mask & ~row.mask()) == 0
+          && shared.mayHave(row.hash(mask))
+          && chains.last(row.hash(mask)) != KeyChains.NONE) {
         Binding binding = row.binding();
         Span due = Span.around(row.deadlineNs(), row.errorNs());
         Binding keys = binding.project(mask);
@@ -293,7 +321,7 @@ final class RaceSearch {
         pick(races, due, false);
       }
     }
-    for (int link = 0; !doubting.isEmpty() && link < chains.linkCount(); link++) {
+    for (int link = 0; !doubting.isEmpty() && link < chains.links.count; link++) {
       for (Use use : chains.keySet(link).uses) {
         Route route = use.route();
         if (use.mask() == route.mask() && doubting.get(route.rule().index())) {
@@ -307,7 +335,7 @@ final class RaceSearch {
     boolean isWhole = route.mask() == races.rule().fullMask();
     if (races.commutation().isSteeredByTime(route.trigger())) {
       pick(races, Binding.of(route, block, chains.event(link)), true);
-    } else if (!isWhole || races.raced.mayConcern(route.mask(), chains.hash(link))) {
+    } else if (!isWhole || races.raced.mayConcern(route.mask(), chains.links.hashes[link])) {
       Binding binding = Binding.of(route, block, chains.event(link));
       if (route.isLevel() && races.concerns(binding)) {
         add(races, binding);

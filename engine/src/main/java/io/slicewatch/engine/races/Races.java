@@ -73,6 +73,8 @@ public final class Races implements Lookahead, VerdictSink {
    */
   private @Nullable FailureJudge[] judges = {};
 
+  private final Overlaps overlaps = new Overlaps();
+  private final DueKeys dueKeys = new DueKeys();
   private final BitSet judging = new BitSet();
   private @Nullable Program program;
   private @Nullable KeyChains chains;
@@ -94,7 +96,8 @@ public final class Races implements Lookahead, VerdictSink {
   @Override
   public long prepare(EventBlock around, BitSet rules, long cutNs, long stopNs, long horizonNs) {
     followProgram();
-    chains = chains != null ? chains : new KeyChains(engine.program(), engine.range());
+    chains =
+        chains != null ? chains : new KeyChains(new KeyLinks(engine.program(), engine.range()));
     chains.link(around);
     Slices slices = new Slices(chains, engine.program(), engine.sources());
     RaceSearch search =
@@ -104,11 +107,11 @@ public final class Races implements Lookahead, VerdictSink {
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       RuleRaces races = ofRule(rule);
       tidy(races, cutNs);
-      search.searchDeadlines(races, worstErrorNs(races.oldestStartNs(cutNs)));
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
       doubting.set(rule, races.raced.size() > 0 || races.commutation().isSteeredByTime());
     }
-    search.searchEvents(kinds, shortestTimerNs);
+    search.searchDeadlines(dueKeys, races -> worstErrorNs(races.oldestStartNs(cutNs)));
+    search.searchEvents(overlaps, kinds, shortestTimerNs);
     search.searchRaced(doubting);
     long untilNs = search.untilNs();
     while (untilNs > cutNs) {
@@ -192,6 +195,7 @@ public final class Races implements Lookahead, VerdictSink {
     if (isNeeded && chains != null) {
       chains.detach();
       chains = null;
+      kinds = new ChainKinds(this::ofRule);
     }
   }
 

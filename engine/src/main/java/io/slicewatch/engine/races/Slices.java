@@ -3,7 +3,7 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.races.KeyChains.Use;
+import io.slicewatch.engine.races.KeyLinks.Use;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
