@@ -3,6 +3,7 @@ package io.slicewatch.simulator;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.runtime.Message;
@@ -107,6 +108,28 @@ class OutagesTest {
     run(30);
     cluster.hosts().forEach(cluster::boot);
     run(20);
+    world.network().healAll();
+    run(60);
+
+    assertOnlyUnsettled(0, 1);
+  }
+
+  @Test
+  void suchSourcesAreNotLateInALaneThatWasAddedMeanwhile() {
+    emit(connect("hold"), "hold", 0, 9);
+    run(5);
+    cluster.hosts().forEach(Host::losePower);
+    for (int hold = 1; hold < 9; hold++) {
+      Application captures = start("capture");
+      world.network().isolate(captures.host().id());
+      emit(captures, "capture", hold, hold + 1);
+    }
+    run(10);
+    cluster.hosts().forEach(cluster::boot);
+    run(8);
+    operator.await(new Request.Shuffle(Request.Shuffle.Move.ADD_LANE, 0));
+    run(8);
+    assertThat(cluster.map().lanes()).hasSize(3);
     world.network().healAll();
     run(60);
 

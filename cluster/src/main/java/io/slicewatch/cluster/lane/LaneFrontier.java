@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +34,11 @@ public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change,
       }
     });
     return new LaneFrontier(commonNs, held, change, markNs);
+  }
+
+  /** The earliest frontier of any of these types. */
+  long ofAll(Collection<String> eventTypes) {
+    return eventTypes.stream().mapToLong(this::ofType).min().orElse(commonNs);
   }
 
   /** The latest frontier of any of these types. */

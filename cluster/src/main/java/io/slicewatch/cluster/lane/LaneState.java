@@ -45,7 +45,8 @@ final class LaneState implements RecordSink {
       List<StoredSource> sources,
       Note.@Nullable Voters voters,
       Note.@Nullable Unsettled unsettled,
-      Receipts.@Nullable Stored receipts) {}
+      Receipts.@Nullable Stored receipts,
+      long beganNs) {}
 
   /**
    * One source in a {@link Head}.
@@ -89,6 +90,7 @@ final class LaneState implements RecordSink {
   private long accepted;
   private long greatestNs;
   private long delayedUntilNs;
+  private long beganNs;
   private long offset;
 
   /** The state of an empty lane that accepts nothing before {@code fromNs}. */
@@ -176,6 +178,11 @@ final class LaneState implements RecordSink {
 
   Receipts receipts() {
     return receipts;
+  }
+
+  /** See {@link Note.Began}. It is 0 for other lanes. */
+  long beganNs() {
+    return beganNs;
   }
 
   Note.Voters voters() {
@@ -297,6 +304,7 @@ final class LaneState implements RecordSink {
       case Note.Posted posted -> postedNs.put(posted.type(), posted.atNs());
       case Note.Delayed delayed -> delayedUntilNs = delayed.untilNs();
       case Note.Promised promised -> source(promised.ref()).postedPromiseNs = promised.promiseNs();
+      case Note.Began began -> beganNs = began.atNs();
       case Note.Voters newer -> voters = newer;
       case Note.Unsettled newer -> unsettled = newer;
       case Note.Lost lost -> accepted -= lost.records();
@@ -368,7 +376,8 @@ final class LaneState implements RecordSink {
         stored,
         voters,
         unsettled,
-        receipts.stored());
+        receipts.stored(),
+        beganNs);
   }
 
   private static LaneState of(Head head) {
@@ -380,6 +389,7 @@ final class LaneState implements RecordSink {
     state.firstUseNs.putAll(head.firstUseNs());
     state.postedNs.putAll(Objects.requireNonNullElse(head.postedNs(), Map.of()));
     state.delayedUntilNs = head.delayedUntilNs();
+    state.beganNs = head.beganNs();
     state.voters = Objects.requireNonNullElse(head.voters(), state.voters);
     state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());

@@ -10,40 +10,53 @@ import java.util.TreeMap;
 
 /**
  * After every node was down, holds all rules once for as long as a silent source is waited for.
- * Sources that started meanwhile have reached no lane, so nothing else waits for them.
+ * Sources that started meanwhile have reached no lane, so nothing else waits for them. As for a
+ * silent source, only time in which the lane could have heard them counts.
  *
  * <p>The log records the voters' processes. A primary whose own process is not among them waits,
  * until one of those processes turns out to have survived. Only the rules' types are held, and not
  * the common frontier, so the lane goes on taking events at its full rate.
  */
 final class Newcomers {
+  /** What is left of a wait is logged in these steps, so that a new primary can go on with it. */
+  private static final long STEP_NS = 1_000_000_000;
+
   private final Context context;
   private final NodeServices services;
   private final Draft draft;
+  private final Watch watch;
 
-  /** The end of a wait that an earlier primary began. */
-  private final long earlierUntilNs;
+  /** What was left of a wait that an earlier primary began. */
+  private final long inheritedNs;
 
-  private long untilNs;
+  /** How long the lane must have listened in this term before the wait is over. */
+  private long waitNs;
 
   /** The recorded processes, while it is not known whether any has survived. */
   private Map<Integer, Long> unheard = Map.of();
 
-  Newcomers(Context context, NodeServices services, Draft draft, ClusterMap map, boolean newLane) {
+  Newcomers(
+      Context context,
+      NodeServices services,
+      Draft draft,
+      Watch watch,
+      ClusterMap map,
+      boolean newLane) {
     this.context = context;
     this.services = services;
     this.draft = draft;
+    this.watch = watch;
     Note.Voters before = draft.state().voters();
-    earlierUntilNs = before.newcomersUntilNs();
-    untilNs = earlierUntilNs;
+    inheritedNs = before.newcomerWaitNs();
+    waitNs = inheritedNs;
     if (!newLane && !before.bootIdByNode().containsValue(services.bootId())) {
       unheard = before.bootIdByNode();
-      untilNs = services.clock().nowNs() + map.sourceWaitNs();
+      waitNs = map.sourceWaitNs();
     }
   }
 
   boolean areAwaited() {
-    return services.clock().nowNs() < untilNs;
+    return watch.listenedNs() < waitNs;
   }
 
   /** Call this every tick. */
@@ -58,7 +71,9 @@ final class Newcomers {
         bootIds.put(node, voter.bootId());
       }
     }
-    Note.Voters voters = new Note.Voters(bootIds, untilNs);
+    Note.Voters voters =
+        new Note.Voters(
+            bootIds, Math.ceilDiv(Math.max(0, waitNs - watch.listenedNs()), STEP_NS) * STEP_NS);
     if (!voters.equals(draft.state().voters())) {
       draft.note(voters);
     }
@@ -67,7 +82,7 @@ final class Newcomers {
   void heard(int node, long bootId) {
     if (Long.valueOf(bootId).equals(unheard.get(node))) {
       unheard = Map.of();
-      untilNs = earlierUntilNs;
+      waitNs = inheritedNs;
     }
   }
 

@@ -18,7 +18,8 @@ sealed interface Note {
           Delayed.class,
           Promised.class,
           Voters.class,
-          Unsettled.class);
+          Unsettled.class,
+          Began.class);
 
   /**
    * A source's first contact.
@@ -64,14 +65,17 @@ sealed interface Note {
   /**
    * The voters' processes.
    *
-   * @param newcomersUntilNs the end of the wait for sources that started while all were down
+   * @param newcomerWaitNs what is left of the wait for sources that started while all were down
    */
-  record Voters(Map<Integer, Long> bootIdByNode, long newcomersUntilNs) implements Note {
+  record Voters(Map<Integer, Long> bootIdByNode, long newcomerWaitNs) implements Note {
     static final Voters UNKNOWN = new Voters(Map.of(), 0);
   }
 
   /** By type, the earliest event of the refused posts that are neither sent again nor a gap yet. */
   record Unsettled(Map<String, Long> fromNsByType) implements Note {}
+
+  /** When a lane that was added to a running cluster first served. */
+  record Began(long atNs) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -192,7 +192,10 @@ final class Posts {
       firstNs = Math.max(firstNs, known == null ? 0 : known.lastNs + 1);
     }
     long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
-    long earliestNs = arrival.earliestNs() - arrival.errorNs();
+    // However wrong the node's clock is, it had got this far when it let the frontier pass.
+    long openNs = draft.state().frontier().ofAll(types) + 1;
+    long earliestNs =
+        Math.clamp(openNs, arrival.earliestNs() - arrival.errorNs(), arrival.earliestNs());
     if (post.arrival() != null && !types.isEmpty()) {
       earliestNs = Math.min(earliestNs, refusedFromNs);
       if (firstNs - earliestNs > Protocol.MAX_ERROR_NS) {
@@ -200,7 +203,7 @@ final class Posts {
       }
       if (postWatch.arrived(types, earliestNs)) {
         // The gap stands for the wait, so the bound need not.
-        earliestNs = firstNs - arrival.errorNs();
+        earliestNs = Math.max(earliestNs, firstNs - arrival.errorNs());
       }
     }
     return new Stamps(post, firstNs, earliestNs, arrival.readNs() + arrival.errorNs(), nowNs);

@@ -88,13 +88,16 @@ final class Primary implements ClientListener {
     this.reportedEvents = committed.accepted();
     boolean newLane = log.committedEnd() == 0;
     draft = new Draft(log, committed);
+    if (newLane && map.log(lane).fromNs() > 0) {
+      draft.note(new Note.Began(clock.nowNs()));
+    }
     prompter = new Prompter(context, draft);
     gaps = new SourceGaps(draft, clock, context.random());
     majority = new Majority(context, clock);
     watch = new Watch(draft.state(), gaps, clock, majority, newLane);
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
-    newcomers = new Newcomers(context, services, draft, map, newLane);
+    newcomers = new Newcomers(context, services, draft, watch, map, newLane);
     postWatch = new PostWatch(context, clock, draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
       postWatch.postsMayBeLost();

@@ -25,6 +25,7 @@ final class Registry {
   private final Draft draft;
   private final Watch watch;
   private final SourceGaps gaps;
+
   private final long termStartNs;
 
   Registry(Draft draft, Watch watch, SourceGaps gaps) {
@@ -47,6 +48,15 @@ final class Registry {
               hello.handle(),
               Reply.Rejection.INVALID,
               "this incarnation of the source declared other event types before");
+    }
+    if (!bringsNothingOld(hello)
+        && hello.firstSequence() == 0
+        && hello.earliestNs() < state.beganNs()) {
+      // Those events would be late here, and an older lane may still be waiting for it.
+      return new Reply.Rejected(
+          hello.handle(),
+          Reply.Rejection.NO_NEW_SOURCES,
+          "the lane is newer than the source's first events");
     }
     boolean full =
         state.openSources() >= MAX_OPEN_SOURCES

@@ -113,6 +113,11 @@ final class Watch {
     return patient && state.openSources() >= CROWD ? CROWDED_PERIOD_NS : Protocol.PERIOD_NS;
   }
 
+  /** For how long in this term the lane could have heard a source. */
+  long listenedNs() {
+    return listenedNs;
+  }
+
   long silentForNs(Source source) {
     return listenedNs - source.heardAtNs;
   }

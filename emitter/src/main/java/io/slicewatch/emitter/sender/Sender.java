@@ -170,6 +170,10 @@ public final class Sender {
       if (open.isEmpty()) {
         return false;
       }
+      // A lane that turns a source away may be too new for its first events.
+      List<Reply.LaneAddress> older =
+          open.stream().filter(l -> l.id() < session.rejectedBy()).toList();
+      open = older.isEmpty() ? open : older;
       spool.bind(known.clusterId(), open.get((int) randomBelow(open.size())).id());
     }
     session.connect();

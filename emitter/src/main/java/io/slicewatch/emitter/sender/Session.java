@@ -49,6 +49,7 @@ public final class Session extends Party {
   private boolean wantsToClose;
   private long pausedUntilNs;
   private long answeredNs;
+  private int rejectedBy;
   private boolean owesFrame;
   private boolean awaitsReading;
   private long wantsConfirmedNs = Long.MIN_VALUE;
@@ -132,6 +133,11 @@ public final class Session extends Party {
       }
     });
     return ended;
+  }
+
+  /** Returns the last lane that would not take this source, or 0. */
+  int rejectedBy() {
+    return rejectedBy;
   }
 
   Spool spool() {
@@ -461,6 +467,7 @@ public final class Session extends Party {
       end(new IllegalStateException(rejected.message()));
     } else if (rejected.reason() == Reply.Rejection.NO_NEW_SOURCES) {
       pausedUntilNs = sender.nowNs();
+      rejectedBy = spool.lane();
       sender.pickAnotherLane(this);
     }
   }
