@@ -66,6 +66,8 @@ class LocalFaultsTest {
             Promise.CAUSAL_ORDER,
             Promise.NO_FALSE_ALERT,
             Promise.NO_LOST_ALERT,
+            Promise.RACES_BLAME_NOBODY,
+            Promise.RACES_ARE_REPORTED,
             Promise.RULES_CHANGE_AT_ONE_TIME,
             Promise.THE_PAST_IS_A_GAP,
             Promise.GAPS_END_AS_TOLD,

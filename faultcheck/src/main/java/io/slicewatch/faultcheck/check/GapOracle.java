@@ -80,10 +80,12 @@ final class GapOracle {
     Span badge = oracle.timeOf("badge", pass);
     Truth broken = after(badge, pass.time()).or(after(pass.time(), badge.plus(3 * SECOND)));
     Truth edited = after(pass.time(), revised);
-    oracle.due(broken.and(edited.not()), slice, "no badge in revision 1", pass.time());
+    boolean mayRace = oracle.bounds.later(pass.time(), badge, 3 * SECOND) == Truth.MAYBE;
+    oracle.due(broken.and(edited.not()), mayRace, slice, "no badge in revision 1", pass.time());
     Truth remembered = after(pass.time(), revised.plus(3 * SECOND));
     oracle.due(
         broken.and(edited).and(remembered.or(Truth.MAYBE)),
+        mayRace,
         slice,
         "no badge in revision 2",
         pass.time());
@@ -113,6 +115,10 @@ final class GapOracle {
       Truth savable =
           after(deadline, Span.at(source.stretch().earliestNs()))
               .and(after(loan.time(), Span.at(source.stretch().latestNs())).not());
+      Span life = new Span(loan.time().earliestNs(), deadline.latestNs());
+      if (savable == Truth.NO && oracle.bounds.around(life).overlaps(source.stretch())) {
+        savable = Truth.MAYBE;
+      }
       if (savable != Truth.NO) {
         doubt(slice, broken);
         broken = source.dismissed() ? broken : broken.and(savable.not());
@@ -125,13 +131,14 @@ final class GapOracle {
     Slice slice = new Slice("delivered", parcel.key());
     Span deadline = parcel.time().plus(SECOND);
     Truth broken = after(oracle.timeOf("deliver", parcel), deadline);
-    Span life = new Span(parcel.time().earliestNs(), deadline.latestNs());
+    Span life = oracle.bounds.around(new Span(parcel.time().earliestNs(), deadline.latestNs()));
     if (overflows.stream().anyMatch(life::overlaps)) {
       livesInOverflows.put(slice, life);
       doubt(slice, oracle.wasLost("deliver", parcel) ? Truth.YES : broken);
       broken = broken.and(Truth.MAYBE);
     }
-    oracle.due(broken, slice, "not delivered", deadline);
+    Truth sure = oracle.bounds.later(oracle.timeOf("deliver", parcel), parcel.time(), SECOND);
+    oracle.due(broken, sure == Truth.MAYBE, slice, "not delivered", deadline);
   }
 
   private Span arrival(String type, Sent story) {

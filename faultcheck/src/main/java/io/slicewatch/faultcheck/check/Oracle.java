@@ -35,29 +35,42 @@ final class Oracle {
           "quoted",
           "shipped",
           "repaid",
-          "delivered");
+          "delivered",
+          "handed");
 
   /** One binding of one rule. */
   record Slice(String rule, String key) {}
 
-  /** A violation. It is not certain if it hangs on a time that the client knows too roughly. */
-  record Due(Slice slice, String message, Span time, boolean certain) {}
+  /** What a failure in the trace may be reported as. */
+  enum Kind {
+    VIOLATION,
+    /** It truly happened, but the cluster may be unable to tell. */
+    VIOLATION_OR_SUSPECT,
+    /** The trace has its events in another order than they happened in. */
+    SUSPECT
+  }
+
+  /** A failure. It is not certain if it hangs on a time that the client knows too roughly. */
+  record Due(Slice slice, String message, Span time, boolean certain, Kind kind) {}
 
   /** A dropped event that must make a slice inconclusive. */
   record Drop(Slice slice, Span time, boolean certain) {}
 
-  final List<Due> violations = new ArrayList<>();
+  final List<Due> failures = new ArrayList<>();
   final List<Drop> drops = new ArrayList<>();
 
   /** The slices that may be inconclusive. */
   final Set<Slice> doubtful = new HashSet<>();
 
+  final Bounds bounds;
+
   private final Map<String, Sent> byTypeAndKey = new HashMap<>();
-  private final Map<String, TreeMap<Long, Span>> closes = new HashMap<>();
+  private final Map<String, TreeMap<Long, Sent>> closes = new HashMap<>();
   private final List<Entry.Stalled> silences;
   private final Span edit;
 
   Oracle(List<Entry> history) {
+    bounds = new Bounds(history);
     silences =
         History.only(Entry.Stalled.class, history).stream()
             .filter(Entry.Stalled::pastSourceWait)
@@ -73,7 +86,7 @@ final class Oracle {
       if (event.type().equals("close")) {
         closes
             .computeIfAbsent(event.account(), _ -> new TreeMap<>())
-            .put(event.time().latestNs(), event.time());
+            .put(event.time().latestNs(), event);
       }
     }
     for (Sent event : events) {
@@ -83,6 +96,7 @@ final class Oracle {
         case "hold" -> hold(event);
         case "ask" -> ask(event);
         case "enter" -> enter(event);
+        case "give" -> give(event);
         default -> {}
       }
     }
@@ -109,18 +123,53 @@ final class Oracle {
     Truth known = lost != null && lost.lost() ? Truth.MAYBE : Truth.YES;
     Span deadline = hold.time().plus(5 * SECOND);
     Truth late = after(captured, deadline);
-    due(late.and(known), settled, "not captured", deadline);
+    boolean nearDeadline = bounds.later(captured, hold.time(), 5 * SECOND) == Truth.MAYBE;
+    due(late.and(known), nearDeadline, settled, "not captured", deadline);
     Span released = timeOf("release", hold);
     Truth remembered = after(released, captured.plus(5 * SECOND)).not();
-    due(late.not().and(remembered), settled, "released after capture", released);
-    // Tags order an account's holds and closes, so their spans do not overlap.
-    Map.Entry<Long, Span> close =
-        closes.getOrDefault(hold.account(), new TreeMap<>()).higherEntry(hold.time().latestNs());
-    if (close != null) {
-      Truth open = after(close.getValue(), hold.time().plus(3 * SECOND)).not();
-      Span limit = close.getValue().plus(SECOND);
-      due(open.and(after(captured, limit)).and(known), ends, "open after the close", limit);
+    due(
+        late.not().and(remembered),
+        nearDeadline || bounds.later(released, captured, 5 * SECOND) == Truth.MAYBE,
+        settled,
+        "released after capture",
+        released);
+    close(hold, captured, known, ends);
+  }
+
+  /** Tags order an account's holds and closes in the trace, so their spans do not overlap. */
+  private void close(Sent hold, Span captured, Truth known, Slice slice) {
+    TreeMap<Long, Sent> ofAccount = closes.getOrDefault(hold.account(), new TreeMap<>());
+    Map.Entry<Long, Sent> next = ofAccount.higherEntry(hold.time().latestNs());
+    if (next == null) {
+      return;
     }
+    Span closed = next.getValue().time();
+    Map.Entry<Long, Sent> previous = ofAccount.lowerEntry(hold.time().latestNs());
+    boolean mayRace =
+        bounds.mayRace(hold, next.getValue())
+            || (previous != null && bounds.mayRace(previous.getValue(), hold))
+            || bounds.later(closed, hold.time(), 3 * SECOND) == Truth.MAYBE
+            || bounds.later(captured, closed, SECOND) == Truth.MAYBE;
+    Truth open = after(closed, hold.time().plus(3 * SECOND)).not();
+    Span limit = closed.plus(SECOND);
+    due(open.and(after(captured, limit)).and(known), mayRace, slice, "open after the close", limit);
+  }
+
+  private void give(Sent give) {
+    Slice slice = new Slice("handed", give.key());
+    Span deadline = give.time().plus(5 * SECOND);
+    Span taken = timeOf("take", give);
+    Truth takenFirst = after(give.time(), taken);
+    Kind kind =
+        give.n() == 1
+            ? Kind.SUSPECT
+            : bounds.later(give.time(), taken, 0) == Truth.YES
+                ? Kind.VIOLATION
+                : Kind.VIOLATION_OR_SUSPECT;
+    due(takenFirst, kind, slice, "taken before it was given", taken);
+    due(takenFirst, kind, slice, "not taken", deadline);
+    boolean nearDeadline = bounds.later(taken, give.time(), 5 * SECOND) == Truth.MAYBE;
+    due(after(taken, deadline), nearDeadline, slice, "not taken", deadline);
   }
 
   private void ask(Sent ask) {
@@ -155,8 +204,16 @@ final class Oracle {
   }
 
   void due(Truth broken, Slice slice, String message, Span time) {
+    due(broken, Kind.VIOLATION, slice, message, time);
+  }
+
+  void due(Truth broken, boolean mayRace, Slice slice, String message, Span time) {
+    due(broken, mayRace ? Kind.VIOLATION_OR_SUSPECT : Kind.VIOLATION, slice, message, time);
+  }
+
+  private void due(Truth broken, Kind kind, Slice slice, String message, Span time) {
     if (broken != Truth.NO) {
-      violations.add(new Due(slice, message, time, broken == Truth.YES));
+      failures.add(new Due(slice, message, time, broken == Truth.YES, kind));
     }
   }
 }

@@ -55,6 +55,14 @@ record Verdict(
     return tree().path("gaps").findValuesAsString("cause").contains(cause);
   }
 
+  /** Whether it is a failure that a race, and no gap, could have averted. */
+  boolean isRace() {
+    JsonNode tree = tree();
+    return tree.path("suspect").asBoolean(false)
+        && tree.path("reason").asString("").startsWith("race")
+        && tree.path("gaps").isEmpty();
+  }
+
   /** The size of the mass loss that it stands for, or 0. */
   long lostEvents() {
     return tree().path("lost_events").asLong(0);

@@ -8,7 +8,6 @@ import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.Span;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +40,8 @@ final class VerdictCheck {
   void check(Collection<Verdict> all) {
     Entry.Began began = only(Entry.Began.class, history).getFirst();
     List<Verdict> ours = all.stream().filter(v -> !began.shared() || isOf(began, v)).toList();
-    checkViolations(ours.stream().filter(Verdict::violation).toList());
-    checkDoubts(ours.stream().filter(v -> !v.violation()).toList());
+    checkFailures(ours.stream().filter(v -> v.violation() || v.isRace()).toList());
+    checkDoubts(ours.stream().filter(v -> !v.violation() && !v.isRace()).toList());
     checkSuspects(ours);
     for (Entry.RulesEdited edit : only(Entry.RulesEdited.class, history)) {
       findings.require(
@@ -92,20 +91,30 @@ final class VerdictCheck {
             : verdict.key().startsWith(run.run()));
   }
 
-  private void checkViolations(List<Verdict> violations) {
-    Map<Failure, List<Verdict>> reported = new HashMap<>();
-    for (Verdict verdict : violations) {
-      reported
-          .computeIfAbsent(new Failure(verdict.slice(), verdict.message()), _ -> new ArrayList<>())
-          .add(verdict);
-    }
-    Set<Failure> expected = new HashSet<>();
-    for (Oracle.Due due : oracle.violations) {
+  /** Each failure is reported once, as a violation or as a race's suspect, and nothing else is. */
+  private void checkFailures(List<Verdict> verdicts) {
+    Map<Failure, List<Verdict>> reported =
+        verdicts.stream().collect(Collectors.groupingBy(v -> new Failure(v.slice(), v.message())));
+    Set<Failure> mayBeViolations = new HashSet<>();
+    Set<Failure> mayBeSuspects = new HashSet<>();
+    for (Oracle.Due due : oracle.failures) {
       Failure failure = new Failure(due.slice(), due.message());
-      expected.add(failure);
       List<Verdict> found = reported.getOrDefault(failure, List.of());
-      findings.require(
-          Promise.NO_LOST_ALERT, !found.isEmpty() || !due.certain(), () -> "nobody got " + due);
+      if (due.kind() != Oracle.Kind.SUSPECT) {
+        mayBeViolations.add(failure);
+      }
+      if (due.kind() == Oracle.Kind.VIOLATION) {
+        findings.require(
+            Promise.NO_LOST_ALERT,
+            found.stream().anyMatch(Verdict::violation) || !due.certain(),
+            () -> "nobody got " + due);
+      } else {
+        mayBeSuspects.add(failure);
+        findings.require(
+            Promise.RACES_ARE_REPORTED,
+            !found.isEmpty() || !due.certain(),
+            () -> "no verdict of either kind for " + due);
+      }
       findings.require(Promise.STABLE_IDS, found.size() <= 1, () -> "two IDs for " + found);
       if (!found.isEmpty() && !due.time().equals(Span.UNKNOWN)) {
         findings.require(
@@ -114,11 +123,16 @@ final class VerdictCheck {
             () -> found.getFirst() + " was due at " + due.time());
       }
     }
-    for (Verdict verdict : violations) {
-      findings.require(
-          promiseOf(verdict),
-          expected.contains(new Failure(verdict.slice(), verdict.message())),
-          verdict::toString);
+    for (Verdict verdict : verdicts) {
+      Failure failure = new Failure(verdict.slice(), verdict.message());
+      if (verdict.violation()) {
+        findings.require(promiseOf(verdict), mayBeViolations.contains(failure), verdict::toString);
+      } else {
+        findings.require(
+            Promise.NO_NEEDLESS_DOUBT,
+            mayBeSuspects.contains(failure) || oracle.doubtful.contains(verdict.slice()),
+            () -> "no race explains " + verdict);
+      }
     }
   }
 
@@ -132,6 +146,7 @@ final class VerdictCheck {
       case "badged" -> Promise.THE_PAST_IS_A_GAP;
       case "quoted", "shipped" -> Promise.DELAYS_BLAME_NOBODY;
       case "repaid" -> Promise.GAPS_END_AS_TOLD;
+      case "handed" -> Promise.RACES_BLAME_NOBODY;
       default -> Promise.NO_FALSE_ALERT;
     };
   }

@@ -25,9 +25,26 @@ public sealed interface Entry {
    *
    * @param time its effective time
    * @param lost whether it was dropped, in a rehearsal or by a full buffer
+   * @param source its emitter, or nothing where the check has no use for it
+   * @param tag its causal tag, or 0. The tag that it gave its effects is the end of its time
    */
-  record Sent(String type, String account, String key, long n, Span time, boolean lost)
-      implements Entry {}
+  record Sent(
+      String type,
+      String account,
+      String key,
+      long n,
+      Span time,
+      boolean lost,
+      String source,
+      long tag)
+      implements Entry {
+    public Sent(String type, String account, String key, long n, Span time, boolean lost) {
+      this(type, account, key, n, time, lost, "", 0);
+    }
+  }
+
+  /** The greatest error that the recorder's emitters gave for their clock since the last entry. */
+  record ClockError(long timeNs, long errorNs) implements Entry {}
 
   /** What an emitter had been given by {@code sentMs} was answered for by {@code atMs}. */
   record Acknowledged(String source, long sentMs, long atMs) implements Entry {}

@@ -16,6 +16,11 @@ public record Span(long earliestNs, long latestNs) {
     return new Span(earliestNs + durationNs, latestNs + durationNs);
   }
 
+  /** This span, with a margin at each end. */
+  public Span widened(long marginNs) {
+    return new Span(earliestNs - marginNs, latestNs + marginNs);
+  }
+
   public boolean contains(long timeNs) {
     return earliestNs <= timeNs && timeNs <= latestNs;
   }

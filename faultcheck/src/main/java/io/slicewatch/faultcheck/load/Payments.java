@@ -20,8 +20,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * <p>The load is uneven. It comes in bursts, a few sources emit most of it, and one counter and one
  * account each have 30% of their kind. A counter keeps to one source and has no tags, so it tests a
- * source's own order. A hold's events come from any sources, and each is tagged with the one
- * before, so their order is known.
+ * source's own order. A hold's events come from any sources, and each is tagged with the hold's
+ * event before, which proves their order. Holds and closes are tagged with the last hold or close
+ * of any account. That puts them in order in the trace, but proves it only for neighbours, so a
+ * close races with other sources' recent holds. Half of a storm's holds share its close's source.
  */
 final class Payments {
   private static final int COUNTERS = 2000;
@@ -53,8 +55,8 @@ final class Payments {
       new PriorityQueue<>(Comparator.comparingLong(Open::dueNs));
   private long holds;
 
-  /** The time of the last event about holds, which the next is tagged with. */
-  private Span last = Span.at(CausalTag.NONE);
+  /** The tag of the last hold or close. */
+  private long lastTag = CausalTag.NONE;
 
   Payments(Run run, int index, int threads) {
     this.run = run;
@@ -116,20 +118,22 @@ final class Payments {
   private void everySecond(long second) throws InterruptedException {
     probe(0);
     if (second % 2 == 0) {
-      close(name + "-hot");
+      close(anySource(), name + "-hot");
     }
     if (second % 13 == 3) {
       String account = name + "-storm" + second;
       // Every sixth storm is a large one, with two alerts for each hold.
       int size = second % 78 == 29 ? largeStormHolds : STORM_HOLDS;
+      Source closer = anySource();
       for (int i = 0; i < size; i++) {
-        run.history.add(hold(account, false));
+        Source drawn = anySource();
+        run.history.add(hold(i % 2 == 0 ? closer : drawn, account, false));
       }
-      close(account);
+      close(closer, account);
     } else if (second % 13 == 8) {
       long dueNs = System.nanoTime() + 100 * MILLISECOND;
       for (int i = 0; i < STORM_HOLDS; i++) {
-        open.add(new Open(hold(name + "-hot", false), Ending.CRAMPED_CAPTURE, dueNs));
+        open.add(new Open(hold(anySource(), name + "-hot", false), Ending.CRAMPED_CAPTURE, dueNs));
       }
     }
   }
@@ -155,8 +159,9 @@ final class Payments {
   }
 
   private void begin() throws InterruptedException {
-    Sent hold =
-        hold(name + (random.nextInt(10) < 3 ? "-hot" : "-a" + random.nextInt(10_000)), rarely(2));
+    String account = name + (random.nextInt(10) < 3 ? "-hot" : "-a" + random.nextInt(10_000));
+    boolean lose = rarely(2);
+    Sent hold = hold(anySource(), account, lose);
     Ending ending = Ending.CAPTURE;
     long delayMs = random.nextLong(700);
     if (!hold.lost()) {
@@ -178,11 +183,13 @@ final class Payments {
     open.add(new Open(hold, ending, System.nanoTime() + delayMs * MILLISECOND));
   }
 
-  private Sent hold(String account, boolean lose) throws InterruptedException {
+  private Sent hold(Source source, String account, boolean lose) throws InterruptedException {
     String key = name + "-h" + holds++;
-    Source source = anySource();
-    emit(source, source.event(Types.HOLD).set("account", account).set("hold", key), lose);
-    return new Sent("hold", account, key, 0, last, lose);
+    Event event = source.event(Types.HOLD).set("account", account).set("hold", key);
+    Span time = emit(source, event, lastTag, lose);
+    Sent hold = new Sent("hold", account, key, 0, time, lose, source.name, lastTag);
+    lastTag = time.latestNs();
+    return hold;
   }
 
   private void end(Open story) throws InterruptedException {
@@ -191,36 +198,36 @@ final class Payments {
     source.awaitRoom();
     boolean timely = source.emitter.clusterTimeNs() - hold.time().earliestNs() < 800 * MILLISECOND;
     boolean lost = timely && story.ending() == Ending.LOST_CAPTURE;
+    long tag = hold.time().latestNs();
+    Span captured;
     if (timely && story.ending() == Ending.CRAMPED_CAPTURE) {
-      Event squeezed =
-          cramped.emitter.event(Types.CAPTURE).set("hold", hold.key()).after(last.latestNs());
+      Event squeezed = cramped.emitter.event(Types.CAPTURE).set("hold", hold.key()).after(tag);
       AtomicBoolean buffered = new AtomicBoolean();
-      last = cramped.time(last.latestNs(), () -> buffered.set(cramped.offer(squeezed)));
+      captured = cramped.time(tag, () -> buffered.set(cramped.offer(squeezed)));
       lost = !buffered.get();
     } else {
-      emit(source, source.event(Types.CAPTURE).set("hold", hold.key()), lost);
+      captured = emit(source, source.event(Types.CAPTURE).set("hold", hold.key()), tag, lost);
     }
     boolean released = story.ending() == Ending.CAPTURE_AND_RELEASE;
-    if (lost || hold.lost() || released || last.latestNs() - hold.time().earliestNs() >= SECOND) {
+    if (lost || hold.lost() || released || captured.latestNs() - hold.time().earliestNs() >= SECOND) {
       run.history.add(hold);
-      run.history.add(new Sent("capture", "", hold.key(), 0, last, lost));
+      run.history.add(new Sent("capture", "", hold.key(), 0, captured, lost));
     }
     if (released) {
       Source other = anySource();
-      emit(other, other.event(Types.RELEASE).set("hold", hold.key()), false);
-      run.sent("release", hold.key(), 0, last);
+      Event release = other.event(Types.RELEASE).set("hold", hold.key());
+      run.sent("release", hold.key(), 0, other.emit(release, captured.latestNs()));
     }
   }
 
-  private void close(String account) throws InterruptedException {
-    Source source = anySource();
-    emit(source, source.event(Types.CLOSE).set("account", account), false);
-    run.history.add(new Sent("close", account, "", 0, last, false));
+  private void close(Source source, String account) throws InterruptedException {
+    Span time = source.emit(source.event(Types.CLOSE).set("account", account), lastTag);
+    run.history.add(new Sent("close", account, "", 0, time, false, source.name, lastTag));
+    lastTag = time.latestNs();
   }
 
-  private void emit(Source source, Event event, boolean lose) {
-    long tag = last.latestNs();
-    last = lose ? source.time(tag, () -> event.after(tag).emitAsLost()) : source.emit(event, tag);
+  private static Span emit(Source source, Event event, long tag, boolean lose) {
+    return lose ? source.time(tag, () -> event.after(tag).emitAsLost()) : source.emit(event, tag);
   }
 
   /** True for about this many events a second, whatever the rate. */

@@ -3,6 +3,7 @@ package io.slicewatch.faultcheck.load;
 import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
 import static io.slicewatch.faultcheck.history.Times.SECOND;
 
+import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
@@ -56,6 +57,7 @@ public final class Recorder {
     try (Webhook webhook = new Webhook(run)) {
       commands.forEach((name, alerts) -> start(name, () -> readers.follow(name, alerts)));
       startWatchers(readers);
+      watchers.add(start("clock errors", () -> watchClock(clock.emitter)));
       int threads = Math.ceilDiv(run.workload.eventsPerSecond(), EVENTS_PER_THREAD);
       List<Payments> payments = new ArrayList<>();
       for (int i = 0; i < threads; i++) {
@@ -123,12 +125,25 @@ public final class Recorder {
             }));
   }
 
+  /** All of a process's emitters share their measure of the cluster's clock. */
+  private void watchClock(Emitter emitter) throws InterruptedException {
+    while (true) {
+      long errorNs = 0;
+      for (int i = 0; i < 20; i++) {
+        errorNs = Math.max(errorNs, emitter.stats().clockErrorNs());
+        Thread.sleep(10);
+      }
+      run.history.add(new Entry.ClockError(emitter.clusterTimeNs(), errorNs));
+    }
+  }
+
   private void startWriters(List<Payments> payments) {
     payments.forEach(share -> writers.add(start("payments", share::play)));
     for (String name : List.of("poster-a", "poster-b")) {
       writers.add(start(name, new Poster(run, name)::count));
     }
     writers.add(start("relay", new Poster(run, "relay")::relay));
+    writers.add(start("batons", () -> Batons.play(run)));
     writers.add(start("straggler", () -> Straggler.play(run)));
     writers.add(start("restarting source", () -> Restarts.restart(run)));
     writers.add(start("killed source", () -> Restarts.kill(run)));

@@ -24,7 +24,7 @@ final class Source {
   private record Timed(long number, long sentMs) {}
 
   final Emitter emitter;
-  private final String name;
+  final String name;
   private final History history;
   private long buffered;
   private volatile @Nullable Timed timed;

@@ -22,6 +22,8 @@ final class Types {
   static final EventType LEND = EventType.named("lend").key("loan");
   static final EventType DISPATCH = EventType.named("dispatch").key("parcel");
   static final EventType DELIVER = EventType.named("deliver").key("parcel");
+  static final EventType GIVE = EventType.named("give").key("baton");
+  static final EventType TAKE = EventType.named("take").key("baton");
 
   private Types() {}
 }

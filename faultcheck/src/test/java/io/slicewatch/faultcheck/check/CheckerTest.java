@@ -48,7 +48,7 @@ class CheckerTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @MethodSource({"wrongVerdicts", "wrongAboutGaps", "wrongReads", "wrongAnswers"})
+  @MethodSource({"wrongVerdicts", "wrongAboutGaps", "wrongAboutRaces", "wrongReads", "wrongAnswers"})
   void aPlantedMistakeBreaksItsPromise(String mistake, Promise promise, Consumer<Story> plant) {
     Story story = new Story();
     plant.accept(story);
@@ -170,6 +170,43 @@ class CheckerTest {
             "doubt that outlasts an overflow",
             Promise.NO_NEEDLESS_DOUBT,
             s -> s.doubt("undelivered", "delivered", "r-undelivered", 3400)));
+  }
+
+  static Stream<Arguments> wrongAboutRaces() {
+    String open = "open after the close";
+    return Stream.of(
+        plant(
+            "stamps in the wrong order taken for the truth",
+            Promise.RACES_BLAME_NOBODY,
+            s -> s.violation("swapped too", "handed", "r-swapped", "not taken", 6005)),
+        plant(
+            "a false failure that vanishes",
+            Promise.RACES_ARE_REPORTED,
+            s -> s.verdicts.remove("swapped")),
+        plant(
+            "a true failure that vanishes in a race",
+            Promise.RACES_ARE_REPORTED,
+            s -> s.verdicts.remove("racing")),
+        plant(
+            "a race within one source",
+            Promise.NO_LOST_ALERT,
+            s -> s.race("own", "ends_with_account", "r-d r-own", open, 3000)),
+        plant(
+            "a race in spite of a tag",
+            Promise.NO_LOST_ALERT,
+            s -> s.race("tagged", "ends_with_account", "r-d r-tagged", open, 3000)),
+        plant(
+            "a race of events a second apart",
+            Promise.NO_LOST_ALERT,
+            s -> s.race("closed", "ends_with_account", "r-a r-open", open, 3000)),
+        plant(
+            "a race of exact times",
+            Promise.NO_NEEDLESS_DOUBT,
+            s -> s.race("x", "answered", "r-q", "not answered", 2000)),
+        plant(
+            "a suspect that did not fail",
+            Promise.NO_NEEDLESS_DOUBT,
+            s -> s.race("x", "ends_with_account", "r-a r-just", open, 3000)));
   }
 
   static Stream<Arguments> wrongReads() {

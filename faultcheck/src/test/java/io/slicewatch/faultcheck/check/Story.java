@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A right history, in which times are milliseconds and verdicts are named by their IDs. */
 final class Story {
@@ -58,6 +59,7 @@ final class Story {
     violation("new", "edited", "r-new", "edition 2", 3000);
     entries.add(new Entry.Notified(List.of("audit")));
     tellOfGaps();
+    tellOfRaces();
     entries.add(new Entry.Digests("a", 10, 0));
     entries.add(new Entry.Fault("pause", 7000, 9000, true));
     entries.add(new Entry.Acknowledged("r-s", 7500, 9800));
@@ -106,6 +108,30 @@ final class Story {
     violation("undelivered", "delivered", "r-undelivered", "not delivered", 3400);
   }
 
+  private void tellOfRaces() {
+    sent("give", "", "r-swapped", 1, 1005);
+    sent("take", "", "r-swapped", 2, 1000);
+    race("swapped", "handed", "r-swapped", "taken before it was given", 1000);
+    race("swapped too", "handed", "r-swapped", "not taken", 6005);
+    sent("give", "", "r-kept", 1, 1000);
+    violation("kept", "handed", "r-kept", "not taken", 6000);
+
+    hold("r-racing", "other", 1990);
+    hold("r-own", "closer", 1995);
+    hold("r-tagged", "other", 1999);
+    entries.add(
+        new Entry.Sent(
+            "close", "r-d", "", 0, span(2000, 2000), false, "closer", 1999 * MILLISECOND));
+    race("racing", "ends_with_account", "r-d r-racing", "open after the close", 3000);
+    violation("own", "ends_with_account", "r-d r-own", "open after the close", 3000);
+    violation("tagged", "ends_with_account", "r-d r-tagged", "open after the close", 3000);
+  }
+
+  private void hold(String key, String source, long timeMs) {
+    entries.add(new Entry.Sent("hold", "r-d", key, 0, span(timeMs, timeMs), false, source, 0));
+    sent("capture", "", key, 0, 4000);
+  }
+
   private void posted(String type, String key, long happenedMs, long arrivedMs) {
     sent(type, "", key, 0, happenedMs);
     entries.add(new Entry.Arrived(type, key, span(arrivedMs, arrivedMs)));
@@ -121,6 +147,14 @@ final class Story {
 
   void violation(String id, String rule, String key, String message, long timeMs) {
     verdicts.put(id, json(id, "violation", rule, key, message, timeMs, ""));
+  }
+
+  void race(String id, String rule, String key, String message, long timeMs) {
+    ObjectNode json =
+        (ObjectNode)
+            JsonMapper.shared().readTree(json(id, "inconclusive", rule, key, message, timeMs, ""));
+    json.put("suspect", true).put("reason", "race: too close to order").remove("gaps");
+    verdicts.put(id, json.toString());
   }
 
   void doubt(String id, String rule, String key, long timeMs) {
