@@ -4,6 +4,7 @@ import io.slicewatch.faultcheck.check.Checker;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
 import io.slicewatch.faultcheck.load.Api;
+import io.slicewatch.faultcheck.load.HandOffs;
 import io.slicewatch.faultcheck.load.Recorder;
 import io.slicewatch.faultcheck.load.Workload;
 import io.slicewatch.faultcheck.local.Harm;
@@ -11,10 +12,13 @@ import io.slicewatch.faultcheck.local.LocalCluster;
 import io.slicewatch.faultcheck.local.Nemesis;
 import io.slicewatch.faultcheck.local.Soak;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,6 +79,38 @@ public final class Main {
     }
   }
 
+  static final class Target {
+    @Option(
+        names = "--cluster",
+        required = true,
+        paramLabel = "HOST:PORT,...",
+        showDefaultValue = CommandLine.Help.Visibility.NEVER)
+    String cluster = "";
+
+    @Option(
+        names = "--credentials",
+        paramLabel = "FILE",
+        defaultValue = "${env:SLICEWATCH_CREDENTIALS}",
+        description = "An admin's.")
+    @Nullable Path credentials;
+
+    Api api() throws IOException {
+      return new Api(cluster, credentials);
+    }
+  }
+
+  static final class Capturer {
+    @Option(names = "--host", description = "The address at which 'capture' listens.")
+    String host = "127.0.0.1";
+
+    @Option(names = "--port", description = "The port at which 'capture' listens.")
+    int port = 12_900;
+
+    InetSocketAddress address() throws UnknownHostException {
+      return new InetSocketAddress(InetAddress.getByName(host), port);
+    }
+  }
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new Main()).execute(arguments));
   }
@@ -84,13 +120,7 @@ public final class Main {
       description = "Replace a cluster's rules, load it, record a history and check that.")
   int record(
       @Mixin Load load,
-      @Option(names = "--cluster", required = true, paramLabel = "HOST:PORT,...") String cluster,
-      @Option(
-              names = "--credentials",
-              paramLabel = "FILE",
-              defaultValue = "${env:SLICEWATCH_CREDENTIALS}",
-              description = "An admin's.")
-          @Nullable Path credentials,
+      @Mixin Target target,
       @Option(
               names = "--source-wait",
               paramLabel = "SECONDS",
@@ -110,9 +140,34 @@ public final class Main {
         load.workload(
             Duration.ofSeconds(sourceWaitSeconds), true, new InetSocketAddress(host, webhookPort));
     try (History history = new History(out)) {
-      new Recorder(new Api(cluster, credentials), history, workload).record(() -> {});
+      new Recorder(target.api(), history, workload).record(() -> {});
       return report(history.entries());
     }
+  }
+
+  @Command(name = "hold", description = "Hand keys to 'capture' with no tag, and count the alerts.")
+  int hold(
+      @Mixin Target target,
+      @Mixin Capturer capturer,
+      @Option(names = "--keys", paramLabel = "N", defaultValue = "100000") int keys,
+      @Option(
+              names = "--pause-us",
+              paramLabel = "N",
+              defaultValue = "0",
+              description = "Microseconds between a hold and telling of it.")
+          long pauseUs)
+      throws IOException, InterruptedException {
+    if (keys < 1) {
+      System.err.println("hold needs at least one key");
+      return 2;
+    }
+    Duration pause = Duration.of(pauseUs, ChronoUnit.MICROS);
+    return new HandOffs(target.api()).hold(capturer.address(), keys, pause, System.out) ? 0 : 1;
+  }
+
+  @Command(name = "capture", description = "Capture the keys that one run of 'hold' hands over.")
+  void capture(@Mixin Target target, @Mixin Capturer capturer) throws IOException {
+    new HandOffs(target.api()).capture(capturer.address());
   }
 
   @Command(name = "check", description = "Check a history.")

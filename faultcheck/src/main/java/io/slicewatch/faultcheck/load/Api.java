@@ -1,6 +1,9 @@
 package io.slicewatch.faultcheck.load;
 
 import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EmitterBuilder;
+import io.slicewatch.faultcheck.history.Times;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -29,6 +32,19 @@ public final class Api {
   public record Answer(int status, HttpHeaders headers, String body) {
     public JsonNode json() {
       return JsonMapper.shared().readTree(body);
+    }
+
+    /** Reads from a status how far every rule has been judged, or 0 if it does not say. */
+    long judgedNs() {
+      JsonNode described = json();
+      if (!described.path("ready").asBoolean(false) || !described.path("lag_ms").isNumber()) {
+        return 0;
+      }
+      long lagMs = described.path("lag_ms").asLong();
+      for (JsonNode rule : described.path("rules")) {
+        lagMs = Math.max(lagMs, rule.path("lag_ms").asLong(0));
+      }
+      return Times.parse(described.path("time").asString()) - lagMs * Times.MILLISECOND;
     }
 
     long cursor(String header) {
@@ -72,12 +88,10 @@ public final class Api {
     addresses = String.join(",", current);
   }
 
-  String addresses() {
-    return addresses;
-  }
-
-  @Nullable Path credentialsFile() {
-    return credentialsFile;
+  /** Starts to describe an emitter that is a client of the same cluster. */
+  EmitterBuilder emitter(String source) {
+    EmitterBuilder builder = Emitter.builder(source).cluster(addresses);
+    return credentialsFile == null ? builder : builder.credentials(credentialsFile);
   }
 
   List<String> nodes() {

@@ -209,7 +209,10 @@ final class Payments {
       captured = emit(source, source.event(Types.CAPTURE).set("hold", hold.key()), tag, lost);
     }
     boolean released = story.ending() == Ending.CAPTURE_AND_RELEASE;
-    if (lost || hold.lost() || released || captured.latestNs() - hold.time().earliestNs() >= SECOND) {
+    if (lost
+        || hold.lost()
+        || released
+        || captured.latestNs() - hold.time().earliestNs() >= SECOND) {
       run.history.add(hold);
       run.history.add(new Sent("capture", "", hold.key(), 0, captured, lost));
     }

@@ -1,13 +1,11 @@
 package io.slicewatch.faultcheck.load;
 
-import static io.slicewatch.faultcheck.history.Times.MILLISECOND;
 import static io.slicewatch.faultcheck.history.Times.SECOND;
 
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
-import io.slicewatch.faultcheck.history.Times;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import tools.jackson.databind.JsonNode;
 
 /** Plays a workload to a cluster, and writes down what its clients send and get back. */
 public final class Recorder {
@@ -161,24 +158,13 @@ public final class Recorder {
       Api.Answer status = run.api.get(run.api.anyNode(), "/v1/status");
       last = status.body();
       if (status.status() == 200) {
-        calm = judgedNs(status.json()) > endNs && level.getAsBoolean() ? calm + 1 : 0;
+        calm = status.judgedNs() > endNs && level.getAsBoolean() ? calm + 1 : 0;
       }
       if (calm == 4) {
         return;
       }
     } while (System.nanoTime() - limitNs < 0);
     run.history.add(new Entry.Stuck("the cluster or a follower did not catch up: " + last));
-  }
-
-  private static long judgedNs(JsonNode status) {
-    if (!status.path("ready").asBoolean(false) || !status.path("lag_ms").isNumber()) {
-      return 0;
-    }
-    long lagMs = status.path("lag_ms").asLong();
-    for (JsonNode rule : status.path("rules")) {
-      lagMs = Math.max(lagMs, rule.path("lag_ms").asLong(0));
-    }
-    return Times.parse(status.path("time").asString()) - lagMs * MILLISECOND;
   }
 
   private Thread start(String name, Task task) {

@@ -1,12 +1,10 @@
 package io.slicewatch.faultcheck.load;
 
-import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
 import io.slicewatch.faultcheck.history.Span;
-import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -47,11 +45,7 @@ final class Run {
   }
 
   Source connect(String name, UnaryOperator<EmitterBuilder> settings) {
-    EmitterBuilder builder = Emitter.builder(name(name)).cluster(api.addresses());
-    Path credentials = api.credentialsFile();
-    if (credentials != null) {
-      builder.credentials(credentials);
-    }
+    EmitterBuilder builder = api.emitter(name(name));
     Source source = new Source(name(name), settings.apply(builder).connect(), history);
     open.add(source);
     return source;

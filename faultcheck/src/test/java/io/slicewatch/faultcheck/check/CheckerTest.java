@@ -48,7 +48,13 @@ class CheckerTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @MethodSource({"wrongVerdicts", "wrongAboutGaps", "wrongAboutRaces", "wrongReads", "wrongAnswers"})
+  @MethodSource({
+    "wrongVerdicts",
+    "wrongAboutGaps",
+    "wrongAboutRaces",
+    "wrongReads",
+    "wrongAnswers"
+  })
   void aPlantedMistakeBreaksItsPromise(String mistake, Promise promise, Consumer<Story> plant) {
     Story story = new Story();
     plant.accept(story);
