@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.rules.program.Route;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -80,6 +81,7 @@ public final class Races implements Lookahead, VerdictSink {
   private @Nullable KeyChains chains;
   private ChainKinds kinds = new ChainKinds(this::ofRule);
   private boolean hasSeenErrors;
+  private Runnable whenApplied = () -> {};
 
   /** Reasons for an engine, which must send all its verdicts through here. */
   public Races(Engine engine, VerdictSink sink) {
@@ -127,6 +129,10 @@ public final class Races implements Lookahead, VerdictSink {
         startJudging(rules, new FailureJudge(engine, slices));
         gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
         hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
+        if (ErrorGrade.errorNs(search.grade()) > StoredTimes.USUAL_ERROR_NS) {
+          Stretch given = new Stretch(cutNs, untilNs, horizonNs);
+          whenApplied = () -> noteStoredTimes(around, rules, given);
+        }
         return untilNs;
       }
       untilNs = undecidedNs - 1;
@@ -140,7 +146,7 @@ public final class Races implements Lookahead, VerdictSink {
     picked.forEach((races, bindings) -> {
       for (Binding binding : bindings) {
         List<SliceEvent> events =
-            slices.events(slices.after(races.rule(), binding, stretch.cutNs()));
+            races.storedTimes().mark(binding, slices.events(slices.after(races.rule(), binding, stretch.cutNs())));
         RacedBinding start = races.start(engine, binding);
         replays.add(
             new Replayed(races, binding, new SliceReplay(races.steps(), start, events, stretch)));
@@ -181,8 +187,26 @@ public final class Races implements Lookahead, VerdictSink {
     judging.or(rules);
   }
 
+  private void noteStoredTimes(EventBlock block, BitSet rules, Stretch stretch) {
+    BitSet storing = new BitSet();
+    rules.stream().filter(rule -> ofRule(rule).storedTimes().isNeeded()).forEach(storing::set);
+    for (int event = 0; !storing.isEmpty() && event < block.size(); event++) {
+      long timeNs = block.timeNs(event);
+      for (Route route : engine.program().type(block.type(event)).routes()) {
+        if (timeNs > stretch.cutNs()
+            && timeNs <= stretch.untilNs()
+            && storing.get(route.rule().index())
+            && route.appliesAt(timeNs)) {
+          ofRule(route.rule().index()).storedTimes().note(route, block, event);
+        }
+      }
+    }
+  }
+
   @Override
   public void applied() {
+    whenApplied.run();
+    whenApplied = () -> {};
     boolean isNeeded = false;
     for (int rule = judging.nextSetBit(0); rule >= 0; rule = judging.nextSetBit(rule + 1)) {
       if (engine.isInterrupted(rule)) {
@@ -211,6 +235,7 @@ public final class Races implements Lookahead, VerdictSink {
       races.heldBack.clear();
     }
     FailureJudge.forgetCrossings(engine, races, cutNs);
+    races.storedTimes().forget(cutNs);
     races.raced.trim();
   }
 

@@ -38,7 +38,9 @@ final class RuleRaces {
    */
   final BindingMap heldBack;
 
+  private final BindingMap badTimes;
   private final Glimpse scratch;
+  private StoredTimes storedTimes;
   private ScenarioSteps steps;
   private int[] masks = {};
   private long shortestTimerNs;
@@ -51,6 +53,8 @@ final class RuleRaces {
     measure();
     int[] parts = Arrays.stream(masks).filter(mask -> mask != rule.fullMask()).toArray();
     this.raced = new BindingMap(room, engine.program(), parts);
+    this.badTimes = new BindingMap(room, engine.program(), new int[0]);
+    this.storedTimes = new StoredTimes(rule, badTimes);
     this.heldBack = new BindingMap(room, engine.program(), new int[0]);
     this.crossings = new BindingMap(room, engine.program(), new int[0]);
   }
@@ -59,6 +63,7 @@ final class RuleRaces {
   void follow(RuleVersion rule) {
     if (!rule.equals(steps.rule)) {
       steps = new ScenarioSteps(rule, scratch);
+      storedTimes = new StoredTimes(rule, badTimes);
       measure();
     }
   }
@@ -84,6 +89,10 @@ final class RuleRaces {
 
   ScenarioSteps steps() {
     return steps;
+  }
+
+  StoredTimes storedTimes() {
+    return storedTimes;
   }
 
   RuleVersion rule() {
@@ -162,7 +171,7 @@ final class RuleRaces {
   }
 
   private List<BindingMap> maps() {
-    return List.of(raced, crossings, heldBack);
+    return List.of(raced, crossings, heldBack, badTimes);
   }
 
   void write(ByteWriter out, Predicate<Binding> isWanted) {
@@ -193,7 +202,7 @@ final class RuleRaces {
   }
 
   boolean isEmpty() {
-    return raced.size() + crossings.size() + heldBack.size() + suspects.size() == 0;
+    return raced.size() + crossings.size() + heldBack.size() + badTimes.size() + suspects.size() == 0;
   }
 
   void clear() {

@@ -86,13 +86,11 @@ final class ScenarioSteps {
     return inEach || commutation.alwaysCommute(event.trigger(), trigger);
   }
 
-  /**
-   * How far the time from an earlier step to an event may be off. A variable does not say how exact
-   * the time in it is, so that is taken to be as exact as the event's, or as the state's timer.
-   */
+  /** How far the time from an earlier step, which a variable holds, to an event may be off. */
   static long elapsedErrorNs(InstanceState met, SliceEvent event) {
-    long timerNs = met.hasOpenTimer() ? 0 : met.deadlineNs() - met.due().firstNs();
-    return event.errorNs() + Math.max(event.errorNs(), timerNs);
+    boolean hasExactTimer = met.hasOpenTimer() || met.deadlineNs() == met.due().firstNs();
+    long usualNs = event.errorNs() == 0 && hasExactTimer ? 0 : StoredTimes.USUAL_ERROR_NS;
+    return event.errorNs() + Math.max(usualNs, event.storedErrorNs());
   }
 
   /** Whether the error in its time could make an event take another line. */

@@ -15,6 +15,7 @@ import java.util.Arrays;
  *
  * @param span when it truly happened
  * @param timerStart when a timer that it starts counts from
+ * @param storedErrorNs the worst unusual error of a time in the variables that it meets, or 0
  * @param isLost whether it was dropped, so that {@code bytes} has only its keys
  * @param place its index in the block that it came in, or {@link #STORED} if it was kept from
  *     before
@@ -31,7 +32,8 @@ record SliceEvent(
     int levels,
     byte[] bytes,
     int offset,
-    int place) {
+    int place,
+    int storedErrorNs) {
 
   static final int STORED = -1;
 
@@ -47,7 +49,8 @@ record SliceEvent(
         route.rule().levels().length,
         block.bytes(event),
         block.offset(event),
-        event);
+        event,
+        0);
   }
 
   int trigger() {
@@ -84,12 +87,18 @@ record SliceEvent(
   SliceEvent forLevels(int count) {
     int fewer = Math.min(levels, count);
     return new SliceEvent(
-        route, timeNs, span, timerStart, tagNs, incarnation, isLost, fewer, bytes, offset, place);
+        route, timeNs, span, timerStart, tagNs, incarnation, isLost, fewer, bytes, offset, place, storedErrorNs);
   }
 
   SliceEvent withTimerStart(Span start) {
     return new SliceEvent(
-        route, timeNs, span, start, tagNs, incarnation, isLost, levels, bytes, offset, place);
+        route, timeNs, span, start, tagNs, incarnation, isLost, levels, bytes, offset, place, storedErrorNs);
+  }
+
+  /** This event, meeting a stored time with an error. See {@link StoredTimes}. */
+  SliceEvent meeting(int errorNs) {
+    return new SliceEvent(
+        route, timeNs, span, timerStart, tagNs, incarnation, isLost, levels, bytes, offset, place, errorNs);
   }
 
   void write(ByteWriter out) {
@@ -104,6 +113,7 @@ record SliceEvent(
     out.writeByte(isLost ? 1 : 0);
     out.writeVarint(levels);
     out.writeBytes(Arrays.copyOfRange(bytes, offset, end));
+    out.writeVarint(storedErrorNs);
   }
 
   static SliceEvent read(ByteReader in, RuleVersion rule) {
@@ -121,6 +131,7 @@ record SliceEvent(
         in.readCount(),
         in.readBytes(),
         0,
-        STORED);
+        STORED,
+        in.readCount());
   }
 }

@@ -404,6 +404,20 @@ final class RacesTest {
   }
 
   @Test
+  void aSlidingWindowAllowsForTheErrorOfItsOldestEvent() {
+    Map<String, Object> fields = Map.of("account", "a", "amount", 1L);
+    TraceEvent lifted = TraceEvent.of("spend", "slow", RandomCase.START_NS, fields);
+    events.add(new Stamped(lifted, 800 * ERROR_NS, 0, Tags.NONE));
+    spend(3 * SECOND, "a", 1);
+    spend(4 * SECOND + 500_000, "b", 1);
+
+    assertThat(check(SPEND + "rule rate per account { expect spend at most 2 times in any 5s }"))
+        .singleElement()
+        .asString()
+        .startsWith("suspect");
+  }
+
+  @Test
   void aRaceThatIsTooLargeToTryIsASuspectAndItsDoubtEnds() {
     for (int i = 0; i < 40; i++) {
       emit(i, "s" + i, i % 2 == 0 ? "reopen" : "close", Map.of("account", "a"));

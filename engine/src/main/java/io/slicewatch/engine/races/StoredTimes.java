@@ -1,0 +1,115 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.BindingMap;
+import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Remembers which bindings may hold a badly timed event's {@code time} in a variable, as a sliding
+ * window does. A later guard on the time since then is off by that event's error too.
+ *
+ * <p>Most events are within {@link #USUAL_ERROR_NS}, which every such guard allows for. A worse one
+ * is remembered for as long as the longest duration in the rule, or a day if it has none.
+ */
+final class StoredTimes {
+  static final int USUAL_ERROR_NS = 1 << 22;
+
+  private static final long DAY_NS = 86_400_000_000_000L;
+
+  private final RuleVersion rule;
+  private final BindingMap map;
+  private final BitSet storing = new BitSet();
+  private final long memoryNs;
+
+  /** The map holds, for each error that a binding has stored, the last time that it did. */
+  StoredTimes(RuleVersion rule, BindingMap map) {
+    this.rule = rule;
+    this.map = map;
+    Rule text = rule.written();
+    List<Transition> lines = text.states().stream().flatMap(s -> s.on().stream()).toList();
+    List<Expr> parts = new ArrayList<>();
+    lines.forEach(line -> line.forEachExpr(parts::add));
+    long longestNs =
+        parts.stream()
+            .mapToLong(e -> e instanceof Expr.IntLiteral n && n.isDuration() ? n.value() : 0)
+            .max()
+            .orElse(0);
+    this.memoryNs = longestNs == 0 ? DAY_NS : Times.plus(longestNs, 2 * Protocol.MAX_ERROR_NS);
+    boolean testsTime = lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.Time.class));
+    for (Transition line : testsTime ? lines : List.<Transition>of()) {
+      if (line.assignments().stream().anyMatch(set -> Formulas.reads(set.value(), Expr.Time.class))) {
+        line.triggers().forEach(trigger -> storing.set(text.triggers().indexOf(trigger)));
+      }
+    }
+  }
+
+  boolean isNeeded() {
+    return !storing.isEmpty();
+  }
+
+  /** Takes note of an event that the rule's rows have been given. */
+  void note(Route route, EventBlock block, int event) {
+    int errorNs = ErrorGrade.errorNs(block.errorGrade(event));
+    if (errorNs > USUAL_ERROR_NS && storing.get(route.trigger())) {
+      Binding binding = Binding.of(route, block, event);
+      Map<Integer, Long> lastNsByError = new TreeMap<>();
+      read(binding, lastNsByError);
+      lastNsByError.put(errorNs, block.timeNs(event));
+      ByteBuffer out = ByteBuffer.allocate(lastNsByError.size() * (Integer.BYTES + Long.BYTES));
+      lastNsByError.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
+      map.put(binding, out.array(), Times.plus(block.timeNs(event), memoryNs));
+    }
+  }
+
+  /** Returns a binding's events, each with the worst error of a time that it may meet. */
+  List<SliceEvent> mark(Binding binding, List<SliceEvent> events) {
+    if (!isNeeded()) {
+      return events;
+    }
+    Map<Integer, Long> lastNsByError = new TreeMap<>();
+    rule.routes().stream()
+        .mapToInt(Route::mask)
+        .filter(mask -> map.size() > 0 && (mask & ~binding.mask()) == 0)
+        .distinct()
+        .forEach(mask -> read(binding.project(mask), lastNsByError));
+    List<SliceEvent> marked = new ArrayList<>(events.size());
+    for (SliceEvent event : events) {
+      int worstNs = 0;
+      for (Map.Entry<Integer, Long> stored : lastNsByError.entrySet()) {
+        worstNs = Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs;
+      }
+      marked.add(event.meeting(worstNs));
+      if (event.errorNs() > USUAL_ERROR_NS && storing.get(event.trigger())) {
+        lastNsByError.merge(event.errorNs(), event.timeNs(), Math::max);
+      }
+    }
+    return marked;
+  }
+
+  private void read(Binding binding, Map<Integer, Long> lastNsByError) {
+    byte[] bytes = map.get(binding);
+    for (ByteBuffer in = ByteBuffer.wrap(bytes == null ? new byte[0] : bytes); in.hasRemaining(); ) {
+      lastNsByError.merge(in.getInt(), in.getLong(), Math::max);
+    }
+  }
+
+  /** Forgets what no event after a cut can meet. */
+  void forget(long cutNs) {
+    map.allDueBy(cutNs).forEach(map::remove);
+    map.trim();
+  }
+}
