@@ -72,7 +72,7 @@ The rows push it out.
 ## What the tests found
 
 `RacesPropertyTest` stamps true traces wrongly, under random rules, and the simulator judges a whole cluster in true time.
-Sixteen scenarios passed at the first run. All of these came from the random tests:
+Seventeen scenarios passed at the first run. All of these came from the random tests:
 
 - **A reason that names the race is not deterministic.** Which race began a doubt depends on when the binding was last
   replayed. Suspects now all give one reason.

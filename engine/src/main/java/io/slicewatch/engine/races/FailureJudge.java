@@ -75,7 +75,11 @@ final class FailureJudge {
     Slice slice = longSlices.get(key);
     if (slice == null) {
       List<Match> matches = slices.after(races.rule(), binding, Long.MIN_VALUE);
-      slice = new Slice(matches, new Margins(races.steps(), races.storedTimes().mark(binding, slices.events(matches))));
+      slice =
+          new Slice(
+              matches,
+              new Margins(
+                  races.steps(), races.storedTimes().mark(binding, slices.events(matches))));
       if (matches.size() >= LONG_SLICE) {
         longSlices.put(key, slice);
       }

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.rules.program.Route;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -20,6 +19,7 @@ import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
@@ -146,7 +146,9 @@ public final class Races implements Lookahead, VerdictSink {
     picked.forEach((races, bindings) -> {
       for (Binding binding : bindings) {
         List<SliceEvent> events =
-            races.storedTimes().mark(binding, slices.events(slices.after(races.rule(), binding, stretch.cutNs())));
+            races
+                .storedTimes()
+                .mark(binding, slices.events(slices.after(races.rule(), binding, stretch.cutNs())));
         RacedBinding start = races.start(engine, binding);
         replays.add(
             new Replayed(races, binding, new SliceReplay(races.steps(), start, events, stretch)));

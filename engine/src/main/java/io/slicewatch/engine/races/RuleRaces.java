@@ -202,7 +202,8 @@ final class RuleRaces {
   }
 
   boolean isEmpty() {
-    return raced.size() + crossings.size() + heldBack.size() + badTimes.size() + suspects.size() == 0;
+    return raced.size() + crossings.size() + heldBack.size() + badTimes.size() + suspects.size()
+        == 0;
   }
 
   void clear() {

@@ -87,18 +87,51 @@ record SliceEvent(
   SliceEvent forLevels(int count) {
     int fewer = Math.min(levels, count);
     return new SliceEvent(
-        route, timeNs, span, timerStart, tagNs, incarnation, isLost, fewer, bytes, offset, place, storedErrorNs);
+        route,
+        timeNs,
+        span,
+        timerStart,
+        tagNs,
+        incarnation,
+        isLost,
+        fewer,
+        bytes,
+        offset,
+        place,
+        storedErrorNs);
   }
 
   SliceEvent withTimerStart(Span start) {
     return new SliceEvent(
-        route, timeNs, span, start, tagNs, incarnation, isLost, levels, bytes, offset, place, storedErrorNs);
+        route,
+        timeNs,
+        span,
+        start,
+        tagNs,
+        incarnation,
+        isLost,
+        levels,
+        bytes,
+        offset,
+        place,
+        storedErrorNs);
   }
 
   /** This event, meeting a stored time with an error. See {@link StoredTimes}. */
   SliceEvent meeting(int errorNs) {
     return new SliceEvent(
-        route, timeNs, span, timerStart, tagNs, incarnation, isLost, levels, bytes, offset, place, errorNs);
+        route,
+        timeNs,
+        span,
+        timerStart,
+        tagNs,
+        incarnation,
+        isLost,
+        levels,
+        bytes,
+        offset,
+        place,
+        errorNs);
   }
 
   void write(ByteWriter out) {

@@ -51,7 +51,8 @@ final class StoredTimes {
     this.memoryNs = longestNs == 0 ? DAY_NS : Times.plus(longestNs, 2 * Protocol.MAX_ERROR_NS);
     boolean testsTime = lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.Time.class));
     for (Transition line : testsTime ? lines : List.<Transition>of()) {
-      if (line.assignments().stream().anyMatch(set -> Formulas.reads(set.value(), Expr.Time.class))) {
+      if (line.assignments().stream()
+          .anyMatch(set -> Formulas.reads(set.value(), Expr.Time.class))) {
         line.triggers().forEach(trigger -> storing.set(text.triggers().indexOf(trigger)));
       }
     }
@@ -90,7 +91,8 @@ final class StoredTimes {
     for (SliceEvent event : events) {
       int worstNs = 0;
       for (Map.Entry<Integer, Long> stored : lastNsByError.entrySet()) {
-        worstNs = Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs;
+        worstNs =
+            Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs;
       }
       marked.add(event.meeting(worstNs));
       if (event.errorNs() > USUAL_ERROR_NS && storing.get(event.trigger())) {
@@ -102,7 +104,8 @@ final class StoredTimes {
 
   private void read(Binding binding, Map<Integer, Long> lastNsByError) {
     byte[] bytes = map.get(binding);
-    for (ByteBuffer in = ByteBuffer.wrap(bytes == null ? new byte[0] : bytes); in.hasRemaining(); ) {
+    for (ByteBuffer in = ByteBuffer.wrap(bytes == null ? new byte[0] : bytes);
+        in.hasRemaining(); ) {
       lastNsByError.merge(in.getInt(), in.getLong(), Math::max);
     }
   }
