@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,7 +163,20 @@ final class Commutation {
   boolean commute(int trigger, int other, int state) {
     return alwaysCommute(trigger, other)
         || state == Glimpse.FROZEN
-        || (isSum(trigger, state) && sumTargets[trigger][state] == sumTargets[other][state]);
+        || (isSum(trigger, state)
+            && sumTargets[trigger][state] == sumTargets[other][state]
+            && !leadsToWhereItMatters(trigger, other, state)
+            && !leadsToWhereItMatters(other, trigger, state));
+  }
+
+  /**
+   * Whether a sum that crosses its threshold enters a state in which another trigger has an effect.
+   */
+  private boolean leadsToWhereItMatters(int sum, int other, int state) {
+    int usual = sumTargets[sum][state];
+    return Stream.concat(lines(sum, state).stream(), lines(sum, usual).stream())
+        .map(Transition::target)
+        .anyMatch(target -> target >= 0 && target != usual && !lines(other, target).isEmpty());
   }
 
   boolean isSum(int trigger, int state) {
@@ -179,6 +193,8 @@ final class Commutation {
         continue;
       }
       seen.set(state);
+      // A deadline may move the instance on before the events come.
+      text.states().get(state).after().forEach(line -> waiting.add(Math.max(0, line.target())));
       for (int trigger : triggers) {
         if (!Arrays.stream(triggers).allMatch(other -> commute(trigger, other, state))) {
           return false;

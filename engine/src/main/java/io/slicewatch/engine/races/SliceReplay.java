@@ -288,6 +288,14 @@ final class SliceReplay {
   private int lastRacer(int index, boolean isNext) {
     SliceEvent event = writers.get(index);
     BitSet rivals = rivals(event, isNext);
+    if (timerStarts.isPreceded(index) || timerStarts.outlasts(index)) {
+      // With bounds this uneven, one of two like events may have kept the other's timer from
+      // firing.
+      int family = steps.commutation.timerFamily(event.trigger());
+      triggers.stream()
+          .filter(other -> steps.commutation.timerFamily(other) == family)
+          .forEach(rivals::set);
+    }
     List<SliceEvent> followers = new ArrayList<>(List.of(event));
     int last = index;
     for (int i = index + 1;
