@@ -78,6 +78,12 @@ final class IdIndex {
   private final LinkedHashSet<Page> inMemory = new LinkedHashSet<>();
 
   private final ArrayDeque<Page> wanted = new ArrayDeque<>();
+
+  /**
+   * Tables live just long enough to crowd the old generation of a small heap, so they are reused.
+   */
+  private final ArrayDeque<IdTable> spare = new ArrayDeque<>();
+
   private final BitSet usedPlaces = new BitSet();
   private Page current;
   private @Nullable DiskFile file;
@@ -143,7 +149,7 @@ final class IdIndex {
     }
     IdKey border = pages.firstKey();
     if (!border.equals(IdKey.LEAST)) {
-      current = newPage(IdKey.LEAST, border, new IdTable());
+      current = newPage(IdKey.LEAST, border, emptyTable());
     }
     return border.timeNs();
   }
@@ -183,13 +189,23 @@ final class IdIndex {
 
   private void split(Page page, IdTable full) {
     IdKey border = full.median();
-    IdTable lower = new IdTable();
-    IdTable upper = new IdTable();
+    IdTable lower = emptyTable();
+    IdTable upper = emptyTable();
     full.divide(border, lower, upper);
+    spare.add(full);
     IdKey end = page.end;
     page.table = lower;
     page.end = border;
     newPage(border, end, upper);
+  }
+
+  private IdTable emptyTable() {
+    IdTable used = spare.poll();
+    if (used == null) {
+      return new IdTable();
+    }
+    used.clear();
+    return used;
   }
 
   private Page newPage(IdKey first, @Nullable IdKey end, IdTable table) {
@@ -203,9 +219,11 @@ final class IdIndex {
     inMemory.addLast(page);
     if (inMemory.size() > maxPagesInMemory) {
       Page idle = inMemory.removeFirst();
+      IdTable table = Objects.requireNonNull(idle.table);
       if (idle.isChanged) {
-        write(idle, Objects.requireNonNull(idle.table).toBytes());
+        write(idle, table.toBytes());
       }
+      spare.add(table);
       idle.table = null;
     }
   }
@@ -241,11 +259,12 @@ final class IdIndex {
   }
 
   private void takeBack(Page page, byte[] bytes) {
-    page.table = bytes.length == page.storedBytes ? IdTable.fromBytes(bytes) : null;
-    if (page.table == null) {
+    IdTable table = emptyTable();
+    if (bytes.length != page.storedBytes || !table.addAll(bytes)) {
       isDamaged = true;
       return;
     }
+    page.table = table;
     keepInMemory(page);
     List<Waiter> waiters = page.waiters;
     page.waiters = List.of();

@@ -2,9 +2,9 @@ package io.slicewatch.cluster.verdicts;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** One page of an {@link IdIndex} in memory: a set of its keys, of fixed size. */
 final class IdTable {
@@ -38,17 +38,21 @@ final class IdTable {
 
   private int size;
 
-  /** Reads what {@link #toBytes} wrote, or gives null if it has been damaged. */
-  static @Nullable IdTable fromBytes(byte[] bytes) {
+  /** Adds what {@link #toBytes} wrote, or returns false if that has been damaged. */
+  boolean addAll(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     if (bytes.length % KEY_BYTES != Integer.BYTES || in.getInt() != checksum(bytes)) {
-      return null;
+      return false;
     }
-    IdTable table = new IdTable();
     while (in.hasRemaining()) {
-      table.add(in.getLong(), in.getLong());
+      add(in.getLong(), in.getLong());
     }
-    return table;
+    return true;
+  }
+
+  void clear() {
+    Arrays.fill(slots, 0);
+    size = 0;
   }
 
   /** Returns false if the key was there already. The table must not be full. */

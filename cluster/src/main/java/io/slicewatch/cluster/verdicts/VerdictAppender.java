@@ -27,6 +27,7 @@ final class VerdictAppender {
   private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
   private static final int MAX_BATCHES = 20_000;
   private static final int READ_BACK_BYTES = 2 << 20;
+  private static final int MAX_READS = 4;
 
   /** What the index's directory takes for each page, in memory or not. */
   private static final int DIRECTORY_BYTES_A_PAGE = 160;
@@ -51,12 +52,12 @@ final class VerdictAppender {
   private final ArrayDeque<Queued> queued = new ArrayDeque<>();
   private final ArrayDeque<Admitted> admitted = new ArrayDeque<>();
   private final ArrayDeque<Appended> appended = new ArrayDeque<>();
+  private final Set<Long> offsetsBeingRead = new HashSet<>();
   private final UnindexedRuns unindexed = new UnindexedRuns();
   private IdIndex index;
   private long queuedBytes;
   private long admittedBytes;
   private long end;
-  private boolean isReadingBack;
   private int pagesAfterReadingBack;
 
   VerdictAppender(
@@ -158,15 +159,14 @@ final class VerdictAppender {
 
   /** If the entries cannot be had now, a later {@link #advance} asks again. */
   private void readBack(UnindexedRuns.Part part) {
-    if (isReadingBack) {
+    if (offsetsBeingRead.size() == MAX_READS || !offsetsBeingRead.add(part.firstOffset())) {
       return;
     }
-    isReadingBack = true;
     log.read(
         part.firstOffset(),
         READ_BACK_BYTES,
         entries -> {
-          isReadingBack = false;
+          offsetsBeingRead.remove(part.firstOffset());
           if (!entries.isEmpty()) {
             takeBack(part, entries);
           }

@@ -93,7 +93,7 @@ class VerdictAppenderTest implements Log, Actor {
   }
 
   @Test
-  void aBatchThatNeedsMoreReadBackThanTheIndexMayKeepStillGetsItsTurn() {
+  void aBatchThatNeedsMoreThanTheIndexMayKeepHasItReadBackOnce() {
     appender = lead(1 << 30);
     int total = 420_000;
     for (int first = 0; first < total; first += 60 * BATCH) {
@@ -106,6 +106,7 @@ class VerdictAppenderTest implements Log, Actor {
     settle();
 
     assertThat(stored.cardinality()).isEqualTo(total + 1);
+    assertThat(reads).isOne();
   }
 
   private VerdictAppender lead(long memoryBytes) {
