@@ -51,6 +51,16 @@ about a million verdicts for each gigabyte, every 8 MiB of batches reads and wri
 On three nodes of 1g that shared three cores, a timer that failed each millisecond for 2,000 keys gave 18,176,000 verdicts. They were stored at
 about 0.9M a second, each once and with none missing, and the primary's live heap was then 68 MB.
 
+The price of leading at once is paid after a failover, if a copy then replays from far back. With the primary paused for 5 s at 500,000 verdicts a
+second, that rule's lag rose to 20 s while runs were read back one at a time, and to 10 s with four at a time. Another rule's stayed under 1 s.
+
+## What failed
+
+Simulated clusters never fill a page, so seeds were run with pages of 64 slots and room for 4 KB of waiting verdicts. Eight of 300 then
+stalled. The index counted its pages before a read-back had gone in, found itself too large afterwards, and forgot what the waiting batch needed.
+
+New tables of 128 KiB lived just long enough to be promoted, and brought a node of 1g to a full collection with 81 MB live. They are now reused.
+
 ## Why not LZ4
 
 Batches store a verdict as its [differences from a model](storms.md). `log/Compression.java` compares that with LZ4, in its Java
