@@ -12,8 +12,14 @@ public final class ErrorGrade {
   /** The grade of a time that has no error. */
   public static final int EXACT = 0;
 
-  /** Grade 1 is 2^16 ns, and the last is just over {@link Protocol#MAX_ERROR_NS}. */
+  /** Grade g is 2^(g + 15) ns, so the last is just over {@link Protocol#MAX_ERROR_NS}. */
   private static final int SHIFT = 15;
+
+  /**
+   * About 2 ms, which covers every healthy clock. Racing events of one grade cannot move each
+   * other's deadlines, so they need no closer look.
+   */
+  private static final int LEAST = 6;
 
   private ErrorGrade() {}
 
@@ -21,7 +27,7 @@ public final class ErrorGrade {
   public static int of(int errorNs) {
     return errorNs == 0
         ? EXACT
-        : Math.max(1, Integer.SIZE - Integer.numberOfLeadingZeros(errorNs - 1) - SHIFT);
+        : Math.max(LEAST, Integer.SIZE - Integer.numberOfLeadingZeros(errorNs - 1) - SHIFT);
   }
 
   /** Returns the error that a grade stands for. */

@@ -79,8 +79,12 @@ final class Margins {
   private final Variables declared;
   private final List<SliceEvent> slice;
   private final Map<Added, Line[]> additions = new HashMap<>();
-  private final Map<Integer, long[] @Nullable []> amountsByState = new HashMap<>();
   private final long reachNs;
+
+  /** By event, what it adds in one state. */
+  private long[] @Nullable [] knownAmounts = {};
+
+  private int amountsState = -1;
 
   /** Takes all the events of a slice that race with any that it will be asked about. */
   Margins(ScenarioSteps steps, List<SliceEvent> slice) {
@@ -286,9 +290,11 @@ final class Margins {
    * affair.
    */
   private long[] amounts(int index, InstanceState met) {
-    long[] @Nullable [] known =
-        amountsByState.computeIfAbsent(met.state(), _ -> new long[slice.size()][]);
-    long[] amounts = known[index];
+    if (met.state() != amountsState) {
+      amountsState = met.state();
+      knownAmounts = new long[slice.size()][];
+    }
+    long[] amounts = knownAmounts[index];
     if (amounts == null) {
       SliceEvent event = slice.get(index);
       Line[] lines =
@@ -300,7 +306,7 @@ final class Margins {
                       .compile(
                           met.state(), steps.commutation.additions(event.trigger(), met.state())));
       amounts = event.isLost() ? new long[declared.count()] : change(lines, event, met);
-      known[index] = amounts;
+      knownAmounts[index] = amounts;
     }
     return amounts;
   }

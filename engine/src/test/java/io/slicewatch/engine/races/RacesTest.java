@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Times are in microseconds, and every stamp may be a millisecond off either way. */
+/** Times are in microseconds. Every stamp may be 1 ms off either way, and so a deadline 2.1 ms. */
 final class RacesTest {
   private static final int ERROR_NS = 1_000_000;
   private static final long SECOND = 1_000_000;
@@ -237,7 +237,7 @@ final class RacesTest {
     hold(0, "auth", "near");
     hold(0, "auth", "far");
     emit(30 * SECOND + 1500, "pay", "capture", holdOf("near"));
-    emit(30 * SECOND + 2500, "pay", "capture", holdOf("far"));
+    emit(30 * SECOND + 3500, "pay", "capture", holdOf("far"));
 
     assertThat(check(Tallyfin.TEXT))
         .containsExactly(
