@@ -43,6 +43,11 @@ final class EventDecoder {
 
   /** Appends the event in {@link #line}, which is this many lines into its piece of the input. */
   void decode(int lineOffset) {
+    decode(lineOffset, false);
+  }
+
+  /** The same. With {@code asDropped}, only its keys are read, as if it were marked as lost. */
+  void decode(int lineOffset, boolean asDropped) {
     int offset = events.reserve();
     int event = events.size;
     int name = required(declared.event, "--event-column");
@@ -58,7 +63,7 @@ final class EventDecoder {
     events.tagsNs[event] = tagNs(line.find(line.optionals.after()));
     events.sourceless[event] = false;
     events.sources[event] = source();
-    events.lost[event] = line.hasValue(lost) && FieldValues.bool(line, lost);
+    events.lost[event] = asDropped || (line.hasValue(lost) && FieldValues.bool(line, lost));
     events.traceOffsets[event] = -1;
     if (type == Events.UNDECLARED) {
       ignored.event(line, name, declared);

@@ -322,8 +322,7 @@ final class Intake {
     refusals.refused(sequence, (int) (endSequence - sequence), DropReason.MALFORMED);
   }
 
-  private void stretch(
-      Source source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
+  void stretch(Source source, List<String> types, long fromNs, long untilNs, Gap.Reason reason) {
     types.forEach(type -> noteUse(type, fromNs));
     gaps.stretch(source, types, fromNs, untilNs, reason);
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
@@ -20,9 +21,20 @@ import org.jspecify.annotations.Nullable;
  * @param values the records' trace IDs and field values
  * @param arrival when the post reached its node. It is null if the events have their own times, or
  *     count as happening when the lane takes them
+ * @param relay null unless the post relays a log
  */
 public record Post(
-    List<EventSchema> schemas, List<Part> parts, byte[] values, @Nullable Arrival arrival) {
+    List<EventSchema> schemas,
+    List<Part> parts,
+    byte[] values,
+    @Nullable Arrival arrival,
+    @Nullable Relay relay) {
+  /** Makes a post that relays no log. */
+  public Post(
+      List<EventSchema> schemas, List<Part> parts, byte[] values, @Nullable Arrival arrival) {
+    this(schemas, parts, values, arrival, null);
+  }
+
   /** Stands for a time, tag or promise that is not given. */
   public static final long ABSENT = Long.MIN_VALUE;
 
@@ -34,6 +46,24 @@ public record Post(
    * @param errorNs how wrong the node's clock may have been about both
    */
   public record Arrival(long earliestNs, long readNs, long errorNs) {}
+
+  /**
+   * What a post says of the log that it relays. Its first part has the log's name and promise, and
+   * the position that it starts at as its first sequence number. See {@link Relays}.
+   *
+   * @param next the position after the post
+   * @param isOneSource whether the events without a source are in one emitter's order
+   * @param undeclared the names of types that were left out, so that a later rule knows their past
+   */
+  public record Relay(long next, boolean isOneSource, List<Loss> losses, Set<String> undeclared) {}
+
+  /**
+   * A stretch of a relayed log whose events will never be known.
+   *
+   * @param types none for all that the log has
+   * @param fromNs 0 for the log's last promise
+   */
+  public record Loss(Gap.Reason reason, List<String> types, long fromNs, long untilNs) {}
 
   /** Who chose a part's incarnation and sequence numbers. */
   public enum Numbering {
@@ -108,7 +138,7 @@ public record Post(
       int length) {}
 
   Post with(List<Part> newParts, @Nullable Arrival newArrival) {
-    return new Post(schemas, newParts, values, newArrival);
+    return new Post(schemas, newParts, values, newArrival, relay);
   }
 
   /** Makes lanes and incarnations of clients' names for things. It must never change. */

@@ -43,6 +43,7 @@ final class Posts {
   private final Intake intake;
   private final PostWatch postWatch;
   private final RefusedPosts refusedPosts;
+  private final Relays relays;
 
   Posts(
       Draft draft,
@@ -59,6 +60,7 @@ final class Posts {
     this.intake = intake;
     this.postWatch = postWatch;
     this.refusedPosts = refusedPosts;
+    this.relays = new Relays(draft, watch, registry, intake, this);
   }
 
   /**
@@ -68,6 +70,9 @@ final class Posts {
    */
   LaneMessage take(Post sent, boolean refused, long horizonNs) {
     long nowNs = clock.nowNs();
+    if (sent.relay() != null) {
+      return relays.take(sent, sent.relay(), nowNs, horizonNs);
+    }
     Post post = sent.with(sent.parts().stream().map(this::identify).toList(), sent.arrival());
     LaneMessage answer = refused ? new Post.Noted() : null;
     for (int i = 0; answer == null && i < post.parts().size(); i++) {
@@ -117,14 +122,19 @@ final class Posts {
       }
       return backpressure();
     }
-    boolean full =
-        known == null && registry.objectionTo(hello(part, post.schemas(), nowNs)) != null;
-    return full
-        ? new Post.Busy("the lane has as many sources or event types as it can hold")
-        : null;
+    return known == null && isFull(post.schemas(), part, nowNs) ? full() : null;
   }
 
-  private static Post.Busy backpressure() {
+  /** Whether the lane has no room for a new source. */
+  boolean isFull(List<EventSchema> schemas, Post.Part part, long nowNs) {
+    return registry.objectionTo(hello(part, schemas, nowNs)) != null;
+  }
+
+  static Post.Busy full() {
+    return new Post.Busy("the lane has as many sources or event types as it can hold");
+  }
+
+  static Post.Busy backpressure() {
     return new Post.Busy("the cluster is behind, and applies backpressure");
   }
 
@@ -162,7 +172,7 @@ final class Posts {
       repeated += repeats;
       doubtful |= source != null && repeats > 0 && source.refused > 0;
       if (source == null || !source.ended() || repeats == 0 || repeats < part.lines().size()) {
-        source = open(post, part, source, stamps == null ? nowNs : stamps.firstNs());
+        source = open(post.schemas(), part, source, stamps == null ? nowNs : stamps.firstNs());
         new PostWriter(post, part, source, stamps, refused).write(intake, repeats, nowNs);
         finish(part, source, nowNs);
       }
@@ -236,8 +246,8 @@ final class Posts {
   }
 
   /** Opens the source. One whose types have changed gets a new entry, under the same identity. */
-  private Source open(Post post, Post.Part part, @Nullable Source known, long nowNs) {
-    List<EventSchema> schemas = post.schemas();
+  Source open(List<EventSchema> used, Post.Part part, @Nullable Source known, long nowNs) {
+    List<EventSchema> schemas = used;
     if (known != null && !new HashSet<>(known.declarations.schemas).containsAll(schemas)) {
       Map<String, EventSchema> gathered = new TreeMap<>();
       if (part.ownTimes() != null || known.declarations.schemas.size() < MAX_GATHERED_TYPES) {
@@ -266,7 +276,7 @@ final class Posts {
     return source;
   }
 
-  private void finish(Post.Part part, Source source, long nowNs) {
+  void finish(Post.Part part, Source source, long nowNs) {
     Post.OwnTimes own = part.ownTimes();
     if (own == null || own.closes()) {
       registry.close(source, Request.Ending.CLEAN);
@@ -314,7 +324,7 @@ final class Posts {
         0, 0, info(part, schemas), 0, part.firstSequence(), earliestNs(part, 0, nowNs));
   }
 
-  private static SourceInfo info(Post.Part part, List<EventSchema> schemas) {
+  static SourceInfo info(Post.Part part, List<EventSchema> schemas) {
     return new SourceInfo(part.source(), part.incarnation(), HOST, 0, true, schemas);
   }
 }

@@ -15,10 +15,12 @@ public final class Api {
   private Api() {}
 
   public static List<Route> routes(ClusterAccess cluster) {
+    EventRoutes events = new EventRoutes(cluster);
     return Stream.of(
             new StatusRoutes(cluster).routes(),
             new RuleRoutes(cluster).routes(),
-            new EventRoutes(cluster).routes(),
+            events.routes(),
+            new RelayRoutes(cluster, events).routes(),
             new VerdictRoutes(cluster).routes(),
             new RetentionRoutes(cluster).routes(),
             new InstanceRoutes(cluster).routes(),

@@ -46,7 +46,7 @@ final class EventRoutes {
       @Nullable Long nextSequence,
       @Nullable String tag) {}
 
-  private record Known(RuleSet rules, Declarations declarations) {
+  record Known(RuleSet rules, Declarations declarations) {
     Known(RuleSet rules) {
       this(rules, new Declarations(rules));
     }
@@ -56,7 +56,7 @@ final class EventRoutes {
    * A program's events with all their fields, and with only those that a source must send. The two
    * differ once a field that no rule reads has been added.
    */
-  private record Readings(Program program, Known whole, Known required, boolean differ) {}
+  record Readings(Program program, Known whole, Known required, boolean differ) {}
 
   private static final int MAX_REFUSALS_LISTED = 100;
   private static final Duration DESK_PATIENCE = PostDesk.PATIENCE.plusSeconds(4);
@@ -148,9 +148,17 @@ final class EventRoutes {
             options.onArrival(),
             arrival.earliestNs(),
             arrival.readNs());
-    CompletableFuture<Message> reply =
-        cluster.ask(PostDesk.address(cluster.node()), submit, DESK_PATIENCE);
+    CompletableFuture<Message> reply = submit(submit);
     arrival.passedOn();
+    return answerOf(reply);
+  }
+
+  CompletableFuture<Message> submit(PostDesk.Submit submit) {
+    return cluster.ask(PostDesk.address(cluster.node()), submit, DESK_PATIENCE);
+  }
+
+  /** Waits for the desk's reply, and refuses the call if the client must try again. */
+  static Message answerOf(CompletableFuture<Message> reply) {
     return switch (ClusterAccess.await(reply)) {
       case null -> throw HttpFailure.unavailable("this node is too busy to answer");
       case Post.Busy busy -> throw new HttpFailure(429, busy.reason());
@@ -226,7 +234,7 @@ final class EventRoutes {
     }
   }
 
-  private Readings readings() {
+  Readings readings() {
     Program program = RulesInForce.programOf(cluster.readyView());
     Readings last = readings;
     if (last == null || !last.program().equals(program)) {

@@ -29,7 +29,7 @@ final class PostedEvents implements PostLines {
   /** Stands for the event names that no rule file could declare. */
   private static final String UNNAMEABLE = "undeclared";
 
-  private static final Pattern NAME = Pattern.compile("[A-Za-z]\\w{0,511}");
+  static final Pattern NAME = Pattern.compile("[A-Za-z]\\w{0,511}");
   private static final int MAX_SOURCES = 1000;
   private static final int MAX_UNDECLARED_TYPES = 64;
 

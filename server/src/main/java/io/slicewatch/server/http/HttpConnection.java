@@ -24,7 +24,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.slicewatch.server.net.HeldBytes;
 import io.slicewatch.server.net.Sockets;
 import io.slicewatch.server.security.LocalUser;
-import io.slicewatch.server.security.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -229,7 +228,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private boolean isPostOfEvents() {
-    return route != null && route.role() == Role.EMIT;
+    return route != null && route.path().equals("/v1/events");
   }
 
   private void respond(HttpRequest head, Answer answer) {

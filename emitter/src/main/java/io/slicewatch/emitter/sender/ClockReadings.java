@@ -1,0 +1,45 @@
+package io.slicewatch.emitter.sender;
+
+/**
+ * Tells when, by the cluster's clock, a moment on the host's monotonic clock was. It is a {@link
+ * ClockHistory} for a program that takes its own readings, and any thread may use it. The first
+ * reading must come before any question.
+ */
+public final class ClockReadings {
+  /** A stretch of cluster time, or of differences between the two clocks. */
+  public record Span(long earliestNs, long latestNs) {
+    public long middleNs() {
+      return earliestNs + (latestNs - earliestNs) / 2;
+    }
+  }
+
+  private final ClockHistory history = new ClockHistory();
+  private final ClockHistory.Interval interval = new ClockHistory.Interval();
+
+  /** Adds the time that a node gave between two moments, which are later than all before. */
+  public synchronized void add(long askedNs, long answeredNs, long timeNs, long errorNs) {
+    history.add(askedNs, answeredNs, timeNs - errorNs - answeredNs, timeNs + errorNs - askedNs);
+  }
+
+  /** Returns whether a reading has come since a moment, so that {@link #find} can place it. */
+  public synchronized boolean confirms(long monotonicNs) {
+    return history.confirms(monotonicNs);
+  }
+
+  /** Returns when a confirmed moment truly was. */
+  public synchronized Span find(long monotonicNs) {
+    history.find(monotonicNs, interval);
+    return new Span(interval.earliestNs, interval.latestNs);
+  }
+
+  /** Returns the earliest that any moment can have been. */
+  public synchronized long earliestAt(long monotonicNs) {
+    return history.earliestAt(monotonicNs);
+  }
+
+  /** Returns cluster time less monotonic time, as of the last reading. */
+  public synchronized Span offset() {
+    long lastNs = history.lastAnsweredNs();
+    return new Span(history.lowAt(lastNs), history.likelyHighAt(lastNs));
+  }
+}

@@ -1,0 +1,103 @@
+package io.slicewatch.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.Route;
+import io.slicewatch.server.security.Role;
+import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
+import io.slicewatch.wire.Protocol;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/** Serves the commands that relay logs of JSON records: {@code kafka} and {@code agent}. */
+final class RelayRoutes {
+  private static final long MAX_POSITION = Long.MAX_VALUE / 2;
+  private static final long MAX_SPAN_NS = Duration.ofDays(365).toNanos();
+  private static final int MAX_LOSSES = 1000;
+
+  private final ClusterAccess cluster;
+  private final EventRoutes events;
+
+  RelayRoutes(ClusterAccess cluster, EventRoutes events) {
+    this.cluster = cluster;
+    this.events = events;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("POST", "/v1/relay", Role.EMIT, RelayBatch.MAX_BYTES, this::relay),
+        new Route("GET", "/v1/time", Role.EMIT, 0, _ -> time()));
+  }
+
+  private Answer time() {
+    ClusterClock clock = requireNonNull(cluster.readyView().services()).clock();
+    return Answer.json(new RelayBatch.Time(clock.nowNs(), clock.errorNs()));
+  }
+
+  private Answer relay(Call call) {
+    RelayBatch batch = batchIn(call.body());
+    EventRoutes.Readings rules = events.readings();
+    RelayedEvents read = new RelayedEvents(batch, rules.whole().rules());
+    if (read.malformed() > 0 && rules.differ()) {
+      read = new RelayedEvents(batch, rules.required().rules());
+    }
+    PostDesk.Submit submit = new PostDesk.Submit(read.toPost(), false, false, 0, 0);
+    return Answer.json(
+        switch (EventRoutes.answerOf(events.submit(submit))) {
+          case Post.Taken taken -> read.receipt(taken.refused().size());
+          case Post.Conflict other -> new RelayBatch.Receipt(other.expected(), 0, 0, 0, 0, null);
+          default -> throw HttpFailure.unavailable("the lane did not take the batch");
+        });
+  }
+
+  private static RelayBatch batchIn(byte[] body) {
+    RelayBatch batch;
+    try {
+      batch = RelayBatch.decode(body);
+    } catch (IllegalArgumentException e) {
+      throw HttpFailure.badRequest(String.valueOf(e.getMessage()));
+    }
+    RelayBatch.Header header = Call.required(batch.header(), "header");
+    RelayedLog log = Call.required(header.log(), "log");
+    List<String> types = Objects.requireNonNullElse(log.types(), List.of());
+    TraceOptions layout = Objects.requireNonNullElse(log.layout(), TraceOptions.DEFAULT);
+    Call.required(layout.eventColumn(), "eventColumn");
+    Call.required(layout.timeColumn(), "timeColumn");
+    Call.required(header.losses(), "losses")
+        .forEach(loss -> Call.required(Call.required(loss, "losses").cause(), "cause"));
+    if (Call.required(log.name(), "name").getBytes(UTF_8).length > Protocol.MAX_NAME_BYTES) {
+      throw HttpFailure.badRequest("a source's name is over " + Protocol.MAX_NAME_BYTES + " bytes");
+    }
+    for (String type : types) {
+      if (!PostedEvents.NAME.matcher(Call.required(type, "types")).matches()) {
+        throw HttpFailure.badRequest("'" + type + "' is not a name that an event type can have");
+      }
+    }
+    boolean inRange =
+        within(header.from(), RelayBatch.NO_POSITION, MAX_POSITION)
+            && within(header.next(), header.from() + batch.records().size(), MAX_POSITION)
+            && within(header.errorNs(), 0, MAX_SPAN_NS)
+            && within(log.delayNs(), 0, MAX_SPAN_NS)
+            && within(header.promiseNs(), 0, MAX_POSITION)
+            && header.losses().size() <= MAX_LOSSES
+            && types.size() <= Protocol.MAX_EVENT_TYPES / 2;
+    if (!inRange) {
+      throw HttpFailure.badRequest("a position, a time or a count in the batch is out of range");
+    }
+    return batch;
+  }
+
+  private static boolean within(long value, long least, long most) {
+    return value >= least && value <= most;
+  }
+}

@@ -1,0 +1,204 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.traces.Declarations;
+import io.slicewatch.traces.Events;
+import io.slicewatch.traces.RecordDecoder;
+import io.slicewatch.traces.TraceException;
+import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of a relayed batch, checked against the rules' declarations. A wrong record becomes a
+ * gap that is as narrow as what can be read of it: its keys, or its type, or only its time.
+ */
+final class RelayedEvents {
+  /** The members that the Python and Node emitters write, which no field can be named like. */
+  private static final TraceOptions EMITTER_LAYOUT =
+      new TraceOptions("@event", "@time", "@source", "@after", "@lost", null, null, false);
+
+  /** Events of further sources are taken to have none. */
+  private static final int MAX_SOURCES = 1000;
+
+  private static final int MAX_UNDECLARED_TYPES = 64;
+
+  /** How far a backlog has got is told from this many records, so one wrong clock cannot say. */
+  private static final int RECORDS_THAT_PROMISE = 64;
+
+  private final RelayBatch.Header header;
+  private final RelayedLog log;
+  private final Declarations declared;
+  private final Sources names = new Sources();
+  private final RecordDecoder decoder;
+  private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
+  private final List<Post.Line> unnamed = new ArrayList<>();
+  private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
+  private final Map<Integer, Post.Loss> unreadByType = new TreeMap<>();
+  private final int[] schemaByType;
+  private long backlogNs = Long.MAX_VALUE;
+  private int valuesEnd;
+  private int ignored;
+  private int malformed;
+  private int firstMalformed;
+  private @Nullable String problem;
+
+  RelayedEvents(RelayBatch batch, RuleSet rules) {
+    header = batch.header();
+    log = header.log();
+    TraceOptions layout = log.layout();
+    List<EventDeclaration> types =
+        layout != null
+            ? Declarations.typesOf(rules)
+            : rules.events().values().stream().map(Declarations::plain).toList();
+    declared = new Declarations(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
+    decoder = new RecordDecoder(declared, names);
+    schemaByType = new int[types.size()];
+    Arrays.fill(schemaByType, -1);
+    for (String type : log.types() != null ? log.types() : rules.events().keySet()) {
+      // A type that no rule file declares yet is awaited as soon as one does.
+      indexOf(rules.events().getOrDefault(type, EventSchema.of(type)));
+    }
+    List<RelayBatch.Entry> records = batch.records();
+    for (int i = 0; i < records.size(); i++) {
+      long timeNs = read(i, records.get(i));
+      if (i >= records.size() - RECORDS_THAT_PROMISE) {
+        backlogNs = Math.min(backlogNs, timeNs);
+      }
+    }
+  }
+
+  /** Reads one record, and gives its time. */
+  private long read(int number, RelayBatch.Entry entry) {
+    Events events = decoder.events();
+    int event = events.size();
+    try {
+      decoder.decode(entry.value());
+    } catch (TraceException wrong) {
+      if (decoder.lastType() == Events.UNDECLARED) {
+        ignored++;
+        return entry.timeNs();
+      }
+      complain(number, String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", ""));
+      if (!decoder.salvageKeys()) {
+        return unread(decoder.lastType(), entry.timeNs());
+      }
+    }
+    int type = events.type(event);
+    long timeNs = events.timeNs(event) == Events.ABSENT ? entry.timeNs() : events.timeNs(event);
+    if (type == Events.UNDECLARED) {
+      ignored++;
+      return timeNs;
+    } else if (events.length(event) > Protocol.MAX_EVENT_BYTES) {
+      complain(number, "the event's values are over " + Protocol.MAX_EVENT_BYTES + " bytes");
+      return unread(type, timeNs);
+    }
+    if (schemaByType[type] < 0) {
+      schemaByType[type] = indexOf(declared.schemas().get(type));
+    }
+    valuesEnd = events.offset(event) + events.length(event);
+    linesOf(names.name(events.source(event)))
+        .add(
+            new Post.Line(
+                number,
+                schemaByType[type],
+                timeNs,
+                events.tagNs(event),
+                events.isLost(event),
+                events.traceOffset(event),
+                events.offset(event),
+                events.length(event)));
+    return timeNs;
+  }
+
+  private List<Post.Line> linesOf(String source) {
+    if (source.isEmpty()) {
+      return unnamed;
+    }
+    return linesBySource.size() < MAX_SOURCES
+        ? linesBySource.computeIfAbsent(source, _ -> new ArrayList<>())
+        : linesBySource.getOrDefault(source, unnamed);
+  }
+
+  private void complain(int number, String text) {
+    if (malformed++ == 0) {
+      firstMalformed = number;
+      problem = text;
+    }
+  }
+
+  private long unread(int type, long timeNs) {
+    List<String> types = type < 0 ? List.of() : List.of(declared.schemas().get(type).name());
+    long fromNs = timeNs - log.delayNs() - header.errorNs();
+    long untilNs = timeNs + header.errorNs();
+    Post.Loss earlier = unreadByType.get(type);
+    if (earlier != null) {
+      fromNs = Math.min(fromNs, earlier.fromNs());
+      untilNs = Math.max(untilNs, earlier.untilNs());
+    }
+    unreadByType.put(type, new Post.Loss(Gap.Reason.MALFORMED, types, fromNs, untilNs));
+    return timeNs;
+  }
+
+  private int indexOf(EventSchema schema) {
+    return schemas.computeIfAbsent(schema, _ -> schemas.size());
+  }
+
+  int malformed() {
+    return malformed;
+  }
+
+  Post toPost() {
+    long promiseNs = header.promiseNs();
+    if (backlogNs != Long.MAX_VALUE) {
+      long impliedNs = Math.max(0, backlogNs) - log.delayNs() - 1;
+      promiseNs = Math.max(promiseNs, Math.min(impliedNs, header.mostImpliedNs()));
+    }
+    Post.OwnTimes times = new Post.OwnTimes(header.errorNs(), promiseNs, header.closes());
+    List<Post.Part> parts = new ArrayList<>(List.of(part(log.name(), times, unnamed)));
+    linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));
+
+    List<Post.Loss> losses = new ArrayList<>(unreadByType.values());
+    for (RelayBatch.Loss loss : header.losses()) {
+      Gap.Reason reason = Gap.Reason.valueOf(loss.cause().name());
+      losses.add(new Post.Loss(reason, List.of(), loss.fromNs(), loss.untilNs()));
+    }
+    Set<String> undeclared =
+        decoder.undeclared().stream()
+            .filter(PostedEvents.NAME.asMatchPredicate())
+            .limit(MAX_UNDECLARED_TYPES)
+            .collect(Collectors.toSet());
+    return new Post(
+        List.copyOf(schemas.keySet()),
+        parts,
+        Arrays.copyOf(decoder.events().bytes(), valuesEnd),
+        null,
+        new Post.Relay(header.next(), log.layout() == null, losses, undeclared));
+  }
+
+  private Post.Part part(String source, Post.OwnTimes times, List<Post.Line> lines) {
+    return new Post.Part(
+        source, Post.Numbering.CLIENT, log.incarnation(), header.from(), times, lines);
+  }
+
+  RelayBatch.Receipt receipt(int refused) {
+    return new RelayBatch.Receipt(
+        header.next(), refused, ignored, malformed, firstMalformed, problem);
+  }
+}

@@ -1,0 +1,85 @@
+package io.slicewatch.traces;
+
+import io.slicewatch.engine.Sources;
+import java.util.Set;
+
+/** Decodes records that are one JSON object each, so that a wrong one spoils no other. */
+public final class RecordDecoder {
+  /** In place of a type: the record does not say which it has. */
+  public static final int ANY_TYPE = -2;
+
+  private final Declarations declared;
+  private final EventDecoder decoder;
+  private final JsonScanner scanner;
+  private byte[] padded = new byte[1024];
+  private boolean scanned;
+
+  public RecordDecoder(Declarations declared, Sources sources) {
+    this.declared = declared;
+    this.decoder = new EventDecoder(declared, sources, new Ignored(false), false);
+    this.scanner = new JsonScanner(decoder.line, false);
+  }
+
+  /** The events so far, with their own times or none. */
+  public Events events() {
+    return decoder.events;
+  }
+
+  /** The names of the undeclared types among them. */
+  public Set<String> undeclared() {
+    return decoder.ignored.linesByType().keySet();
+  }
+
+  /**
+   * Appends a record's event.
+   *
+   * @throws TraceException if it is wrong, and then nothing is appended
+   */
+  public void decode(byte[] value) {
+    if (padded.length <= value.length + Pieces.PADDING) {
+      padded = new byte[2 * value.length + Pieces.PADDING];
+    }
+    System.arraycopy(value, 0, padded, 0, value.length);
+    padded[value.length] = '\n';
+    scanned = false;
+    scanner.start(padded, value.length);
+    if (!scanner.next() || !isBlankFrom(value, scanner.at)) {
+      throw new TraceException("a record must be one JSON object");
+    }
+    scanned = true;
+    decoder.decode(0);
+  }
+
+  private static boolean isBlankFrom(byte[] value, int start) {
+    int at = start;
+    while (at < value.length && Character.isWhitespace(value[at])) {
+      at++;
+    }
+    return at == value.length;
+  }
+
+  /** Appends the record that was just refused as a dropped event, if its keys can be read. */
+  public boolean salvageKeys() {
+    try {
+      if (scanned) {
+        decoder.decode(0, true);
+      }
+      return scanned;
+    } catch (TraceException unreadable) {
+      return false;
+    }
+  }
+
+  /** The last record's type, which may be {@link Events#UNDECLARED} or {@link #ANY_TYPE}. */
+  public int lastType() {
+    Members line = decoder.line;
+    try {
+      int name = scanned ? line.find(declared.event) : Members.ABSENT;
+      return name == Members.ABSENT || line.kind(name) != Members.Kind.STRING
+          ? ANY_TYPE
+          : declared.events.find(line.bytes, line.starts[name], line.ends[name]);
+    } catch (TraceException givenTwice) {
+      return ANY_TYPE;
+    }
+  }
+}

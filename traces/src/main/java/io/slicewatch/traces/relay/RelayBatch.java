@@ -1,0 +1,129 @@
+package io.slicewatch.traces.relay;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The next stretch of a {@link RelayedLog}. The cluster takes it only if it starts at the position
+ * where the last one ended, so no record counts twice, whoever sends it and however often.
+ *
+ * <p>It is encoded as its header in JSON, and then each record's time and value. The header and the
+ * values have a 32-bit length first.
+ */
+public record RelayBatch(Header header, List<Entry> records) {
+  /** The most that an encoded batch may take. */
+  public static final int MAX_BYTES = 4 << 20;
+
+  /** Stands for the position of a log that the cluster has never had. */
+  public static final long NO_POSITION = -1;
+
+  /**
+   * All but the records.
+   *
+   * @param from the position of its start. {@link #NO_POSITION} only asks for the cluster's
+   * @param next the position after its end, which has advanced by at least one for each record
+   * @param errorNs how wrong its records' times may be, either way
+   * @param promiseNs a time that the records of later batches are later than
+   * @param mostImpliedNs up to this time, its last records promise their own times less the delay
+   * @param closes whether the log ends here
+   */
+  public record Header(
+      RelayedLog log,
+      long from,
+      long next,
+      long errorNs,
+      long promiseNs,
+      long mostImpliedNs,
+      List<Loss> losses,
+      boolean closes) {}
+
+  /** One JSON object, and the time that it has unless it gives its own. */
+  public record Entry(long timeNs, byte[] value) {}
+
+  /**
+   * A stretch of time whose records will never be relayed.
+   *
+   * @param fromNs 0 for the log's last promise
+   */
+  public record Loss(Cause cause, long fromNs, long untilNs) {}
+
+  /** Why records are lost. */
+  public enum Cause {
+    /** They were passed over, or deleted before they were read. */
+    LATE,
+    /** The log had no room for them. */
+    OVERFLOW,
+    /** The log's host went down. */
+    DIED
+  }
+
+  /**
+   * The cluster's answer.
+   *
+   * @param position where the next batch must start
+   * @param refused how many events were late or in the future
+   * @param malformed how many records could not be read
+   * @param firstMalformed the index of the first of those, and {@code problem} is what was wrong
+   */
+  public record Receipt(
+      long position,
+      int refused,
+      int ignored,
+      int malformed,
+      int firstMalformed,
+      @Nullable String problem) {}
+
+  /** The cluster's time at some moment while a node was asked for it. */
+  public record Time(long timeNs, long errorNs) {}
+
+  public byte[] encode() {
+    byte[] json = JsonMapper.shared().writeValueAsBytes(header);
+    int size = Integer.BYTES + json.length;
+    for (Entry entry : records) {
+      size += sizeOf(entry);
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(size).putInt(json.length).put(json);
+    records.forEach(
+        entry -> bytes.putLong(entry.timeNs).putInt(entry.value.length).put(entry.value));
+    return bytes.array();
+  }
+
+  /** What a record adds to an encoded batch. */
+  public static int sizeOf(Entry entry) {
+    return Long.BYTES + Integer.BYTES + entry.value.length;
+  }
+
+  /**
+   * Reads what {@link #encode} gave.
+   *
+   * @throws IllegalArgumentException if the bytes are anything else
+   */
+  public static RelayBatch decode(byte[] encoded) {
+    ByteBuffer bytes = ByteBuffer.wrap(encoded);
+    try {
+      Header header = JsonMapper.shared().readValue(sized(bytes), Header.class);
+      List<Entry> records = new ArrayList<>();
+      while (bytes.hasRemaining()) {
+        records.add(new Entry(bytes.getLong(), sized(bytes)));
+      }
+      return new RelayBatch(header, records);
+    } catch (JacksonException | BufferUnderflowException e) {
+      throw new IllegalArgumentException("this is not a batch of a relayed log", e);
+    }
+  }
+
+  private static byte[] sized(ByteBuffer bytes) {
+    int length = bytes.getInt();
+    if (length < 0 || length > bytes.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    byte[] value = new byte[length];
+    bytes.get(value);
+    return value;
+  }
+}
