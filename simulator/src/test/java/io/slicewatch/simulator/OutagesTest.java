@@ -1,5 +1,8 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.simulator.world.FakeDisk;
+import java.util.Comparator;
+
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -134,6 +137,39 @@ class OutagesTest {
     run(60);
 
     assertOnlyUnsettled(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatAWrongVouchLosesBlamesNobody(boolean everyNodeIsDown) {
+    Application captures = connect("capture");
+    Application holds = connect("hold");
+    emit(holds, "hold", 0, 100);
+    run(3);
+    int lane =
+        laneStatuses().stream()
+            .filter(status -> status.acceptedByType().containsKey("capture"))
+            .findFirst()
+            .orElseThrow()
+            .lane();
+    List<Host> pair = cluster.map().log(lane).open().holders().stream().map(world::host).toList();
+    Host survivor = pair.stream().min(Comparator.comparingInt(Host::id)).orElseThrow();
+    FakeDisk.Image old = survivor.disk().image();
+    emit(captures, "capture", 0, 100);
+    run(3);
+
+    (everyNodeIsDown ? cluster.hosts() : pair).forEach(Host::losePower);
+    survivor.disk().restore(old);
+    cluster.hosts().stream().filter(host -> host.equals(survivor) || !pair.contains(host)).forEach(cluster::boot);
+    run(10);
+    operator.await(new Request.Vouch(survivor.id()));
+    run(90);
+
+    assertThat(subscriber.violations()).isEmpty();
+    assertThat(subscriber.verdicts()).anyMatch(verdict -> verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("vanished")));
+    emit(holds, "hold", 100, 101);
+    run(35);
+    assertThat(holdsIn(subscriber.violations())).containsExactly(100);
   }
 
   @Test
