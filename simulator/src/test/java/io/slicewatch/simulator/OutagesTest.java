@@ -1,8 +1,5 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.simulator.world.FakeDisk;
-import java.util.Comparator;
-
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,11 +16,13 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that users of other systems have reported, each played out on a whole cluster. */
@@ -140,8 +140,8 @@ class OutagesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void whatAWrongVouchLosesBlamesNobody(boolean everyNodeIsDown) {
+  @CsvSource({"true, 3", "false, 3", "true, 40", "false, 40", "true, 200", "false, 200"})
+  void whatAWrongVouchLosesBlamesNobody(boolean everyNodeIsDown, int diskAgeS) {
     Application captures = connect("capture");
     Application holds = connect("hold");
     emit(holds, "hold", 0, 100);
@@ -156,17 +156,21 @@ class OutagesTest {
     Host survivor = pair.stream().min(Comparator.comparingInt(Host::id)).orElseThrow();
     FakeDisk.Image old = survivor.disk().image();
     emit(captures, "capture", 0, 100);
-    run(3);
+    run(diskAgeS);
 
     (everyNodeIsDown ? cluster.hosts() : pair).forEach(Host::losePower);
     survivor.disk().restore(old);
-    cluster.hosts().stream().filter(host -> host.equals(survivor) || !pair.contains(host)).forEach(cluster::boot);
+    cluster.hosts().stream()
+        .filter(host -> host.equals(survivor) || !pair.contains(host))
+        .forEach(cluster::boot);
     run(10);
     operator.await(new Request.Vouch(survivor.id()));
     run(90);
 
     assertThat(subscriber.violations()).isEmpty();
-    assertThat(subscriber.verdicts()).anyMatch(verdict -> verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("vanished")));
+    assertThat(subscriber.verdicts())
+        .anyMatch(
+            verdict -> verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("vanished")));
     emit(holds, "hold", 100, 101);
     run(35);
     assertThat(holdsIn(subscriber.violations())).containsExactly(100);

@@ -45,6 +45,11 @@ final class Draft implements RecordSink {
     return !writer.isEmpty();
   }
 
+  /** The offset of the entry being written. */
+  long offset() {
+    return offset;
+  }
+
   long entriesInFlight() {
     return offset - log.committedEnd();
   }

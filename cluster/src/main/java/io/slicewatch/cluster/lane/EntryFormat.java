@@ -24,7 +24,10 @@ final class EntryFormat {
 
   /** Builds one entry after another. */
   static final class Writer implements RecordSink {
-    private final ByteWriter out = new ByteWriter(1 << 10);
+    /** An entry is larger only if it holds a large post, whose room is not kept afterwards. */
+    private static final int KEPT_BYTES = 1 << 20;
+
+    private ByteWriter out = new ByteWriter(1 << 10);
 
     Writer() {
       out.writeByte(VERSION);
@@ -40,6 +43,7 @@ final class EntryFormat {
 
     byte[] take() {
       byte[] entry = out.toArray();
+      out = entry.length > KEPT_BYTES ? new ByteWriter(1 << 10) : out;
       out.clear();
       out.writeByte(VERSION);
       return entry;

@@ -36,6 +36,10 @@ public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change,
     return new LaneFrontier(commonNs, held, change, markNs);
   }
 
+  long leastNs() {
+    return lagging.values().stream().reduce(commonNs, Math::min);
+  }
+
   /** The earliest frontier of any of these types. */
   long ofAll(Collection<String> eventTypes) {
     return eventTypes.stream().mapToLong(this::ofType).min().orElse(commonNs);

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
+import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -54,6 +55,7 @@ final class Primary implements ClientListener {
   private final Registry registry;
   private final Intake intake;
   private final Newcomers newcomers;
+  private final Rollback rollback;
   private final PostWatch postWatch;
   private final RefusedPosts refusedPosts;
   private final Posts posts;
@@ -98,6 +100,7 @@ final class Primary implements ClientListener {
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
+    rollback = new Rollback(services, draft, gaps);
     postWatch = new PostWatch(context, clock, draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
       postWatch.postsMayBeLost();
@@ -149,6 +152,10 @@ final class Primary implements ClientListener {
         newcomers.heard(from.node(), report.bootId());
       }
       case LogMessage.AtHome _ -> majority.heard(from.node());
+      case FeedMessage.Subscribe subscribe -> {
+        subscribe.subscriptions().forEach(each -> rollback.subscribed(each.nextOffset()));
+        feed.receive(from, message);
+      }
       case MapUpdate update -> {
         feed.receive(from, message);
         follow(update.map());
@@ -268,6 +275,7 @@ final class Primary implements ClientListener {
     boolean asksNodes = majority.isAsking() || postWatch.isWatching();
     planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
+    rollback.tick(map);
     shedder.advise(this::move);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 

@@ -32,8 +32,7 @@ final class Registry {
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
-    LaneFrontier frontier = draft.state().frontier();
-    this.termStartNs = frontier.lagging().values().stream().reduce(frontier.commonNs(), Math::min);
+    this.termStartNs = draft.state().frontier().leastNs();
   }
 
   /** Why this hello cannot be taken, or null. */

@@ -1,0 +1,61 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.wire.Protocol;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Notices that shards have read more of the log than there is, as after an operator has vouched for
+ * an old disk.
+ *
+ * <p>Those shards would skip every entry up to where they are. So the lane fills that stretch with
+ * empty entries, and then logs a gap for all that the old disk lacked and the shards may have
+ * skipped.
+ */
+final class Rollback {
+  private static final int ENTRIES_A_TICK = 2000;
+
+  private final NodeServices services;
+  private final Draft draft;
+  private final SourceGaps gaps;
+  private final long termStartNs;
+
+  /** The offset that the log must reach, or 0 if no shard is past its end. */
+  private long shardsOffset;
+
+  Rollback(NodeServices services, Draft draft, SourceGaps gaps) {
+    this.services = services;
+    this.draft = draft;
+    this.gaps = gaps;
+    this.termStartNs = draft.state().frontier().leastNs();
+  }
+
+  /** A shard asks for the log from this offset on. */
+  void subscribed(long offset) {
+    if (offset > Math.max(shardsOffset, draft.offset())) {
+      shardsOffset = offset;
+      // The frontiers that the shard has seen are lost, but all were earlier than now.
+      LaneFrontier old = draft.state().frontier();
+      long nowNs = Math.max(old.commonNs(), services.clock().nowNs());
+      draft.frontier(new LaneFrontier(nowNs, Map.of(), old.change(), old.markNs()));
+    }
+  }
+
+  void tick(ClusterMap map) {
+    if (shardsOffset == 0) {
+      return;
+    }
+    while (draft.offset() < shardsOffset && draft.entriesInFlight() < ENTRIES_A_TICK) {
+      draft.frontier(draft.state().frontier());
+    }
+    if (draft.offset() >= shardsOffset) {
+      shardsOffset = 0;
+      List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
+      long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;
+      gaps.stretch(Gap.SEVERAL_SOURCES, types, termStartNs + 1, untilNs, Gap.Reason.VANISHED);
+    }
+  }
+}
