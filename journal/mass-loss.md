@@ -1,85 +1,65 @@
-# Mass loss that heals
+# Summarising mass loss
 
 ## The problem
 
-Once emitters overflowed, a busy cluster never caught up. Three nodes on three cores, `bench --sources 100 --rate 550000
---seconds 150 --profile overload --seed 16`: drops from 72 s, then 0.65 s more lag each second, and nodes past their `--memory 5g`.
-A profile gave the gap hooks and the timers that they cause 40% of a node. [`Overflow.java`](mass-loss/Overflow.java) has the same
-pattern on one engine, where an offered event cost two to three times what it does with no loss.
+Every dropped event was reported for each binding that it touched, and every gap for each rule. So loss made work. In one overload,
+27M drops became 10 GB of `inconclusive` verdicts, and a quarter of an hour after the load had ended a range was still 1,000 s behind.
+With 200 rules on one event type, 3,000 sources killed at once were 600,000 gaps in every shard, and every node of 1g ran out of heap.
 
-| Cost | Why |
-|---|---|
-| Drops with keys, 8 µs each | Four reports and a case. Each overflow brings 100,000 for a source, and a source overflowed again as soon as its buffer had drained |
-| Marks, 2 µs and 130 bytes each | One for each settlement whose hold was lost, and each hold whose settlement was. Half of the time went to moving the table as it grew |
-| Every event of a rule with any case | It left the plain path, and missed the cache in the table of cases |
-| Deadlines, up to 4 µs each | New rows fill the holes of old ones, which is free while nearly all end early. When a quarter time out, each is on another page |
-
-On paper, the first row is a loop with a stable point. A source resumes with the cluster still L seconds behind, overflows, and is then blind
-for about L. The cluster gains in the blind stretch and loses a fixed amount for each overflow, so L settles where the two are equal.
+Making each report cheaper had been tried. It took 10 to 30% off the engine's time, and the rest was spread evenly over a dozen steps
+of making and storing a report. The reports had to go.
 
 ## What was chosen
 
-- **A source rests** (`Respite`). After a blind overflow under backpressure it drops until the lag is less than its buffer bridges. It
-  needs no new message: a blind record is admitted by its start, so its age at the acknowledgement is the lag.
-- **No mark for what an overflow could have held.** An accepted event that leaves no row, inside an overflow of its own type, leaves the
-  engine just as if it had been lost, and replays imagine that anyway. So does a row that only opened, there, and timed out. This is
-  sound by reduction to another trace, but for one thing: dismissing that overflow must not end the doubt that a second gap caused.
-  Hence `Timeline.bequeath`.
-- **An event whose instance an overflow may have held** is inconclusive with no replay, as deadlines already were (`Preludes`).
-- **A Bloom filter on the rows' own hash** keeps events without a case on the plain path. It only spares look-ups, so no verdict depends on it.
-- **Tables grow where they are**, by `mremap`, and reuse the room of removed entries.
-- **No filling of holes** while an overflow is on.
-- **No scout while all input is over 5 s old.** A source that was overdue for a moment sent one out, and it stays until the engine has
-  caught up. It took a quarter of a node, and the copy that let its twin go first told the lanes that it had nothing to do.
+- **The lane decides** (`lane.MassLoss`). It alone sees all of a source's drops, and what it logs is the same for every shard, twin
+  and replay. Past 1,000 drops in a row, or in a second, it skips the records and logs one stretch an entry, with the size so far.
+- **Suspects are sampled by a hash of their IDs**, with a chance of 250 in the loss's size, for ten minutes. That needs no counter, so it
+  does not depend on how shards are cut. `inspect` answers for any one binding.
+- **Many sources share a gap** (`lane.SourceGaps`, `lane.GapPool`), after the first 32 in 10 s. Sources with the same types hold back the
+  same violations, so waiting for the last of them loses little.
+- **Rows no longer take dropped events.** They did where the effect was certain, to make 100,000 keyed drops in a row cheap. Keyed drops
+  are now few, and a row that fails for want of one gives its suspect.
+- **A checkpoint copies doubt in pieces, off the heap** (`SavedEntries`).
+
+Kept from before: an emitter that has overflowed rests until the cluster has nearly caught up; an event that an overflow could have
+held leaves no mark; and no scout runs while all input is over 5 s old.
 
 | Not built | Why not |
 |---|---|
-| One report for all the deadlines that an overflow hides | A slice that a gap could have saved must report its binding |
-| Fewer drops with keys at a second overflow | The first 100,000 in a row are promised |
-| Take an overflow to hide all of a rule's types, and keep no marks | Holds that start after an overflow of captures would be in doubt for 3 minutes |
-| A lane that tells its lag in each refusal | A change of protocol, for what the acknowledgements already show |
+| Each shard decides what is mass loss | It sees only its own keys' drops, so verdicts would depend on the cuts |
+| List the first N suspects | Needs a count over all shards |
+| Hold a run's first 1,000 drops back until its length is known | Delays their reports, and the frontier |
+| Take a loss to hide all of a rule's types, and keep no marks | Holds that start after a loss of captures would be in doubt for 3 minutes |
 
 ## Figures
 
-One engine, `Overflow.java 50000 170`, one run each on a busy machine. The reports were the same before and after.
+[`trace.py`](mass-loss/trace.py) has 1M holds in 40 s, each captured by one of 100 sources. In `lost`, 750,000 of the captures are
+dropped. The example rules, three cores of a machine with a load average of about 20, one run each. Live is `send --live` to three nodes of 2g,
+and counts the nodes from its start to 30 s after its end.
 
-| Overflowing | ns an offered event, before | After | Doubt's peak, before | After |
-|---|---|---|---|---|
-| None | 645 | 652 | | |
-| Holds and settlements | 1,321 | 977 | 276 MB | 157 MB |
-| Settlements | 1,181 | 1,061 | 173 MB | 195 MB |
-| Both, with "a capture needs a hold" | 2,383 | 1,695 | 427 MB | 317 MB |
-
-Three nodes that share one core, with a second for their first 55 s, and `bench --sources 100 --profile overload`. One run each, on a
-machine with a load average of 25 to 45. Nodes had `--memory 5g`, and 4g in the first row. Times count from the end of the doubled load.
-
-| Build | Rate, and the core's use at it | Most lag | Outcome |
+| | `whole` | `lost`, 0.1.0 | `lost`, now |
 |---|---|---|---|
-| Before | 230,000, about 76% | 127 s, and rising | Ended at 125 s, for its disk. A node was at 4.0 GiB |
-| All but the scout's change | 230,000, about 76% | 101 s | 84 s behind when the load ended, at 180 s. Scouts took up to 25%. Not checked |
-| Now, `--seconds 570 --seed 23` | 220,000, 61% | 68 s | Caught up at 230 s, with p99 under 1 s 10 s later. 28M drops, 8.6M inconclusive, no node over 3.3 GiB |
-| Now, `--seconds 690 --seed 24` | 260,000, 79% | 89 s | Not quite: at 400 s, when the load ended, p99 was 12 s and one twin 26 s behind. 63M drops, 17M inconclusive, no node over 3.8 GiB |
+| Verdicts, live | 0 | 2,259,300 | 13,032 |
+| The nodes' CPU | 44 s | 100 s | 66 s |
+| Their resident memory at the end | 0.76 GB | 1.5 GB | 1.2 GB |
+| Verdicts of `check` | 0 | 2,259,000 | 25,231 |
+| Its user CPU | 8.6 s | 56 s | 15.5 s |
 
-The last two finished their check with no false or missing verdict. Lag rises for a minute or more after the load falls, since the
-shards are still in the doubled stretch. The busy sources are blind until it is worked off, so most drops come after the overload.
+With 200 rules, three nodes of 1g and 3,000 sources killed without their spools, there were 19,800 reports of gaps. No node was seen over
+380 MB resident, and lag was 0.6 s when first read, 10 s after the wait had ended.
 
 ## What went wrong
 
-- **I expected to make a drop as cheap as an event, and did not.** The engine's changes take 25 to 45% off the memory where both kinds
-  of source overflow, and 10 to 30% off the time. What is left is spread evenly over a dozen steps of making and storing a
-  report. The rest at the source was not measured alone.
-- **The first rest ended at once** for a source with no drop during one round trip, which was taken for a quiet one.
-- **A gap that takes over from another keeps its ID**, and its wording was cached by ID. The new property found that in 14 of 1,500
-  seeds, as a difference between cuts.
-- **Small runs mislead.** Three JVMs on one core spend up to 40% of it compiling when the first drops come, and overflow at a cold
-  start. With `--memory 3g` the rows went to disk, which looked like a cost of doubt.
+- **Retiring those sources put the cluster 13 s behind.** The end of each gap visited every mark of every rule, although an end at
+  the present frees none. It now takes no visible lag.
+- **Taking a gap to hold no overflow made hot totals slow.** A total that had missed an amount used to be given up as possibly frozen,
+  and was now followed step by step, which took 30% of a shard in an overload. It is given up after 1,000 steps.
+- **The search for races follows rows**, so once they lacked dropped events, a failure that only a drop leads to went unchecked. The
+  simulator found a false violation. Such a failure is now a suspect unless its times are exact.
 
 ## Left
 
-- Near 80% of capacity, catching up takes seven times as long as the overload or more. For 30 s after a source resumes, the cluster has
-  both the full load and the deadlines of the blind stretch.
-- A copy whose rules wait for an overdue source tells the lanes that it has nothing to do, which can lift backpressure early. Why
-  sources become overdue in a catch-up is not known.
-- A split that starts just before an overload cannot finish during it, so the range runs four times.
-- Marks and cases do not go to disk, and a checkpoint copies a shard's to the heap in one piece.
-- `holds_end_with_account` keeps each hold whose settlement was lost for its 7 days, which is most of the memory that stays.
+- A lost event still costs more than one on time, as the table shows. Its hold times out, builds a verdict that the sample then drops, and leaves
+  a mark. The compiler also has cold code to compile.
+- Marks and cases count in the memory budget but do not go to disk.
+- `holds_end_with_account` keeps each hold whose settlement was lost for its 7 days.

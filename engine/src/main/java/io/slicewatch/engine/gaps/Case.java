@@ -51,6 +51,12 @@ final class Case {
   /** Whether the binding has been called inconclusive because of a dropped event. */
   boolean reported;
 
+  /**
+   * Whether a dropped event, or one after it, had an error bound. The search for races follows the
+   * rows, so it never sees a failure that only the dropped event leads to.
+   */
+  boolean hasInexactTimes;
+
   /** How many events it has taken since a dropped one left a total unknown. */
   int stepsWithLostTotal;
 
@@ -79,6 +85,7 @@ final class Case {
   Case extendedTo(Binding longer) {
     Case extended = new Case(shape, longer, base.clone(), possible.clone(), nextNs);
     extended.drops = drops;
+    extended.hasInexactTimes = hasInexactTimes;
     return extended;
   }
 

@@ -18,6 +18,10 @@ final class DoubtCodec {
   private static final int TEXT = 2;
   private static final int NO_DEADLINE = 3;
 
+  private static final int REPORTED = 1;
+  private static final int INEXACT_TIMES = 2;
+  private static final int FLAG_BITS = 2;
+
   private DoubtCodec() {}
 
   static byte[] encode(Case doubt) {
@@ -25,7 +29,10 @@ final class DoubtCodec {
     out.writeLong(doubt.nextNs);
     out.writeSigned(doubt.nextNs - doubt.touchedNs);
     out.writeSigned(doubt.reviewNs - doubt.nextNs);
-    out.writeVarint(2L * doubt.stepsWithLostTotal + (doubt.reported ? 1 : 0));
+    out.writeVarint(
+        ((long) doubt.stepsWithLostTotal << FLAG_BITS)
+            | (doubt.reported ? REPORTED : 0)
+            | (doubt.hasInexactTimes ? INEXACT_TIMES : 0));
     for (int level = 0; level < doubt.base.length; level++) {
       writeWorld(out, doubt.base[level].only());
       writeAll(out, doubt.possible[level].worlds(), DoubtCodec::writeWorld);
@@ -40,9 +47,10 @@ final class DoubtCodec {
     Case doubt = new Case(shape, binding, new Belief[levels], new Belief[levels], in.readLong());
     doubt.touchedNs = doubt.nextNs - in.readSigned();
     doubt.reviewNs = doubt.nextNs + in.readSigned();
-    int stepsAndReported = in.readCount();
-    doubt.reported = stepsAndReported % 2 != 0;
-    doubt.stepsWithLostTotal = stepsAndReported / 2;
+    int stepsAndFlags = in.readCount();
+    doubt.reported = (stepsAndFlags & REPORTED) != 0;
+    doubt.hasInexactTimes = (stepsAndFlags & INEXACT_TIMES) != 0;
+    doubt.stepsWithLostTotal = stepsAndFlags >>> FLAG_BITS;
     for (int level = 0; level < levels; level++) {
       doubt.base[level] = Belief.of(readWorld(in));
       doubt.possible[level] = new Belief(readAll(in, DoubtCodec::readWorld));

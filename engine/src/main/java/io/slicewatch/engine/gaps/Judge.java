@@ -66,7 +66,12 @@ final class Judge implements Case.TimerListener {
 
   /** Rules on a step that the engine takes too. */
   void stepped(Case doubt, Outcome outcome, Occasion occasion) {
+    doubt.hasInexactTimes |=
+        !doubt.drops.isEmpty() && occasion instanceof Occasion.Event event && event.hasErrorBound();
     Ruling ruling = Ruling.on(outcome, doubt.reported);
+    if (doubt.hasInexactTimes && !outcome.inRow().fails()) {
+      ruling = ruling.atMostDoubtful();
+    }
     boolean isSilent = ruling.kind() == Ruling.Kind.SILENT;
     Decision decision = new Decision(ruling, doubt.drops);
     boolean isReader = occasion instanceof Occasion.Event event && event.route().isReader();

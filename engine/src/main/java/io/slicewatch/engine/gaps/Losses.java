@@ -61,6 +61,7 @@ final class Losses {
     Belief[] before = doubt.possible;
     doubt.take(step, false);
     if (!doubt.isWithin(before) || !doubt.agreesWithRows()) {
+      doubt.hasInexactTimes |= event.hasErrorBound();
       doubt.blame(drop);
     }
     keep(doubt, event);

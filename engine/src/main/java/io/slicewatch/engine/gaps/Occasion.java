@@ -35,6 +35,10 @@ sealed interface Occasion {
       return Verdicts.evidence(route, sources, block, index, move.from(), move.target());
     }
 
+    boolean hasErrorBound() {
+      return block.earliestNs(index) < block.latestNs(index);
+    }
+
     Binding binding() {
       return Binding.of(route, block, index);
     }

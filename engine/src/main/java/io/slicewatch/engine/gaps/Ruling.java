@@ -67,6 +67,10 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
         isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false), saving);
   }
 
+  Ruling atMostDoubtful() {
+    return kind == Kind.SILENT ? this : new Ruling(Kind.DOUBTFUL, move, message, cause);
+  }
+
   /** Shows as {@code ?} each value on which the worlds differ. */
   private static String message(Move lead, List<Move> others, boolean withHidden) {
     Line line = lead.line();

@@ -4,13 +4,23 @@ import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Tags;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What lost and late events, whose keys are known, do to verdicts. */
 class DropScenariosTest extends Scenarios {
@@ -38,6 +48,31 @@ class DropScenariosTest extends Scenarios {
     assertThat(verdicts(CLOSED))
         .containsExactlyInAnyOrder(
             "* 1 inconclusive", "a 1 inconclusive", "a 2 new hold on a closed account");
+  }
+
+  /** The search for races follows rows, which lack the drop, so it cannot vouch for this. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void aFailureThatOnlyADropLeadsToIsASuspectIfItsTimeIsInexact(int errorNs) {
+    String rule = "event beat(k: key) rule r per k { expect beat every 1s }";
+    program = Program.of(RuleSet.compile(rule));
+    Sources sources = new Sources();
+    EventBlock block = new EventBlock(1);
+    int drop = block.add(0, at(1), sources.intern("app", 0), 0, Keys.pack("k"), 0);
+    block.markLost(drop);
+    block.setTiming(drop, errorNs, errorNs, Tags.NONE);
+    BitSet rules = BitSet.valueOf(new long[] {1});
+    List<Verdict> verdicts = new ArrayList<>();
+
+    try (Engine engine = Engine.create(program, PositionRange.ALL, sources, verdicts::add)) {
+      engine.apply(block, rules);
+      engine.advance(rules, at(5));
+    }
+
+    assertThat(verdicts)
+        .filteredOn(verdict -> verdict.timeNs() == at(2))
+        .extracting(Verdict::isViolation, Verdict::suspect)
+        .containsExactly(tuple(errorNs == 0, errorNs > 0));
   }
 
   @Test
