@@ -48,7 +48,8 @@ steps to settle. [Performance](../docs/performance.md) has the runs on real proc
 - **That one measure would make it much smaller.** The reasons for a step went, but the package is as long as before. Most of it
   is placement, repair and lanes, and the care that measurements need.
 - **Making every cut wait for spare CPU.** Two halves of a hot range that both drown use up the spare CPU themselves, and were never cut
-  again. A range that no thread can carry is now cut regardless.
+  again. A range that no thread can carry is now cut if any CPU is idle. Cutting it *regardless* was wrong too: three full nodes
+  of 3 GiB then pushed their rows to disk to hold the pieces, and did not recover.
 - **Judging spare CPU by demand alone.** At three times capacity no node seemed to have any, while two of four were 27% and 52% busy: the
   busiest node set the pace. The budget now counts what that leaves idle.
 - **Small shards.** We split at 2 million rows, to keep checkpoints short. At 1M events/s, splitting then took 21% of the nodes' CPU while

@@ -29,6 +29,8 @@ sources, nothing was dropped, alerts had a p99 of 6.2 s, and lag was back to 1.3
 
 - **"Caught up" meant the end of the log.** Under overload no copy is there, not even the leading one, so no rebuild or split ever
   finished. It now also means level with a live copy. Level with *any* copy would not do: two new twins are level with each other.
+- **Equal shares under a long overload.** A donor served one page of its state between two long turns, so a rebuild took about a minute
+  to load and another to catch up. A copy that is late anyway now rests a third of the time while it is being copied.
 - **A split waited for all four new copies.** One piece on a full node gave way to its parent, and both old copies ran on, one of them
   34 s behind. An old copy now goes as soon as its positions are on two others.
 - **Moving every twin that stays behind.** It was the first cure, for one slow node, and it is right only if another node has CPU to

@@ -20,6 +20,7 @@ final class Pace {
   private final Rank rank = new Rank();
   private List<ShardCopy> others = List.of();
   private boolean live;
+  private boolean isBeingCopied;
   private long reachedNs = Long.MIN_VALUE / 2;
   private boolean backlogged;
   private long backloggedNs;
@@ -44,6 +45,8 @@ final class Pace {
             .filter(
                 other -> other.id() != home.copy.id() && Home.rangeOf(other).overlaps(home.range))
             .toList();
+    isBeingCopied =
+        live && others.stream().anyMatch(other -> !other.live() && home.map().isUp(other.node()));
   }
 
   void heard(long copy, Standing standing) {
@@ -80,9 +83,20 @@ final class Pace {
     }
     backlogged = backlogNs > 0;
     lastNs = nowNs;
-    restsUntilNs =
-        nowNs + (role == Rank.Role.GIVES_WAY ? rightOfWay.restNs(nowNs - startNs, nowNs) : 0);
+    restsUntilNs = nowNs + restNs(role, nowNs - startNs, nowNs);
     tell(nowNs);
+  }
+
+  /**
+   * Under a long overload nothing is spare, and a new copy would never get its state or catch up.
+   * So a copy whose alerts are late in any case leaves a third of its time to that.
+   */
+  private long restNs(Rank.Role role, long turnNs, long nowNs) {
+    if (role == Rank.Role.GIVES_WAY) {
+      return rightOfWay.restNs(turnNs, nowNs);
+    }
+    boolean late = !Rank.isPrompt(reachedNs, home.services.clock().nowNs());
+    return isBeingCopied && late ? turnNs / 2 : 0;
   }
 
   /** Copies that all keep up have nothing to settle, and say nothing. */

@@ -51,6 +51,10 @@ final class Rank {
     return copy * 0x9E37_79B9_7F4A_7C15L < other * 0x9E37_79B9_7F4A_7C15L;
   }
 
+  static boolean isPrompt(long reachedNs, long clusterNs) {
+    return clusterNs - reachedNs < PROMPT_NS;
+  }
+
   void hear(long copy, Standing standing, Relation relation, long nowNs) {
     Other before = others.get(copy);
     boolean advanced = before == null || standing.reachedNs() > before.reachedNs;
@@ -81,7 +85,7 @@ final class Rank {
     if (leaderNs == Long.MIN_VALUE) {
       return Role.LEADS;
     }
-    return clusterNs - leaderNs < PROMPT_NS && clusterNs - reachedNs < MOST_LAG_NS
+    return isPrompt(leaderNs, clusterNs) && clusterNs - reachedNs < MOST_LAG_NS
         ? Role.GIVES_WAY
         : Role.FOLLOWS;
   }

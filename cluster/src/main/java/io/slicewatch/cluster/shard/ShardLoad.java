@@ -50,8 +50,13 @@ public record ShardLoad(
     return backlogShare > 0.8;
   }
 
-  /** Whether it is not gaining on its backlog, and its node gave it much less than a thread. */
+  /** Whether it had a backlog, and its node gave it much less than a thread. */
+  public boolean isShortOfCpu() {
+    return isBacklogged() && cores < 0.75 * backlogShare;
+  }
+
+  /** Whether it is short of CPU, and not gaining. */
   public boolean isStarved() {
-    return isBacklogged() && speed < 1.05 && cores < 0.75 * backlogShare;
+    return isShortOfCpu() && speed < 1.05;
   }
 }

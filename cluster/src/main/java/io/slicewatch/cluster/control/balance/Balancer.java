@@ -101,7 +101,7 @@ public final class Balancer {
       boolean urgent =
           count < mostRanges
               && cuts.isHot(load, URGENT_SIZE)
-              && range.runningCopies(plan.map()) > 0
+              && !isBeingRebuilt(range)
               && budget.canRescue(plan.weightOf(range));
       if (!at.isEmpty() && (urgent || canReplace(range))) {
         cut(
@@ -110,6 +110,12 @@ public final class Balancer {
             "which needs %.2f of a core and has %d rows".formatted(load.cores(), load.rows()));
       }
     }
+  }
+
+  /** A cut would throw away the new copy of a range that is short of one. */
+  private boolean isBeingRebuilt(Range range) {
+    boolean hasNewCopy = !range.copies().stream().allMatch(ShardCopy::live);
+    return range.runningCopies(plan.map()) < (hasNewCopy ? 2 : 1);
   }
 
   /** A cluster that has grown needs more ranges. Those with next to no state wait for nothing. */

@@ -72,7 +72,9 @@ final class Budget {
     this.share = loads.behind() ? SHARE_WHILE_BEHIND * busiest : USABLE_SHARE;
     double idleCores = 0;
     for (Member node : nodes) {
-      idleCores += Math.max(0, ceiling(node) - running.applyAsDouble(node));
+      if (!loads.saturated().contains(node.id())) {
+        idleCores += Math.max(0, ceiling(node) - running.applyAsDouble(node));
+      }
       spareBytes += Math.max(0, roomForRows(node));
     }
     spareCores += idleCores;

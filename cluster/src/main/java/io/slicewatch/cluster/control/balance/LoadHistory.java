@@ -206,12 +206,16 @@ public final class LoadHistory {
       demands.replaceAll((_, load) -> load.withCores(load.cores() * left / wanted));
     }
     Set<Long> backlogged = new HashSet<>();
+    Set<Integer> saturated = new HashSet<>();
     for (ShardCopy copy : map.shards()) {
       ShardLoad report = reports.get(copy.id());
       if (report != null
           && report.lagNs() > LAGGING_NS
           && (copy.live() ? report.isBacklogged() : report.isStarved())) {
         backlogged.add(copy.id());
+      }
+      if (report != null && report.isShortOfCpu()) {
+        saturated.add(copy.node());
       }
     }
     boolean late =
@@ -224,6 +228,7 @@ public final class LoadHistory {
         lanes,
         cores,
         backlogged,
+        saturated,
         tooMuch || late,
         steadiness.allowance(),
         steadiness.calmSeconds());

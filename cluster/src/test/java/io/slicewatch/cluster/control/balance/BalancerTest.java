@@ -386,6 +386,7 @@ class BalancerTest {
         Map.of(0, each, 1, each, 2, each),
         Map.of(),
         Set.of(),
+        Set.of(),
         false,
         Loads.Allowance.NONE,
         0);
