@@ -1,9 +1,11 @@
 package io.slicewatch.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
@@ -27,6 +29,12 @@ class PostedTimesTest {
       """
       event hold(id: key)
       event capture(id: key)
+      event close(id: key)
+      event use(id: key)
+      rule stays_closed per id {
+        state start  { on close -> closed }
+        state closed { on use fail "used after close" -> done }
+      }
       rule settled per id {
         state start { on hold -> open  on capture fail "no hold" }
         state open  { on capture -> done  after 5s fail "not captured" -> done }
@@ -106,10 +114,9 @@ class PostedTimesTest {
   void postsThatFollowEachOthersAnswersStayInOrderAndConclusive() {
     List<String> expected = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
-      post(i % 4, event("auth-" + i, "hold", "k" + i).unnumbered());
-      post((i + 1) % 4, event("pay-" + i, "capture", "k" + i).unnumbered());
-      post((i + 2) % 4, event("again-" + i, "capture", "k" + i).unnumbered());
-      expected.add("k" + i + " no hold");
+      post(i % 4, event("closer-" + i, "close", "k" + i).unnumbered());
+      post((i + 1) % 4, event("user-" + i, "use", "k" + i).unnumbered());
+      expected.add("k" + i + " used after close");
     }
     run(7000);
 
@@ -239,6 +246,30 @@ class PostedTimesTest {
     run(6000);
 
     assertThat(verdicts()).containsExactly("a not captured");
+  }
+
+  @Test
+  void aPostThatDiesWithANewNodeBeforeItsFirstReportMissesNoDeadline() {
+    post(0, event("auth", "hold", "a").unnumbered());
+    run(3000);
+    world
+        .network()
+        .setFilter((from, _, message) -> from.node() == 4 && message instanceof PostDesk.Report);
+    operator.join();
+    world.runUntil(
+        () ->
+            cluster.map().isUp(4)
+                && requireNonNull(cluster.map().member(4)).bootId() != Member.NO_BOOT,
+        Duration.ofSeconds(2));
+    run(500);
+    world.host(4).losePower();
+    world.network().setFilter((_, _, _) -> false);
+    cluster.boot(world.host(4));
+    run(3000);
+    post(0, event("pay", "capture", "a").unnumbered());
+    run(20_000);
+
+    assertThat(violations()).isEmpty();
   }
 
   private static Post twoCaptures(boolean secondIsWrong) {

@@ -59,7 +59,7 @@ public final class PostDesk implements Actor {
    * Every post that reached the port before this monotonic time has been submitted. A desk that is
    * never told so has no port, and gets each post as it arrives.
    *
-   * @param turnedAway whether the port has told a post to come back later, since it last spoke
+   * @param turnedAway whether the port has lately told a post to come back later
    */
   public record Swept(long untilNs, boolean turnedAway) implements Message {}
 

@@ -117,13 +117,15 @@ final class PostWatch {
       return;
     }
     List<Member> up = map.members().stream().filter(Member::up).toList();
-    if (heardByNode.isEmpty()) {
-      // Nodes that come up later are awaited from their first report, as they take no post before.
-      long nowNs = clock.nowNs();
-      up.forEach(node ->
-          heardByNode.put(
-              node.id(), new Heard(new PostDesk.Report(node.bootId(), 0, 0, 0), nowNs)));
-    } else if (heardByNode.keySet().retainAll(up.stream().map(Member::id).collect(toSet()))) {
+    boolean anyLost = heardByNode.keySet().retainAll(up.stream().map(Member::id).collect(toSet()));
+    for (Member node : up) {
+      // Clients may know of a node from when the map names its process, before it first reports.
+      if (node.bootId() != Member.NO_BOOT && !heardByNode.containsKey(node.id())) {
+        heardByNode.put(
+            node.id(), new Heard(new PostDesk.Report(node.bootId(), 0, 0, 0), clock.nowNs()));
+      }
+    }
+    if (anyLost) {
       postsMayBeLost();
     }
     noticeSilence();

@@ -28,12 +28,15 @@ public final class Arrivals {
   /** After a stall, handshakes and full windows may delay its posts by this much more. */
   private static final long BACKLOG_NS = 100_000_000;
 
+  /** A refusal is reported for this long, since on a node that is starting nobody hears it yet. */
+  private static final long TURNED_AWAY_NS = 1_500_000_000;
+
   /** Hears, every tick, how far the port has got. */
   public interface Listener {
     /**
      * Every post that reached the node before {@code untilNs} has been passed on or answered.
      *
-     * @param turnedAway whether one was told to come back later, since the last call
+     * @param turnedAway whether one was lately told to come back later
      */
     void swept(long untilNs, boolean turnedAway);
   }
@@ -81,7 +84,7 @@ public final class Arrivals {
   private long stallStartNs = tickNs;
   private long backlogEndNs = tickNs;
   private long kernelTickMs = 10;
-  private boolean turnedAway;
+  private long turnedAwayUntilNs = tickNs;
 
   public Arrivals(Listener listener) {
     this.listener = listener;
@@ -107,7 +110,9 @@ public final class Arrivals {
 
   void answered(Arrival arrival, int status) {
     unanswered.remove(arrival);
-    turnedAway |= !arrival.passedOn && (status == 429 || status == 503);
+    if (!arrival.passedOn && (status == 429 || status == 503)) {
+      turnedAwayUntilNs = System.nanoTime() + TURNED_AWAY_NS;
+    }
   }
 
   private long waitedNs(Channel channel, long nowNs) {
@@ -142,7 +147,6 @@ public final class Arrivals {
       untilNs =
           !arrival.passedOn && arrival.earliestNs - untilNs < 0 ? arrival.earliestNs : untilNs;
     }
-    listener.swept(untilNs, turnedAway);
-    turnedAway = false;
+    listener.swept(untilNs, nowNs - turnedAwayUntilNs < 0);
   }
 }
