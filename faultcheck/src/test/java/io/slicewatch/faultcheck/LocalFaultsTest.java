@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One short run of the fault check, on processes that the checkout's launcher starts. */
 class LocalFaultsTest {
-  private static final Path COMMAND = Path.of("../slicewatch").toAbsolutePath();
+  static final Path COMMAND = Path.of("../slicewatch").toAbsolutePath();
   private static final int NODES = 3;
 
   @Test
@@ -46,7 +46,7 @@ class LocalFaultsTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             COMMAND);
     try (History history = new History(file);
-        LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(), "2g", false)) {
+        LocalCluster cluster = new LocalCluster(COMMAND, folder, freePorts(NODES), "2g", false)) {
       cluster.found(NODES, Duration.ofDays(1));
       Nemesis nemesis = new Nemesis(cluster, 1, false);
       new Recorder(cluster.api(), history, workload)
@@ -77,9 +77,9 @@ class LocalFaultsTest {
   }
 
   /** Ports in a row, below those that the kernel gives to connections while a node is down. */
-  private static int freePorts() throws IOException {
+  static int freePorts(int count) throws IOException {
     int first = 13_500;
-    for (int port = first; port < first + NODES; port++) {
+    for (int port = first; port < first + count; port++) {
       try {
         new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
       } catch (BindException taken) {
