@@ -175,7 +175,7 @@ class DelayedPostsTest {
     post("hold", "a");
     outage();
     post("capture", "a");
-    run(NEWCOMER_WAIT_S + 8);
+    run(NEWCOMER_WAIT_S + 5);
 
     assertThat(verdicts()).containsExactly("a not captured", "a no hold");
   }

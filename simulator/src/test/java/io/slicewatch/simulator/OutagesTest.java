@@ -316,7 +316,7 @@ class OutagesTest {
     cluster.hosts().forEach(cluster::boot);
     run(NEWCOMER_WAIT_S);
     assertThat(subscriber.verdicts()).isEmpty();
-    run(12);
+    run(3);
     assertOnlyUnsettled(0, 1_000);
   }
 
