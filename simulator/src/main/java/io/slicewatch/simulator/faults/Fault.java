@@ -86,15 +86,6 @@ public enum Fault {
   /** All through the run, some clients post over HTTP, in every style, and retry. */
   POSTS;
 
-  /** Drawn only with -Doracle.all=true, until the cluster survives them. */
-  static final Set<Fault> PENDING =
-      EnumSet.of(
-          SUSPENSION,
-          OUTAGE_WITH_CLOCK_JUMP,
-          SOURCE_SUSPENSION,
-          NEWCOMER_CUT_OFF,
-          NEWCOMERS_IN_OUTAGE);
-
   /** Whether this strikes at random times. The others shape the run. */
   boolean strikes() {
     return compareTo(OVERLOAD) < 0;

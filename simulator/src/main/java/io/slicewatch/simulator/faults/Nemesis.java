@@ -77,10 +77,6 @@ public final class Nemesis {
         habits.add(habit);
       }
     }
-    allowed =
-        allowed.stream()
-            .filter(fault -> Boolean.getBoolean("oracle.all") || !Fault.PENDING.contains(fault))
-            .collect(java.util.stream.Collectors.toSet());
     double share = Math.max(random.nextDouble(0.1, 0.7), 4.0 / allowed.size());
     this.faults =
         allowed.stream()

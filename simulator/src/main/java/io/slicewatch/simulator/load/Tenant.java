@@ -72,7 +72,7 @@ public final class Tenant {
     this.rules = new TenantRules(name(), random);
     this.values = new RandomTraces(random, 1, random.nextInt(2, 24));
     this.inTrueTime =
-        random.nextInt(4) > 0 && fate != Fate.EDITED && Boolean.getBoolean("oracle.all");
+        random.nextInt(4) > 0 && fate != Fate.EDITED ;
     this.eventsForEachNewKey = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(4, 30);
   }
 

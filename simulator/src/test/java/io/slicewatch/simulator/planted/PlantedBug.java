@@ -1,5 +1,13 @@
 package io.slicewatch.simulator.planted;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.wire.Tags;
+import static io.slicewatch.simulator.faults.Fault.HAND_OFFS;
+import static io.slicewatch.simulator.faults.Fault.ONE_WAY_DELAY;
+import static io.slicewatch.simulator.faults.Fault.NEAR_DEADLINES;
+import static io.slicewatch.simulator.faults.Fault.POSTS;
+import static io.slicewatch.simulator.faults.Fault.KILL;
 import static io.slicewatch.simulator.faults.Fault.CLUSTER_POWER_LOSS;
 import static io.slicewatch.simulator.faults.Fault.DISMISSAL;
 import static io.slicewatch.simulator.faults.Fault.MOVE_SHARD;
@@ -90,6 +98,39 @@ public enum PlantedBug {
     }
   },
 
+  IGNORES_RACES(Place.VERDICTS, HAND_OFFS, ONE_WAY_DELAY) {
+    @Override
+    Object spoiled(Object sink) {
+      return filtered(sink, (verdict, out) -> out.accept(verdict.suspect() ? accusing(verdict) : verdict));
+    }
+  },
+
+  TAKES_STAMPS_AS_EXACT(new Place("wire.EventCursor", "earlyNs|lateNs", null), HAND_OFFS, NEAR_DEADLINES) {
+    @Override
+    Object spoiled(Object errorNs) {
+      return 0L;
+    }
+  },
+
+  FORGETS_WHAT_TAGS_PROVE(new Place("wire.EventCursor", "tagNs", null), HAND_OFFS) {
+    @Override
+    Object spoiled(Object tagNs) {
+      return Tags.NONE;
+    }
+  },
+
+  APPLIES_A_RETRY_TWICE(new Place("cluster.lane.Posts", "take", "Post"), POSTS, KILL) {
+    @Override
+    Object spoiled(Object sent) {
+      Post post = (Post) sent;
+      List<Post.Part> parts =
+          post.parts().stream()
+              .map(part -> part.numbering() == Post.Numbering.KEY ? withNewKey(part) : part)
+              .toList();
+      return new Post(post.schemas(), parts, post.values(), post.arrival());
+    }
+  },
+
   RUNS_THE_FRONTIER_AHEAD(new Place("wire.DataFrame", "promiseNs", null), SOURCE_STRAGGLES) {
     @Override
     Object spoiled(Object promiseNs) {
@@ -130,7 +171,8 @@ public enum PlantedBug {
     }
   }
 
-  private static final ThreadLocal<@Nullable PlantedBug> ACTIVE = new ThreadLocal<>();
+  private static final AtomicLong KEYS = new AtomicLong();
+ private static final ThreadLocal<@Nullable PlantedBug> ACTIVE = new ThreadLocal<>();
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final Place place;
@@ -181,6 +223,10 @@ public enum PlantedBug {
         filter.accept(verdict, out);
       }
     };
+  }
+
+  private static Post.Part withNewKey(Post.Part part) {
+    return new Post.Part(part.source(), part.numbering(), KEYS.incrementAndGet(), part.firstSequence(), part.ownTimes(), part.lines());
   }
 
   private static Verdict accusing(Verdict suspect) {
