@@ -41,7 +41,7 @@ final class ClockFaults {
   void jump(Host host) {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
     host.setWallError(error);
-    tenants.forEach(tenant -> tenant.history().noteWrongNodeClocks());
+    tenants.forEach(Tenant::noteWrongNodeClock);
     schedule.undoWithin(
         LONGEST,
         "CLOCK_JUMP of node " + host.id() + " by " + error,
@@ -53,12 +53,12 @@ final class ClockFaults {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-60, -5, 5, 60)));
     schedule.note("every node's wall clock jumps by " + error);
     cluster.hosts().forEach(host -> host.setWallError(error));
-    tenants.forEach(tenant -> tenant.history().noteWrongNodeClocks());
+    tenants.forEach(Tenant::noteWrongNodeClock);
   }
 
   /** Every source may take its time from a node, so all may find their clocks wrong. */
   void suspendNode(String what, Host node) {
-    tenants.forEach(tenant -> tenant.history().noteWrongNodeClocks());
+    tenants.forEach(Tenant::noteWrongNodeClock);
     suspend(
         what,
         node,

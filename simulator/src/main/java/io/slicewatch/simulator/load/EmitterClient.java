@@ -151,7 +151,7 @@ public final class EmitterClient implements Client {
 
   @Override
   public Runnable beginWrongClock() {
-    allowGap(Cause.LOSS);
+ history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
     return beginSilence();
   }
 

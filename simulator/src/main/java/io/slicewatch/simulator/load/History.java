@@ -17,7 +17,12 @@ public final class History {
    * @param bornNs the true time at which the client started
    */
   public record PossibleGap(
-      Set<String> types, @Nullable Emission after, long bornNs, Cause cause) {}
+      Set<String> types, @Nullable Emission after, long bornNs, Cause cause) {
+    /** A clock's error counts both ways, so this reaches back before the fault. */
+    static PossibleGap ofWrongClock(Set<String> types) {
+      return new PossibleGap(types, null, 0, Cause.LOSS);
+    }
+  }
 
   /** Why there may be a gap. */
   public enum Cause {
@@ -78,7 +83,7 @@ public final class History {
     return wrongNodeClocks;
   }
 
-  public void noteWrongNodeClocks() {
+  void noteWrongNodeClocks() {
     wrongNodeClocks = true;
   }
 

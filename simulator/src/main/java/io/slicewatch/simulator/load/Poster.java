@@ -164,7 +164,8 @@ final class Poster implements Client {
 
   @Override
   public Runnable beginWrongClock() {
-    return beginSilence();
+ history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
+ return () -> {};
   }
 
   @Override

@@ -173,6 +173,12 @@ public final class Tenant {
     clients.forEach(Client::noteFaultOfCluster);
   }
 
+  /** Notes that a node's clock is wrong. Emitters have clocks of their own, but posts have none. */
+  public void noteWrongNodeClock() {
+    history.noteWrongNodeClocks();
+    clients.stream().filter(Poster.class::isInstance).forEach(poster -> poster.beginWrongClock().run());
+  }
+
   /** Sends nothing more. */
   public void stop() {
     stopped = true;

@@ -167,7 +167,7 @@ final class BindingJudge {
                           history.versions().getFirst().rule.name(),
                           binding,
                           window,
-                          context(window.untilNs())));
+                          context((window.fromNs() + window.untilNs()) / 2)));
     }
   }
 
