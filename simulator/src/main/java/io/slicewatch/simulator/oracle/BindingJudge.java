@@ -104,8 +104,11 @@ final class BindingJudge {
   /**
    * Each violation has a true failure of its own: at its step, at one that races with it, or under
    * a gap at an earlier one.
+   *
+   * @param isUnjudgeable whether the true trace says nothing of this binding under a gap, as when it
+   *     overflows, which a gap is taken not to do
    */
-  void checkViolationsAreTrue(List<Finding> truth, boolean overflows) {
+  void checkViolationsAreTrue(List<Finding> truth, boolean isUnjudgeable) {
     List<Window> unmatched = new ArrayList<>();
     truth.stream().filter(Finding::isViolation).forEach(f -> unmatched.add(around(f.timeNs())));
     unmatched.sort(Comparator.comparingLong(Window::untilNs));
@@ -115,8 +118,8 @@ final class BindingJudge {
       boolean touched = timeNs >= touchedFromNs;
       Invariant.NO_FALSE_VIOLATION.require(
           remove(unmatched, window -> window.holds(timeNs))
-              // A gap is taken to hold no event that overflows.
-              || (touched && (overflows || remove(unmatched, window -> window.fromNs() <= timeNs))),
+              
+              || (touched && (isUnjudgeable || remove(unmatched, window -> window.fromNs() <= timeNs))),
           () ->
               "no true failure is left for %s%n    the true trace has %s%s"
                   .formatted(describe(violation), near(truth, timeNs), context(timeNs)));

@@ -99,12 +99,11 @@ final class RuleJudge {
         tenant.history().hadWrongNodeClocks() && history.computesDeadlinesOrReadsTime();
     Tally tally = Tally.NONE;
     for (Map<String, String> binding : bindings) {
-      BindingJudge judge =
-          new BindingJudge(
-              binding, sliceOf(binding), scale, gaps, reported.getOrDefault(binding, List.of()));
+      Slice slice = sliceOf(binding);
+      BindingJudge judge = new BindingJudge(binding, slice, scale, gaps, reported.getOrDefault(binding, List.of()));
       judge.checkAgainstAccepted(stamped.getOrDefault(binding, List.of()));
       judge.checkViolationsAreTrue(
-          truth.getOrDefault(binding, List.of()), overflows(truth, binding));
+          truth.getOrDefault(binding, List.of()), overflows(truth, binding) || hasUnknownTime(slice));
       judge.checkWithdrawals();
       judge.checkConclusive(history, untilNs, mayDoubtDates);
       tally = tally.plus(judge.tally());
@@ -198,6 +197,13 @@ final class RuleJudge {
     }
     inside.forEach(inner -> found.addAll(indexes.getOrDefault(inner, List.of())));
     return new Slice(found.stream().map(events::get).toList(), tenant.isJudgedInTrueTime());
+  }
+
+  /** An event that is refused as too far ahead has no effective time that could be its true one. */
+  private boolean hasUnknownTime(Slice slice) {
+    return !tenant.isJudgedInTrueTime()
+        && tenant.history().hadWrongNodeClocks()
+        && slice.firstLossNs() != Long.MAX_VALUE;
   }
 
   /** Whether an overflow froze the binding's instance, or one that it could have copied. */
