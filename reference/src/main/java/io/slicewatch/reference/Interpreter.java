@@ -97,17 +97,21 @@ public final class Interpreter {
   /** Applies the next event of a trace that is in order and has its effective times. */
   public void apply(TraceEvent event) {
     advance(event.timeNs() - 1);
-    applyBeforeTimers(event);
+    for (Trigger trigger : triggersOf(event)) {
+      applyBeforeTimers(event, trigger);
+    }
   }
 
-  /** Applies an event, and leaves pending any deadline that is before it. */
-  public void applyBeforeTimers(TraceEvent event) {
+  /** The ways in which an event reaches the rule, each of which acts as an event of its own. */
+  public List<Trigger> triggersOf(TraceEvent event) {
+    List<Trigger> found = new ArrayList<>(2);
     for (Trigger trigger : rule.triggers()) {
       if (trigger.event().equals(event.type())
           && (slice == null || contains(slice, event.binding(trigger)))) {
-        apply(event, trigger);
+        found.add(trigger);
       }
     }
+    return found;
   }
 
   /** The deadline of each instance that has one. */
@@ -155,7 +159,8 @@ public final class Interpreter {
     return concerned;
   }
 
-  private void apply(TraceEvent event, Trigger trigger) {
+  /** Applies an event in one way, and leaves pending any deadline that is before it. */
+ public void applyBeforeTimers(TraceEvent event, Trigger trigger) {
     Map<String, String> binding = event.binding(trigger);
     boolean copies = levels.contains(binding.keySet()) && !instances.containsKey(binding);
     Instance original = copies ? largestInside(binding, event.timeNs()) : null;

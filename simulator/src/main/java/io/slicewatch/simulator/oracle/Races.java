@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.oracle;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.simulator.oracle.RuleHistory.Version;
@@ -29,10 +31,16 @@ final class Races {
   private static final int MARGIN_WIDTHS = 3;
 
   private static final int MOST_WORLDS = 200;
-  private static final int TIMER = -1;
+  
+  /** An event in one of the ways in which it reaches the rule. */
+  private record Move(TrueEvent event, Trigger trigger) {
+    List<Object> name() {
+      return List.of(event.emission().serial(), trigger);
+    }
+  }
 
-  /** A failure, told apart from the others of its step by its place among them. */
-  private record Failure(int serial, long timeNs, int place) {}
+  /** A failing step, with the name of its move, which is empty for a deadline. */
+  private record Failure(List<Object> move, long timeNs) {}
 
   /**
    * Where some orders lead.
@@ -123,15 +131,20 @@ final class Races {
     for (World world : worlds) {
       Interpreter next = world.interpreter.copy();
       next.advance(timeNs - marginNs - 1);
-      later.add(new World(new BitSet(), next, failuresAfter(world, next, TIMER), 0));
+      later.add(new World(new BitSet(), next, failuresAfter(world, next, null), 0));
     }
     worlds = merged(later);
     takeCertainFailures(true);
   }
 
   /** Applies a group in every order, and returns whether the search can go on. */
-  private boolean tryOrders(List<TrueEvent> group) {
-    group.forEach(event -> marginNs = Math.max(marginNs, MARGIN_WIDTHS * event.widthNs()));
+  private boolean tryOrders(List<TrueEvent> events) {
+    Interpreter any = worlds.iterator().next().interpreter;
+    List<Move> group = new ArrayList<>();
+    for (TrueEvent event : events) {
+ any.triggersOf(event.at(0)).forEach(trigger -> group.add(new Move(event, trigger)));
+ }
+    events.forEach(event -> marginNs = Math.max(marginNs, MARGIN_WIDTHS * event.widthNs()));
     boolean fromOneWorld = worlds.size() == 1;
     boolean commutes = true;
     timerRaced = false;
@@ -148,7 +161,7 @@ final class Races {
     }
     boolean mustBeTried =
         group.size() <= MOST_TRIED
-            || group.stream().map(event -> event.emission().source()).distinct().count() == 1;
+            || events.stream().map(event -> event.emission().source()).distinct().count() == 1;
     int certainBefore = certainNs.size();
     takeCertainFailures(mustBeTried);
     // Of two events that race, a different one may fail in each order, as under "never both".
@@ -157,18 +170,18 @@ final class Races {
         && !timerRaced
         && certainNs.size() == certainBefore
         && worlds.stream().allMatch(world -> world.leastFailed > 0)) {
-      certainNs.add(group.getLast().timeNs());
+      certainNs.add(events.getLast().timeNs());
     }
     return mustBeTried || commutes;
   }
 
   /** A world, and those that follow from it by deadlines that may precede all events to come. */
-  private List<World> withTimersFired(World start, List<TrueEvent> group) {
+  private List<World> withTimersFired(World start, List<Move> group) {
     long firstLatestNs = Long.MAX_VALUE;
     for (int i = start.applied.nextClearBit(0);
         i < group.size();
         i = start.applied.nextClearBit(i + 1)) {
-      firstLatestNs = Math.min(firstLatestNs, group.get(i).latestNs());
+      firstLatestNs = Math.min(firstLatestNs, group.get(i).event.latestNs());
     }
     List<World> found = new ArrayList<>();
     Set<List<Object>> seen = new HashSet<>();
@@ -181,7 +194,7 @@ final class Races {
         if (timer.getValue() - marginNs < firstLatestNs) {
           Interpreter next = world.interpreter.copy();
           next.fire(timer.getKey());
-          Set<Failure> failures = failuresAfter(world, next, TIMER);
+          Set<Failure> failures = failuresAfter(world, next, null);
           timerRaced = true;
           if (seen.add(List.of(next.state(), failures))) {
             waiting.add(new World(world.applied, next, failures, world.leastFailed));
@@ -192,40 +205,41 @@ final class Races {
     return found;
   }
 
-  private void applyAnyNext(World world, List<TrueEvent> group, List<World> later) {
+  private void applyAnyNext(World world, List<Move> group, List<World> later) {
     long firstDeadlineNs =
         world.interpreter.deadlines().values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
     for (int i = world.applied.nextClearBit(0);
         i < group.size();
         i = world.applied.nextClearBit(i + 1)) {
-      TrueEvent event = group.get(i);
+      Move move = group.get(i);
+ TrueEvent event = move.event;
       if (firstDeadlineNs >= event.earliestNs() - marginNs && mayBeNext(i, world.applied, group)) {
-        Interpreter next = applied(world, event, event.timeNs());
+        Interpreter next = applied(world, move, event.timeNs());
         tooCloseToCall |=
             marginNs > 0
-                && !(takesTheSameLines(next, applied(world, event, event.earliestNs() - marginNs))
-                    && takesTheSameLines(next, applied(world, event, event.latestNs() + marginNs)));
+                && !(takesTheSameLines(next, applied(world, move, event.earliestNs() - marginNs))
+                    && takesTheSameLines(next, applied(world, move, event.latestNs() + marginNs)));
         BitSet applied = (BitSet) world.applied.clone();
         applied.set(i);
-        Set<Failure> failures = failuresAfter(world, next, event.emission().serial());
+        Set<Failure> failures = failuresAfter(world, next, move);
         int failed = world.leastFailed + (failures.size() > world.failures.size() ? 1 : 0);
         later.add(new World(applied, next, failures, failed));
       }
     }
   }
 
-  private static boolean mayBeNext(int index, BitSet applied, List<TrueEvent> group) {
+  private static boolean mayBeNext(int index, BitSet applied, List<Move> group) {
     for (int i = applied.nextClearBit(0); i < index; i = applied.nextClearBit(i + 1)) {
-      if (group.get(i).provablyPrecedes(group.get(index))) {
+      if (group.get(i).event.provablyPrecedes(group.get(index).event)) {
         return false;
       }
     }
     return true;
   }
 
-  private static Interpreter applied(World world, TrueEvent event, long timeNs) {
+  private static Interpreter applied(World world, Move move, long timeNs) {
     Interpreter next = world.interpreter.copy();
-    next.applyBeforeTimers(event.at(timeNs));
+    next.applyBeforeTimers(move.event.at(timeNs), move.trigger);
     return next;
   }
 
@@ -233,14 +247,11 @@ final class Races {
     return one.linesTaken().equals(other.linesTaken());
   }
 
-  private Set<Failure> failuresAfter(World world, Interpreter next, int serial) {
+  private Set<Failure> failuresAfter(World world, Interpreter next, @Nullable Move move) {
     Set<Failure> failures = new HashSet<>(world.failures);
     for (Finding finding : next.findings()) {
       if (finding.isViolation() && finding.binding().equals(binding)) {
-        int place = 0;
-        while (!failures.add(new Failure(serial, finding.timeNs(), place))) {
-          place++;
-        }
+        failures.add(new Failure(move == null ? List.of() : move.name(), finding.timeNs()));
       }
     }
     return failures;
