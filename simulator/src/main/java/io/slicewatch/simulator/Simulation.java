@@ -62,7 +62,8 @@ public final class Simulation {
   private final World world;
   private final RandomGenerator random;
   private final Consumer<String> history;
-  private final List<Tenant> tenants;
+  private final boolean overloads;
+ private final List<Tenant> tenants;
   private final SimulatedCluster cluster;
   private final Subscriber subscriber;
   private final Nemesis nemesis;
@@ -84,8 +85,10 @@ public final class Simulation {
     this.history =
         line ->
             history.accept(String.format(Locale.ROOT, "%8.3f %s", world.elapsedNs() / 1e9, line));
+    int overloadOneIn = Math.min(OVERLOAD_ONE_IN, recipe.faults().size());
+    this.overloads = recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     this.tenants =
-        Stream.of(Tenant.Fate.values()).map(fate -> new Tenant(fate, world.newRandom())).toList();
+        Stream.of(Tenant.Fate.values()).map(fate -> new Tenant(fate, world.newRandom(), !overloads)).toList();
     this.cluster =
         new SimulatedCluster(
             world, Shape.random(random, recipe.nodes()), Nemesis.ruleFiles(tenants));
@@ -146,8 +149,7 @@ public final class Simulation {
     Invariant.PROGRESS.require(
         world.runUntil(cluster::isReady, READY_WITHIN), () -> "not ready: " + cluster.map().logs());
     tenants.forEach(tenant -> tenant.start(cluster, nemesis.habits()));
-    int overloadOneIn = Math.min(OVERLOAD_ONE_IN, recipe.faults().size());
-    if (recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0) {
+    if (overloads) {
       greatestLag = new Overload(world, tenants, subscriber, limits, history).run();
     }
     world.runFor(Duration.ofMillis(random.nextInt(2_000)));

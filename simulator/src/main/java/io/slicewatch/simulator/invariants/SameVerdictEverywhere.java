@@ -22,7 +22,7 @@ import java.util.Set;
 
 /** Compares what every copy publishes under an ID with what the first did. */
 public final class SameVerdictEverywhere implements Network.Observer {
-  private static final Set<String> TOLD_LATE = Set.of("clock", "late");
+  private static final Set<String> TOLD_LATE = Set.of("clock", "late", "delayed");
 
   private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
   private final Set<VerdictId> contradictions = new HashSet<>();

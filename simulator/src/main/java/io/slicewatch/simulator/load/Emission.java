@@ -35,10 +35,11 @@ public record Emission(
    * A causal tag.
    *
    * @param cause the latest event that the tag proves to be earlier, if there is one
+   * @param isProof false if its source had yet to learn the time, so that the tag is a guess
    * @param aheadNs how far a made-up tag is ahead of the cluster's time
    */
-  public record Tag(long timeNs, @Nullable Emission cause, long aheadNs) {
-    public static final Tag NONE = new Tag(0, null, 0);
+  public record Tag(long timeNs, @Nullable Emission cause, boolean isProof, long aheadNs) {
+    public static final Tag NONE = new Tag(0, null, false, 0);
 
     @Override
     public String toString() {

@@ -113,7 +113,7 @@ public final class EmitterClient implements Client {
 
   @Override
   public Emission.Tag tag() {
-    return new Emission.Tag(application.tag(), lastOfSource(), 0);
+    return new Emission.Tag(application.tag(), lastOfSource(), !newcomer, 0);
   }
 
   @Override

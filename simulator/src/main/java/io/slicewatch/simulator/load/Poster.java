@@ -271,7 +271,7 @@ final class Poster implements Client {
         }
       }
       lastTaken = post.events.isEmpty() ? lastTaken : post.events.getLast();
-      tag = post.events.isEmpty() ? tag : new Emission.Tag(taken.tagNs(), lastTaken, 0);
+      tag = post.events.isEmpty() ? tag : new Emission.Tag(taken.tagNs(), lastTaken, true, 0);
       finish(post);
       repeatNowAndThen(post);
     } else if (answer instanceof Post.Conflict conflict) {

@@ -66,10 +66,13 @@ public final class Tenant {
   private int newcomers;
   private boolean stopped;
 
-  public Tenant(Fate fate, RandomGenerator random) {
+  /**
+   * @param mayHaveRandomRules false where the load must be steady, since random timers may loop
+   */
+  public Tenant(Fate fate, RandomGenerator random, boolean mayHaveRandomRules) {
     this.fate = fate;
     this.random = random;
-    this.rules = new TenantRules(name(), random);
+    this.rules = new TenantRules(name(), random, mayHaveRandomRules);
     this.values = new RandomTraces(random, 1, random.nextInt(2, 24));
     this.inTrueTime =
         random.nextInt(4) > 0 && fate != Fate.EDITED ;
@@ -248,7 +251,7 @@ public final class Tenant {
           boolean mayBeAhead = inTrueTime && fate != Fate.VOUCHED;
           long aheadNs = random.nextLong(-MOST_AHEAD_NS, mayBeAhead ? MOST_AHEAD_NS : 0);
           long tagNs = client.clusterTimeNs() + aheadNs;
-          send(client, Map.of(), new Emission.Tag(tagNs, null, Math.max(0, aheadNs)));
+          send(client, Map.of(), new Emission.Tag(tagNs, null, false, Math.max(0, aheadNs)));
         }
       }
     }

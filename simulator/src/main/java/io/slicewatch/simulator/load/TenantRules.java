@@ -99,10 +99,10 @@ public final class TenantRules {
   private int limit = 8;
   private int named;
 
-  TenantRules(String tenant, RandomGenerator random) {
+  TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom) {
     this.tenant = tenant;
     this.random = random;
-    this.generator = random.nextBoolean() ? new RandomRules(random, TICK_NS) : null;
+    this.generator = random.nextBoolean() && mayBeRandom ? new RandomRules(random, TICK_NS) : null;
     for (int i = generator == null ? PAYMENT_RULES.size() : random.nextInt(1, 4); i > 0; i--) {
       write(newName());
     }

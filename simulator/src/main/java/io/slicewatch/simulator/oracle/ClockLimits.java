@@ -17,6 +17,9 @@ public final class ClockLimits {
   /** Several times the round trips of a healthy simulated network, with a few seconds of drift. */
   private static final long HEALTHY_NS = MILLISECONDS.toNanos(10);
 
+  /** What a restart or a new leader may add, since it must first find out what time it is. */
+  private static final long UNSETTLED_NS = MILLISECONDS.toNanos(40);
+
   /** How long clocks may take to agree again after a fault, if no other strikes. */
   private static final long SETTLING_NS = SECONDS.toNanos(8);
 
@@ -69,7 +72,7 @@ public final class ClockLimits {
       untilNs = Math.max(untilNs, trouble.untilNs);
       addedNs = Math.max(addedNs, trouble.errorNs);
     }
-    return HEALTHY_NS + (happenedNs > untilNs ? 0 : addedNs + driftNs(happenedNs - sinceNs));
+    return HEALTHY_NS + (happenedNs > untilNs ? 0 : UNSETTLED_NS + addedNs + driftNs(happenedNs - sinceNs));
   }
 
   /** The most by which two clocks can disagree about a duration. */

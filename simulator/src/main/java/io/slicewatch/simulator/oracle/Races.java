@@ -30,7 +30,8 @@ final class Races {
   /** The cluster may round the bound of a timer up to double, and apply it both ways. */
   private static final int MARGIN_WIDTHS = 3;
 
-  private static final int MOST_WORLDS = 200;
+  private static final int MOST_MOVES = 200;
+ private static final int MOST_WORLDS = 200;
   
   /** An event in one of the ways in which it reaches the rule. */
   private record Move(TrueEvent event, Trigger trigger) {
@@ -63,17 +64,20 @@ final class Races {
   }
 
   private final Map<String, String> binding;
+ private final boolean readsTime;
   private final List<Long> certainNs = new ArrayList<>();
   private Collection<World> worlds;
 
   /** How far a deadline may be from where the true times put it. */
   private long marginNs;
 
-  private boolean timerRaced;
+  private List<BitSet> earlier = List.of();
+ private boolean timerRaced;
   private boolean tooCloseToCall;
 
   private Races(Version version, Map<String, String> binding) {
     this.binding = binding;
+ this.readsTime = version.readsTime();
     this.worlds =
         List.of(
             new World(
@@ -145,6 +149,10 @@ final class Races {
  any.triggersOf(event.at(0)).forEach(trigger -> group.add(new Move(event, trigger)));
  }
     events.forEach(event -> marginNs = Math.max(marginNs, MARGIN_WIDTHS * event.widthNs()));
+    if (group.size() > MOST_MOVES) {
+      return false;
+    }
+    earlier = provedEarlier(group, events);
     boolean fromOneWorld = worlds.size() == 1;
     boolean commutes = true;
     timerRaced = false;
@@ -213,11 +221,10 @@ final class Races {
         i = world.applied.nextClearBit(i + 1)) {
       Move move = group.get(i);
  TrueEvent event = move.event;
-      if (firstDeadlineNs >= event.earliestNs() - marginNs && mayBeNext(i, world.applied, group)) {
+      if (firstDeadlineNs >= event.earliestNs() - marginNs && !earlier.get(i).intersects(unapplied(world, group))) {
         Interpreter next = applied(world, move, event.timeNs());
         tooCloseToCall |=
-            marginNs > 0
-                && !(takesTheSameLines(next, applied(world, move, event.earliestNs() - marginNs))
+            marginNs > 0 && readsTime && !(takesTheSameLines(next, applied(world, move, event.earliestNs() - marginNs))
                     && takesTheSameLines(next, applied(world, move, event.latestNs() + marginNs)));
         BitSet applied = (BitSet) world.applied.clone();
         applied.set(i);
@@ -228,13 +235,23 @@ final class Races {
     }
   }
 
-  private static boolean mayBeNext(int index, BitSet applied, List<Move> group) {
-    for (int i = applied.nextClearBit(0); i < index; i = applied.nextClearBit(i + 1)) {
-      if (group.get(i).event.provablyPrecedes(group.get(index).event)) {
-        return false;
+  private static BitSet unapplied(World world, List<Move> group) {
+    BitSet rest = (BitSet) world.applied.clone();
+    rest.flip(0, group.size());
+    return rest;
+  }
+
+  /** For each move, those that are proved to come before it. */
+  private static List<BitSet> provedEarlier(List<Move> group, List<TrueEvent> events) {
+    List<BitSet> all = new ArrayList<>();
+    for (Move move : group) {
+      BitSet before = new BitSet();
+      for (int i = 0; i < all.size(); i++) {
+        before.set(i, group.get(i).event.provablyPrecedes(move.event, events));
       }
+      all.add(before);
     }
-    return true;
+    return all;
   }
 
   private static Interpreter applied(World world, Move move, long timeNs) {

@@ -42,6 +42,12 @@ final class RuleHistory {
       texts.put(fromNs, rule);
     }
 
+    boolean readsTime() {
+      List<Expr> parts = new ArrayList<>();
+      rule.states().forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
+      return parts.stream().anyMatch(Expr.Time.class::isInstance);
+    }
+
     /** Tells an interpreter of this version what becomes of it. */
     Interpreter withEdits(Interpreter interpreter) {
       texts.forEach(interpreter::adjustFrom);
@@ -68,12 +74,10 @@ final class RuleHistory {
 
   /** Only such a rule can compare the cluster's time with a date. */
   boolean computesDeadlinesOrReadsTime() {
-    List<State> states =
-        versions.stream().flatMap(version -> version.rule.states().stream()).toList();
-    List<Expr> parts = new ArrayList<>();
-    states.forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
-    return states.stream().anyMatch(state -> state.deadline() instanceof Deadline.At)
-        || parts.stream().anyMatch(Expr.Time.class::isInstance);
+    return versions.stream()
+        .anyMatch(version ->
+            version.readsTime()
+                || version.rule.states().stream().anyMatch(state -> state.deadline() instanceof Deadline.At));
   }
 
   List<Version> versions() {

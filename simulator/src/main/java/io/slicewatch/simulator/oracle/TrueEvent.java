@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import java.util.List;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.simulator.load.Emission;
 
@@ -10,8 +11,9 @@ import io.slicewatch.simulator.load.Emission;
  * @param earliestNs the least that its bounds may allow, on that scale
  * @param latestNs the most that they may allow
  * @param stampNs its effective time in the cluster, or {@link #NOT_ACCEPTED}
+ * @param causeStampNs the effective time of its tag's cause, if that was accepted
  */
-record TrueEvent(Emission emission, long timeNs, long earliestNs, long latestNs, long stampNs) {
+record TrueEvent(Emission emission, long timeNs, long earliestNs, long latestNs, long stampNs, long causeStampNs) {
   static final long NOT_ACCEPTED = Long.MIN_VALUE;
 
   boolean isAccepted() {
@@ -26,14 +28,27 @@ record TrueEvent(Emission emission, long timeNs, long earliestNs, long latestNs,
     return TraceEvent.of(emission.type(), emission.source(), atNs, emission.fields());
   }
 
-  /** Whether the cluster must know that this came before an event that is later in the trace. */
-  boolean provablyPrecedes(TrueEvent later) {
-    Emission cause = later.emission.tag().cause();
-    return latestNs <= later.earliestNs
-        || emission.source().equals(later.emission.source())
-        || (cause != null
-            && cause.source().equals(emission.source())
-            && cause.serial() >= emission.serial());
+  /**
+   * Whether the cluster must know that this came before an event that is later in the trace.
+   *
+   * @param group the events of their slice that are near them. A tag that is merely its cause's
+   *     time names no source, so it is not counted on where that source has other events there
+   */
+  boolean provablyPrecedes(TrueEvent later, List<TrueEvent> group) {
+    Emission.Tag tag = later.emission.tag();
+    Emission cause = tag.cause();
+    if (latestNs <= later.earliestNs || hasSourceOf(later.emission)) {
+      return true;
+    } else if (cause == null || !tag.isProof() || !hasSourceOf(cause) || cause.serial() < emission.serial()) {
+      return false;
+    }
+    return tag.timeNs() > later.causeStampNs
+        || (cause.serial() == emission.serial()
+            && group.stream().filter(other -> other.hasSourceOf(cause)).count() == 1);
+  }
+
+  private boolean hasSourceOf(Emission other) {
+    return emission.source().equals(other.source());
   }
 
   @Override

@@ -112,7 +112,7 @@ final class TrueTrace {
     }
     liftedToNs[emission.serial()] = liftedNs;
     tooUncertain.set(emission.serial(), liftedNs > atNs && latestNs - atNs > MOST_ERROR_NS);
-    return new TrueEvent(emission, atNs, atNs - reachNs, latestNs, stampsNs[emission.serial()]);
+    return new TrueEvent(emission, atNs, atNs - reachNs, latestNs, stampsNs[emission.serial()], causeStampNs(emission));
   }
 
   /**
@@ -134,7 +134,13 @@ final class TrueTrace {
       // arrived.
       earliestNs = Math.min(earliestNs, previous == null ? 0 : previous.earliestNs());
     }
-    return new TrueEvent(emission, timeNs, earliestNs, timeNs + errorNs, stampNs);
+    return new TrueEvent(emission, timeNs, earliestNs, timeNs + errorNs, stampNs, causeStampNs(emission));
+  }
+
+  private long causeStampNs(Emission emission) {
+    Emission cause = emission.tag().cause();
+    boolean isKnown = cause != null && stampsNs[cause.serial()] != TrueEvent.NOT_ACCEPTED;
+    return cause != null && isKnown ? stampsNs[cause.serial()] : Long.MAX_VALUE;
   }
 
   private void keepLostEventsInTheirSourcesOrder() {
@@ -146,7 +152,7 @@ final class TrueTrace {
         long earliestNs = Math.min(event.earliestNs(), timeNs);
         bySerial.set(
             serial,
-            new TrueEvent(event.emission(), timeNs, earliestNs, event.latestNs(), event.stampNs()));
+            new TrueEvent(event.emission(), timeNs, earliestNs, event.latestNs(), event.stampNs(), event.causeStampNs()));
       }
     }
   }
