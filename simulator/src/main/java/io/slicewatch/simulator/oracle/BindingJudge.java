@@ -23,8 +23,10 @@ final class BindingJudge {
   /** A violation waits a day for a dismissal, and the cluster's time can jump that far. */
   private static final long STILL_HELD_NS = SECONDS.toNanos(23 * 3600);
 
-  /**
-   * From when gaps with unknown keys may touch every slice of the rule, in the true trace's time.
+  private static final long ALIKE_NS = 5_000_000;
+
+ /**
+ * From when gaps with unknown keys may touch every slice of the rule, in the true trace's time.
    *
    * @param anyFromNs the first gap of any kind, a new text's past included
    * @param lastingFromNs the first that never proves empty
@@ -122,7 +124,7 @@ final class BindingJudge {
               || (touched && (isUnjudgeable || remove(unmatched, window -> window.fromNs() <= timeNs))),
           () ->
               "no true failure is left for %s%n    the true trace has %s%s"
-                  .formatted(describe(violation), near(truth, timeNs), context(timeNs)));
+                  .formatted(describe(violation), near(truth, timeNs), context(firstUnlike(truth, timeNs))));
     }
   }
 
@@ -209,6 +211,16 @@ final class BindingJudge {
       }
     }
     return false;
+  }
+
+  /** Where windows are wide, the violation that is left over need not be the false one. */
+  private long firstUnlike(List<Finding> truth, long otherwiseNs) {
+    return violations.stream()
+        .mapToLong(Verdict::timeNs)
+        .filter(timeNs ->
+            truth.stream().noneMatch(f -> Math.abs(f.timeNs() - scale.toTrueTime(timeNs)) < ALIKE_NS))
+        .findFirst()
+        .orElse(otherwiseNs);
   }
 
   private List<Finding> near(List<Finding> truth, long clusterNs) {

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.reference.Finding;
@@ -152,7 +153,7 @@ final class Races {
     if (group.size() > MOST_MOVES) {
       return false;
     }
-    earlier = provedEarlier(group, events);
+    earlier = provedEarlier(group);
     boolean fromOneWorld = worlds.size() == 1;
     boolean commutes = true;
     timerRaced = false;
@@ -241,13 +242,29 @@ final class Races {
     return rest;
   }
 
-  /** For each move, those that are proved to come before it. */
-  private static List<BitSet> provedEarlier(List<Move> group, List<TrueEvent> events) {
+  /**
+   * For each move, those that are proved to come before it. The cluster need not follow a chain of
+   * proofs, so where the tags make one, they are left out.
+   */
+  private static List<BitSet> provedEarlier(List<Move> group) {
+    List<BitSet> withTags = earlier(group, (a, b) -> a.plainlyPrecedes(b) || a.isCoveredByTagOf(b));
+    for (BitSet before : withTags) {
+      BitSet chained = new BitSet();
+      before.stream().forEach(i -> chained.or(withTags.get(i)));
+      chained.andNot(before);
+      if (!chained.isEmpty()) {
+        return earlier(group, TrueEvent::plainlyPrecedes);
+      }
+    }
+    return withTags;
+  }
+
+  private static List<BitSet> earlier(List<Move> group, BiPredicate<TrueEvent, TrueEvent> precedes) {
     List<BitSet> all = new ArrayList<>();
     for (Move move : group) {
       BitSet before = new BitSet();
       for (int i = 0; i < all.size(); i++) {
-        before.set(i, group.get(i).event.provablyPrecedes(move.event, events));
+        before.set(i, precedes.test(group.get(i).event, move.event));
       }
       all.add(before);
     }

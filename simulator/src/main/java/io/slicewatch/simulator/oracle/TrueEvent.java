@@ -28,23 +28,21 @@ record TrueEvent(Emission emission, long timeNs, long earliestNs, long latestNs,
     return TraceEvent.of(emission.type(), emission.source(), atNs, emission.fields());
   }
 
-  /**
-   * Whether the cluster must know that this came before an event that is later in the trace.
-   *
-   * @param group the events of their slice that are near them. A tag that is merely its cause's
-   *     time names no source, so it is not counted on where that source has other events there
-   */
-  boolean provablyPrecedes(TrueEvent later, List<TrueEvent> group) {
+  /** Whether the clocks or their source show that this came before an event later in the trace. */
+  boolean plainlyPrecedes(TrueEvent later) {
+    return latestNs <= later.earliestNs || hasSourceOf(later.emission);
+  }
+
+  /** A tag that is merely its cause's time names no source, so it covers no earlier event. */
+  boolean isCoveredByTagOf(TrueEvent later) {
     Emission.Tag tag = later.emission.tag();
     Emission cause = tag.cause();
-    if (latestNs <= later.earliestNs || hasSourceOf(later.emission)) {
-      return true;
-    } else if (cause == null || !tag.isProof() || !hasSourceOf(cause) || cause.serial() < emission.serial()) {
-      return false;
-    }
-    return tag.timeNs() > later.causeStampNs
-        || (cause.serial() == emission.serial()
-            && group.stream().filter(other -> other.hasSourceOf(cause)).count() == 1);
+    return cause != null
+        && tag.isProof()
+        && hasSourceOf(cause)
+        && (tag.timeNs() > later.causeStampNs
+            ? cause.serial() >= emission.serial()
+            : cause.serial() == emission.serial() && tag.timeNs() == stampNs);
   }
 
   private boolean hasSourceOf(Emission other) {
