@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.faults;
 
+import java.util.Collections;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
@@ -16,6 +17,12 @@ final class ClockFaults {
 
   /** The drift that docs/faults.md says is survived. */
   private static final int MOST_DRIFT_PPM = 500;
+
+  /** A greater bound is a gap. */
+  private static final Duration MOST_ERROR = Duration.ofSeconds(1);
+
+  /** A source that was suspended for longer reports a gap. */
+  private static final Duration MOST_SOURCE_ERROR = Duration.ofMillis(150);
 
   private static final Duration LONGEST = Duration.ofSeconds(6);
 
@@ -61,21 +68,21 @@ final class ClockFaults {
     tenants.forEach(Tenant::noteWrongNodeClock);
     suspend(
         what,
-        node,
-        LONGEST,
+        node, LONGEST, MOST_ERROR,
         tenants.stream().flatMap(tenant -> tenant.clients().stream()).toList());
   }
 
-  void suspend(String what, Host host, Duration longest, List<Client> misled) {
+  void suspendSource(String what, Client client, Duration longest) {
+    suspend(what, client.host(), longest, MOST_SOURCE_ERROR, List.of(client));
+  }
+
+  private void suspend(String what, Host host, Duration longest, Duration mostError, List<Client> misled) {
     Duration length = schedule.lengthWithin(longest);
     List<Runnable> ends = misled.stream().map(Client::beginWrongClock).toList();
     host.suspend();
     schedule.undoAfter(
         length,
-        what,
-        length,
-        () -> {
-          host.resume();
+        what, Collections.min(List.of(length, mostError)), () -> { host.resume();
           ends.forEach(Runnable::run);
         });
   }

@@ -74,7 +74,7 @@ final class SourceFaults {
         schedule.undoWithin(BRIEF, what, host::resume);
       }
       case SOURCE_CUT_OFF -> cutOff(what, client);
-      case SOURCE_SUSPENSION -> clocks.suspend(what, host, LONG, List.of(client));
+      case SOURCE_SUSPENSION -> clocks.suspendSource(what, client, LONG);
       case SOURCE_HOST_LOSS -> {
         client.loseHost(schedule.random().nextBoolean());
         dead.add(application.name());
