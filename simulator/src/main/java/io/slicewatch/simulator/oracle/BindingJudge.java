@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import java.util.stream.Stream;
 import static io.slicewatch.simulator.invariants.SameVerdictEverywhere.doubtsTheDate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -23,7 +24,8 @@ final class BindingJudge {
   /** A violation waits a day for a dismissal, and the cluster's time can jump that far. */
   private static final long STILL_HELD_NS = SECONDS.toNanos(23 * 3600);
 
-  private static final long ALIKE_NS = 5_000_000;
+  private static final int LISTED = 12;
+ private static final long LISTED_AFTER_NS = SECONDS.toNanos(1);
 
  /**
  * From when gaps with unknown keys may touch every slice of the rule, in the true trace's time.
@@ -123,8 +125,11 @@ final class BindingJudge {
               
               || (touched && (isUnjudgeable || remove(unmatched, window -> window.fromNs() <= timeNs))),
           () ->
-              "no true failure is left for %s%n    the true trace has %s%s"
-                  .formatted(describe(violation), near(truth, timeNs), context(firstUnlike(truth, timeNs))));
+              "no true failure is left for %s%n    the last violations: %s%n    the last true failures: %s%s"
+   .formatted(describe(violation),
+      lastUpTo(violations.stream().map(Verdict::timeNs), timeNs),
+      lastUpTo(truth.stream().map(Finding::timeNs), scale.toTrueTime(timeNs) + LISTED_AFTER_NS),
+      context(timeNs)));
     }
   }
 
@@ -214,21 +219,9 @@ final class BindingJudge {
   }
 
   /** Where windows are wide, the violation that is left over need not be the false one. */
-  private long firstUnlike(List<Finding> truth, long otherwiseNs) {
-    return violations.stream()
-        .mapToLong(Verdict::timeNs)
-        .filter(timeNs ->
-            truth.stream().noneMatch(f -> Math.abs(f.timeNs() - scale.toTrueTime(timeNs)) < ALIKE_NS))
-        .findFirst()
-        .orElse(otherwiseNs);
-  }
-
-  private List<Finding> near(List<Finding> truth, long clusterNs) {
-    long trueNs = scale.toTrueTime(clusterNs);
-    return truth.stream()
-        .sorted(Comparator.comparingLong(finding -> Math.abs(finding.timeNs() - trueNs)))
-        .limit(2)
-        .toList();
+  private static List<Long> lastUpTo(Stream<Long> timesNs, long untilNs) {
+    List<Long> before = timesNs.filter(timeNs -> timeNs <= untilNs).toList();
+    return before.subList(Math.max(0, before.size() - LISTED), before.size());
   }
 
   private String context(long clusterNs) {
