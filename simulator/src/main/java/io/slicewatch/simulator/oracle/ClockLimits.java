@@ -20,6 +20,9 @@ public final class ClockLimits {
   /** What a restart or a new leader may add, since it must first find out what time it is. */
   private static final long UNSETTLED_NS = MILLISECONDS.toNanos(40);
 
+  /** An event gets its bound when it is sent, so a fault reaches those of this long before. */
+  private static final long UNSENT_NS = MILLISECONDS.toNanos(500);
+
   /** How long clocks may take to agree again after a fault, if no other strikes. */
   private static final long SETTLING_NS = SECONDS.toNanos(8);
 
@@ -50,7 +53,7 @@ public final class ClockLimits {
    * @param error how much it may add to a bound, besides drift
    */
   public Runnable begin(Duration error) {
-    Trouble trouble = new Trouble(trueTimeNs.getAsLong(), error.toNanos());
+    Trouble trouble = new Trouble(trueTimeNs.getAsLong() - UNSENT_NS, error.toNanos());
     troubles.add(trouble);
     return () -> trouble.untilNs = trueTimeNs.getAsLong() + SETTLING_NS;
   }
