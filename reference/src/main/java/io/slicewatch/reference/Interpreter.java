@@ -160,7 +160,7 @@ public final class Interpreter {
   }
 
   /** Applies an event in one way, and leaves pending any deadline that is before it. */
- public void applyBeforeTimers(TraceEvent event, Trigger trigger) {
+  public void applyBeforeTimers(TraceEvent event, Trigger trigger) {
     Map<String, String> binding = event.binding(trigger);
     boolean copies = levels.contains(binding.keySet()) && !instances.containsKey(binding);
     Instance original = copies ? largestInside(binding, event.timeNs()) : null;

@@ -63,7 +63,7 @@ public final class Simulation {
   private final RandomGenerator random;
   private final Consumer<String> history;
   private final boolean overloads;
- private final List<Tenant> tenants;
+  private final List<Tenant> tenants;
   private final SimulatedCluster cluster;
   private final Subscriber subscriber;
   private final Nemesis nemesis;
@@ -88,7 +88,9 @@ public final class Simulation {
     int overloadOneIn = Math.min(OVERLOAD_ONE_IN, recipe.faults().size());
     this.overloads = recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     this.tenants =
-        Stream.of(Tenant.Fate.values()).map(fate -> new Tenant(fate, world.newRandom(), !overloads)).toList();
+        Stream.of(Tenant.Fate.values())
+            .map(fate -> new Tenant(fate, world.newRandom(), !overloads))
+            .toList();
     this.cluster =
         new SimulatedCluster(
             world, Shape.random(random, recipe.nodes()), Nemesis.ruleFiles(tenants));

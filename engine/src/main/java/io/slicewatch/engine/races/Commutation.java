@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.stream.Stream;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.function.Consumer;
 import io.slicewatch.engine.races.Orders.Stage;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;

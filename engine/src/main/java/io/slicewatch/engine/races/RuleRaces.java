@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.VerdictId;
-import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;

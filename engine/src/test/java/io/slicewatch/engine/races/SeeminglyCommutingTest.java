@@ -57,7 +57,8 @@ final class SeeminglyCommutingTest {
     emit(20, 1, "a", "refund");
     // The second entry of the log starts here, before the deadline.
     Map<String, Object> elsewhere = Map.of("account", "other", "amount", 1L);
-    TraceEvent filler = TraceEvent.of("refund", "a", RandomCase.START_NS + Tallyfin.SECOND, elsewhere);
+    TraceEvent filler =
+        TraceEvent.of("refund", "a", RandomCase.START_NS + Tallyfin.SECOND, elsewhere);
     events.add(new Stamped(filler, MILLISECOND, MILLISECOND, Tags.NONE));
     emit(3000, 1, "b", "refund");
     emit(3001, 2, "a", "spend");

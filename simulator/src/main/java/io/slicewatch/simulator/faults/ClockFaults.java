@@ -1,12 +1,12 @@
 package io.slicewatch.simulator.faults;
 
-import java.util.Collections;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -68,7 +68,9 @@ final class ClockFaults {
     tenants.forEach(Tenant::noteWrongNodeClock);
     suspend(
         what,
-        node, LONGEST, MOST_ERROR,
+        node,
+        LONGEST,
+        MOST_ERROR,
         tenants.stream().flatMap(tenant -> tenant.clients().stream()).toList());
   }
 
@@ -76,13 +78,17 @@ final class ClockFaults {
     suspend(what, client.host(), longest, MOST_SOURCE_ERROR, List.of(client));
   }
 
-  private void suspend(String what, Host host, Duration longest, Duration mostError, List<Client> misled) {
+  private void suspend(
+      String what, Host host, Duration longest, Duration mostError, List<Client> misled) {
     Duration length = schedule.lengthWithin(longest);
     List<Runnable> ends = misled.stream().map(Client::beginWrongClock).toList();
     host.suspend();
     schedule.undoAfter(
         length,
-        what, Collections.min(List.of(length, mostError)), () -> { host.resume();
+        what,
+        Collections.min(List.of(length, mostError)),
+        () -> {
+          host.resume();
           ends.forEach(Runnable::run);
         });
   }

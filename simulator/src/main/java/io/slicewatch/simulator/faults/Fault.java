@@ -1,8 +1,5 @@
 package io.slicewatch.simulator.faults;
 
-import java.util.EnumSet;
-import java.util.Set;
-
 /** The kinds of thing that a run does to its cluster. Most are undone after a while. */
 public enum Fault {
   KILL,

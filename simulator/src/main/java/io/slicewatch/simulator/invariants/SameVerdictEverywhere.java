@@ -75,14 +75,18 @@ public final class SameVerdictEverywhere implements Network.Observer {
         if (rule.key() == verdict.rule().version()) {
           Binding binding = Binding.of(rule, verdict.binding());
           doubts.add(Verdicts.id(binding, rule, verdict.timeNs(), verdict.id().low()));
-          contradictions.add(doubts.getLast()); } }
+          contradictions.add(doubts.getLast());
+        }
+      }
       doubts.add(Verdicts.suspectId(verdict.id()));
       contradictions.add(doubts.getLast());
     }
     for (VerdictId doubt : doubts) {
       Invariant.SAME_VERDICT_EVERYWHERE.require(
           !contradictions.contains(doubt) || !published.containsKey(doubt),
-          () -> "a step is both a violation and inconclusive: decided at %d %s".formatted(verdict.decidedNs(), verdict.toJson()));
+          () ->
+              "a step is both a violation and inconclusive: decided at %d %s"
+                  .formatted(verdict.decidedNs(), verdict.toJson()));
     }
   }
 

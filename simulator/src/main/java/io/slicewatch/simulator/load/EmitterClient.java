@@ -151,7 +151,7 @@ public final class EmitterClient implements Client {
 
   @Override
   public Runnable beginWrongClock() {
- history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
+    history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
     return beginSilence();
   }
 

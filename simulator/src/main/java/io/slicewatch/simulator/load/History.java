@@ -16,8 +16,7 @@ public final class History {
    * @param after an event of that client that was answered for before the fault, if there is one
    * @param bornNs the true time at which the client started
    */
-  public record PossibleGap(
-      Set<String> types, @Nullable Emission after, long bornNs, Cause cause) {
+  public record PossibleGap(Set<String> types, @Nullable Emission after, long bornNs, Cause cause) {
     /** A clock's error counts both ways, so this reaches back before the fault. */
     static PossibleGap ofWrongClock(Set<String> types) {
       return new PossibleGap(types, null, 0, Cause.LOSS);

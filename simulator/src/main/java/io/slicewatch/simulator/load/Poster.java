@@ -164,8 +164,8 @@ final class Poster implements Client {
 
   @Override
   public Runnable beginWrongClock() {
- history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
- return () -> {};
+    history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
+    return () -> {};
   }
 
   @Override

@@ -74,8 +74,7 @@ public final class Tenant {
     this.random = random;
     this.rules = new TenantRules(name(), random, mayHaveRandomRules);
     this.values = new RandomTraces(random, 1, random.nextInt(2, 24));
-    this.inTrueTime =
-        random.nextInt(4) > 0 && fate != Fate.EDITED ;
+    this.inTrueTime = random.nextInt(4) > 0 && fate != Fate.EDITED;
     this.eventsForEachNewKey = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(4, 30);
   }
 
@@ -179,7 +178,9 @@ public final class Tenant {
   /** Notes that a node's clock is wrong. Emitters have clocks of their own, but posts have none. */
   public void noteWrongNodeClock() {
     history.noteWrongNodeClocks();
-    clients.stream().filter(Poster.class::isInstance).forEach(poster -> poster.beginWrongClock().run());
+    clients.stream()
+        .filter(Poster.class::isInstance)
+        .forEach(poster -> poster.beginWrongClock().run());
   }
 
   /** Sends nothing more. */

@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.oracle;
 
-import java.util.stream.Stream;
 import static io.slicewatch.simulator.invariants.SameVerdictEverywhere.doubtsTheDate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Judges the verdicts of one binding of one rule, step by step. */
 final class BindingJudge {
@@ -25,10 +25,10 @@ final class BindingJudge {
   private static final long STILL_HELD_NS = SECONDS.toNanos(23 * 3600);
 
   private static final int LISTED = 12;
- private static final long LISTED_AFTER_NS = SECONDS.toNanos(1);
+  private static final long LISTED_AFTER_NS = SECONDS.toNanos(1);
 
- /**
- * From when gaps with unknown keys may touch every slice of the rule, in the true trace's time.
+  /**
+   * From when gaps with unknown keys may touch every slice of the rule, in the true trace's time.
    *
    * @param anyFromNs the first gap of any kind, a new text's past included
    * @param lastingFromNs the first that never proves empty
@@ -109,8 +109,8 @@ final class BindingJudge {
    * Each violation has a true failure of its own: at its step, at one that races with it, or under
    * a gap at an earlier one.
    *
-   * @param isUnjudgeable whether the true trace says nothing of this binding under a gap, as when it
-   *     overflows, which a gap is taken not to do
+   * @param isUnjudgeable whether the true trace says nothing of this binding under a gap, as when
+   *     it overflows, which a gap is taken not to do
    */
   void checkViolationsAreTrue(List<Finding> truth, boolean isUnjudgeable) {
     List<Window> unmatched = new ArrayList<>();
@@ -122,14 +122,17 @@ final class BindingJudge {
       boolean touched = timeNs >= touchedFromNs;
       Invariant.NO_FALSE_VIOLATION.require(
           remove(unmatched, window -> window.holds(timeNs))
-              
-              || (touched && (isUnjudgeable || remove(unmatched, window -> window.fromNs() <= timeNs))),
+              || (touched
+                  && (isUnjudgeable || remove(unmatched, window -> window.fromNs() <= timeNs))),
           () ->
               "no true failure is left for %s%n    the last violations: %s%n    the last true failures: %s%s"
-   .formatted(describe(violation),
-      lastUpTo(violations.stream().map(Verdict::timeNs), timeNs),
-      lastUpTo(truth.stream().map(Finding::timeNs), scale.toTrueTime(timeNs) + LISTED_AFTER_NS),
-      context(timeNs)));
+                  .formatted(
+                      describe(violation),
+                      lastUpTo(violations.stream().map(Verdict::timeNs), timeNs),
+                      lastUpTo(
+                          truth.stream().map(Finding::timeNs),
+                          scale.toTrueTime(timeNs) + LISTED_AFTER_NS),
+                      context(timeNs)));
     }
   }
 

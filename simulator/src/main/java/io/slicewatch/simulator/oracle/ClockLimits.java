@@ -75,7 +75,8 @@ public final class ClockLimits {
       untilNs = Math.max(untilNs, trouble.untilNs);
       addedNs = Math.max(addedNs, trouble.errorNs);
     }
-    return HEALTHY_NS + (happenedNs > untilNs ? 0 : UNSETTLED_NS + addedNs + driftNs(happenedNs - sinceNs));
+    return HEALTHY_NS
+        + (happenedNs > untilNs ? 0 : UNSETTLED_NS + addedNs + driftNs(happenedNs - sinceNs));
   }
 
   /** The most by which two clocks can disagree about a duration. */

@@ -1,10 +1,8 @@
 package io.slicewatch.simulator.oracle;
 
-import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
+import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.simulator.oracle.RuleHistory.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the failures of one binding that no race can excuse, by trying every order of its slice's
@@ -32,8 +32,8 @@ final class Races {
   private static final int MARGIN_WIDTHS = 3;
 
   private static final int MOST_MOVES = 200;
- private static final int MOST_WORLDS = 200;
-  
+  private static final int MOST_WORLDS = 200;
+
   /** An event in one of the ways in which it reaches the rule. */
   private record Move(TrueEvent event, Trigger trigger) {
     List<Object> name() {
@@ -65,7 +65,7 @@ final class Races {
   }
 
   private final Map<String, String> binding;
- private final boolean readsTime;
+  private final boolean readsTime;
   private final List<Long> certainNs = new ArrayList<>();
   private Collection<World> worlds;
 
@@ -73,12 +73,12 @@ final class Races {
   private long marginNs;
 
   private List<BitSet> earlier = List.of();
- private boolean timerRaced;
+  private boolean timerRaced;
   private boolean tooCloseToCall;
 
   private Races(Version version, Map<String, String> binding) {
     this.binding = binding;
- this.readsTime = version.readsTime();
+    this.readsTime = version.readsTime();
     this.worlds =
         List.of(
             new World(
@@ -147,8 +147,8 @@ final class Races {
     Interpreter any = worlds.iterator().next().interpreter;
     List<Move> group = new ArrayList<>();
     for (TrueEvent event : events) {
- any.triggersOf(event.at(0)).forEach(trigger -> group.add(new Move(event, trigger)));
- }
+      any.triggersOf(event.at(0)).forEach(trigger -> group.add(new Move(event, trigger)));
+    }
     events.forEach(event -> marginNs = Math.max(marginNs, MARGIN_WIDTHS * event.widthNs()));
     if (group.size() > MOST_MOVES) {
       return false;
@@ -221,11 +221,14 @@ final class Races {
         i < group.size();
         i = world.applied.nextClearBit(i + 1)) {
       Move move = group.get(i);
- TrueEvent event = move.event;
-      if (firstDeadlineNs >= event.earliestNs() - marginNs && !earlier.get(i).intersects(unapplied(world, group))) {
+      TrueEvent event = move.event;
+      if (firstDeadlineNs >= event.earliestNs() - marginNs
+          && !earlier.get(i).intersects(unapplied(world, group))) {
         Interpreter next = applied(world, move, event.timeNs());
         tooCloseToCall |=
-            marginNs > 0 && readsTime && !(takesTheSameLines(next, applied(world, move, event.earliestNs() - marginNs))
+            marginNs > 0
+                && readsTime
+                && !(takesTheSameLines(next, applied(world, move, event.earliestNs() - marginNs))
                     && takesTheSameLines(next, applied(world, move, event.latestNs() + marginNs)));
         BitSet applied = (BitSet) world.applied.clone();
         applied.set(i);
@@ -259,7 +262,8 @@ final class Races {
     return withTags;
   }
 
-  private static List<BitSet> earlier(List<Move> group, BiPredicate<TrueEvent, TrueEvent> precedes) {
+  private static List<BitSet> earlier(
+      List<Move> group, BiPredicate<TrueEvent, TrueEvent> precedes) {
     List<BitSet> all = new ArrayList<>();
     for (Move move : group) {
       BitSet before = new BitSet();

@@ -9,7 +9,6 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.State;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,7 +43,8 @@ final class RuleHistory {
 
     boolean readsTime() {
       List<Expr> parts = new ArrayList<>();
-      rule.states().forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
+      rule.states()
+          .forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
       return parts.stream().anyMatch(Expr.Time.class::isInstance);
     }
 
@@ -77,7 +77,8 @@ final class RuleHistory {
     return versions.stream()
         .anyMatch(version ->
             version.readsTime()
-                || version.rule.states().stream().anyMatch(state -> state.deadline() instanceof Deadline.At));
+                || version.rule.states().stream()
+                    .anyMatch(state -> state.deadline() instanceof Deadline.At));
   }
 
   List<Version> versions() {

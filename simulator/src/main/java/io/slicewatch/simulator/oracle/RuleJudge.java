@@ -100,10 +100,12 @@ final class RuleJudge {
     Tally tally = Tally.NONE;
     for (Map<String, String> binding : bindings) {
       Slice slice = sliceOf(binding);
-      BindingJudge judge = new BindingJudge(binding, slice, scale, gaps, reported.getOrDefault(binding, List.of()));
+      BindingJudge judge =
+          new BindingJudge(binding, slice, scale, gaps, reported.getOrDefault(binding, List.of()));
       judge.checkAgainstAccepted(stamped.getOrDefault(binding, List.of()));
       judge.checkViolationsAreTrue(
-          truth.getOrDefault(binding, List.of()), overflows(truth, binding) || hasUnknownTime(slice));
+          truth.getOrDefault(binding, List.of()),
+          overflows(truth, binding) || hasUnknownTime(slice));
       judge.checkWithdrawals();
       judge.checkConclusive(history, untilNs, mayDoubtDates);
       tally = tally.plus(judge.tally());

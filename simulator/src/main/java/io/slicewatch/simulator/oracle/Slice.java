@@ -11,7 +11,7 @@ import java.util.function.LongUnaryOperator;
  */
 final class Slice {
   private static final int SHOWN = 12;
- private static final long SHOWN_AFTER_NS = 300_000_000;
+  private static final long SHOWN_AFTER_NS = 300_000_000;
 
   /** A stretch of the cluster's time, ends included. */
   record Window(long fromNs, long untilNs) {
@@ -72,7 +72,8 @@ final class Slice {
 
   /** The last events up to a time, for the report of a failure. */
   String describeUpTo(long timeNs) {
-    List<TrueEvent> before = events.stream().filter(event -> event.earliestNs() <= timeNs + SHOWN_AFTER_NS).toList();
+    List<TrueEvent> before =
+        events.stream().filter(event -> event.earliestNs() <= timeNs + SHOWN_AFTER_NS).toList();
     return before.subList(Math.max(0, before.size() - SHOWN), before.size()).stream()
         .map(event -> "\n      " + event)
         .collect(joining("", "\n    the slice has " + before.size() + " events so far:", ""));

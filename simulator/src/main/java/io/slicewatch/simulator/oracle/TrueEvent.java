@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.oracle;
 
-import java.util.List;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.simulator.load.Emission;
 
@@ -13,7 +12,13 @@ import io.slicewatch.simulator.load.Emission;
  * @param stampNs its effective time in the cluster, or {@link #NOT_ACCEPTED}
  * @param causeStampNs the effective time of its tag's cause, if that was accepted
  */
-record TrueEvent(Emission emission, long timeNs, long earliestNs, long latestNs, long stampNs, long causeStampNs) {
+record TrueEvent(
+    Emission emission,
+    long timeNs,
+    long earliestNs,
+    long latestNs,
+    long stampNs,
+    long causeStampNs) {
   static final long NOT_ACCEPTED = Long.MIN_VALUE;
 
   boolean isAccepted() {

@@ -112,7 +112,13 @@ final class TrueTrace {
     }
     liftedToNs[emission.serial()] = liftedNs;
     tooUncertain.set(emission.serial(), liftedNs > atNs && latestNs - atNs > MOST_ERROR_NS);
-    return new TrueEvent(emission, atNs, atNs - reachNs, latestNs, stampsNs[emission.serial()], causeStampNs(emission));
+    return new TrueEvent(
+        emission,
+        atNs,
+        atNs - reachNs,
+        latestNs,
+        stampsNs[emission.serial()],
+        causeStampNs(emission));
   }
 
   /**
@@ -134,7 +140,8 @@ final class TrueTrace {
       // arrived.
       earliestNs = Math.min(earliestNs, previous == null ? 0 : previous.earliestNs());
     }
-    return new TrueEvent(emission, timeNs, earliestNs, timeNs + errorNs, stampNs, causeStampNs(emission));
+    return new TrueEvent(
+        emission, timeNs, earliestNs, timeNs + errorNs, stampNs, causeStampNs(emission));
   }
 
   private long causeStampNs(Emission emission) {
@@ -152,7 +159,13 @@ final class TrueTrace {
         long earliestNs = Math.min(event.earliestNs(), timeNs);
         bySerial.set(
             serial,
-            new TrueEvent(event.emission(), timeNs, earliestNs, event.latestNs(), event.stampNs(), event.causeStampNs()));
+            new TrueEvent(
+                event.emission(),
+                timeNs,
+                earliestNs,
+                event.latestNs(),
+                event.stampNs(),
+                event.causeStampNs()));
       }
     }
   }

@@ -1,22 +1,20 @@
 package io.slicewatch.simulator.planted;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.slicewatch.cluster.lane.Post;
-import io.slicewatch.wire.Tags;
-import static io.slicewatch.simulator.faults.Fault.HAND_OFFS;
-import static io.slicewatch.simulator.faults.Fault.ONE_WAY_DELAY;
-import static io.slicewatch.simulator.faults.Fault.NEAR_DEADLINES;
-import static io.slicewatch.simulator.faults.Fault.POSTS;
-import static io.slicewatch.simulator.faults.Fault.KILL;
 import static io.slicewatch.simulator.faults.Fault.CLUSTER_POWER_LOSS;
 import static io.slicewatch.simulator.faults.Fault.DISMISSAL;
+import static io.slicewatch.simulator.faults.Fault.HAND_OFFS;
+import static io.slicewatch.simulator.faults.Fault.KILL;
 import static io.slicewatch.simulator.faults.Fault.MOVE_SHARD;
+import static io.slicewatch.simulator.faults.Fault.NEAR_DEADLINES;
+import static io.slicewatch.simulator.faults.Fault.ONE_WAY_DELAY;
+import static io.slicewatch.simulator.faults.Fault.POSTS;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_DROPS;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_HOST_LOSS;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_STRAGGLES;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_VANISHES;
 import static io.slicewatch.simulator.faults.Fault.SPLIT_SHARD;
 
+import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
@@ -24,10 +22,12 @@ import io.slicewatch.simulator.Outcome;
 import io.slicewatch.simulator.Recipe;
 import io.slicewatch.simulator.Simulation;
 import io.slicewatch.simulator.faults.Fault;
+import io.slicewatch.wire.Tags;
 import java.lang.reflect.Field;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -101,11 +101,13 @@ public enum PlantedBug {
   IGNORES_RACES(Place.VERDICTS, HAND_OFFS, ONE_WAY_DELAY) {
     @Override
     Object spoiled(Object sink) {
-      return filtered(sink, (verdict, out) -> out.accept(verdict.suspect() ? accusing(verdict) : verdict));
+      return filtered(
+          sink, (verdict, out) -> out.accept(verdict.suspect() ? accusing(verdict) : verdict));
     }
   },
 
-  TAKES_STAMPS_AS_EXACT(new Place("wire.EventCursor", "earlyNs|lateNs", null), HAND_OFFS, NEAR_DEADLINES) {
+  TAKES_STAMPS_AS_EXACT(
+      new Place("wire.EventCursor", "earlyNs|lateNs", null), HAND_OFFS, NEAR_DEADLINES) {
     @Override
     Object spoiled(Object errorNs) {
       return 0L;
@@ -172,7 +174,7 @@ public enum PlantedBug {
   }
 
   private static final AtomicLong KEYS = new AtomicLong();
- private static final ThreadLocal<@Nullable PlantedBug> ACTIVE = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable PlantedBug> ACTIVE = new ThreadLocal<>();
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final Place place;
@@ -226,7 +228,13 @@ public enum PlantedBug {
   }
 
   private static Post.Part withNewKey(Post.Part part) {
-    return new Post.Part(part.source(), part.numbering(), KEYS.incrementAndGet(), part.firstSequence(), part.ownTimes(), part.lines());
+    return new Post.Part(
+        part.source(),
+        part.numbering(),
+        KEYS.incrementAndGet(),
+        part.firstSequence(),
+        part.ownTimes(),
+        part.lines());
   }
 
   private static Verdict accusing(Verdict suspect) {
