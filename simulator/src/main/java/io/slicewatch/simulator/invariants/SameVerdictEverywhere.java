@@ -37,31 +37,28 @@ public final class SameVerdictEverywhere implements Network.Observer {
   public void sent(Address from, Address to, Message message) {
     if (message instanceof VerdictMessage.Publish publish) {
       for (Verdict verdict : Subscriber.decode(publish.batch())) {
-        if (isExempt(verdict)) {
+        if (doubtsTheDate(verdict)) {
           continue;
         }
         Verdict first = published.computeIfAbsent(verdict.id(), _ -> verdict);
         Invariant.SAME_VERDICT_EVERYWHERE.require(
             findingOf(first).equals(findingOf(verdict)) && first.gaps().equals(verdict.gaps()),
             () -> "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson());
-        requireNoContradiction(verdict);
-      }
+        if (!hangsOnLateNews(verdict)) {
+ requireNoContradiction(verdict);
+ }
+ }
     }
   }
 
-  /**
-   * Two suspects may follow a violation of the same step. One hangs on news of a stretch that a
-   * scout has already read. The other is of a rule that reads dates, which each node decides by the
-   * wall clocks of the moment, so that the verdict log keeps whichever comes first.
-   */
-  private static boolean isExempt(Verdict verdict) {
-    return doubtsTheDate(verdict)
-        || (verdict.suspect()
-            && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause())));
+  /** Such a suspect may follow a violation of the same step, which a scout had already read. */
+  private static boolean hangsOnLateNews(Verdict verdict) {
+    return verdict.suspect() && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause()));
   }
 
   /**
    * Whether a failure is only a suspect because the cluster's time and the wall clocks disagree.
+   * Each node decides that for itself, and the verdict log keeps whichever verdict comes first.
    */
   public static boolean doubtsTheDate(Verdict verdict) {
     return verdict.suspect() && verdict.reason().contains("the nodes' wall clocks");
