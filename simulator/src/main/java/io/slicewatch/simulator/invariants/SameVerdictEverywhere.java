@@ -45,15 +45,16 @@ public final class SameVerdictEverywhere implements Network.Observer {
             findingOf(first).equals(findingOf(verdict)) && first.gaps().equals(verdict.gaps()),
             () -> "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson());
         if (!hangsOnLateNews(verdict)) {
- requireNoContradiction(verdict);
- }
- }
+          requireNoContradiction(verdict);
+        }
+      }
     }
   }
 
   /** Such a suspect may follow a violation of the same step, which a scout had already read. */
   private static boolean hangsOnLateNews(Verdict verdict) {
-    return verdict.suspect() && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause()));
+    return verdict.suspect()
+        && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause()));
   }
 
   /**

@@ -170,7 +170,8 @@ final class Races {
     }
     boolean mustBeTried =
         group.size() <= MOST_TRIED
-            || events.stream().map(event -> event.emission().source()).distinct().count() == 1;
+            || (!timerRaced
+                && events.stream().map(event -> event.emission().source()).distinct().count() == 1);
     int certainBefore = certainNs.size();
     takeCertainFailures(mustBeTried);
     // Of two events that race, a different one may fail in each order, as under "never both".
@@ -181,7 +182,7 @@ final class Races {
         && worlds.stream().allMatch(world -> world.leastFailed > 0)) {
       certainNs.add(events.getLast().timeNs());
     }
-    return mustBeTried || commutes;
+    return mustBeTried || (commutes && !timerRaced);
   }
 
   /** A world, and those that follow from it by deadlines that may precede all events to come. */
