@@ -102,7 +102,7 @@ files end. `LogTest.trimmingSparesWhatAFailoverMustReplay` uses large ones, and 
 ## What it missed
 
 The worst failure on real machines was a collapse in which handshakes starved the lanes and set off
-one failover after another (see [log.md](log.md)). No seed can find that, because computing takes no
+one failover after another (see [log.md](log.md)). No seed could find that, because computing took no
 virtual time.
 
 ## Twenty thousand seeds on the reworked engine
@@ -133,3 +133,72 @@ Seed 9400567 left two idle lanes untrimmed for over three minutes. Its shards he
 that counted as a cheap checkpoint, and so waited 15 minutes. This was the second failure at that cliff. The wait now grows with the size, at 256 KiB a second.
 
 At `af5648e`, the 16,000 seeds from 9,700,000 (6,000) and 9,800,000 (10,000) all pass.
+
+## An oracle that can fail
+
+### The problem
+
+With `Doubts` made to discard every keyed verdict after a rule's first drop, 100 of 100 seeds passed. Under a gap the old check excused a
+miss if the rule had any `inconclusive`, and took any violation of a binding that failed at any time. It also took the emitter's stamp as
+the time at which an event happened, so no clock could ever be wrong.
+
+### Decisions
+
+**Where effective times come from.** Comparing verdicts to the nanosecond needs each event's effective time.
+
+| Option | Why not, or why |
+|---|---|
+| Ask the emitter for its tag | Tags are now rounded up and signed, and a post has no emitter |
+| Read the lanes' logs | Ties the oracle to the formats of the code that it judges, and logs are trimmed |
+| Match by time, within a tolerance | Loses the exact comparison that finds a repeated or misplaced event |
+| **A witness rule that fails for every event** | Uses only the public verdict format, and also shows each event that is lost or applied twice. It costs a verdict an event |
+
+**How to demand a violation.** A cluster that calls every failure a suspect is sound. Demanding a violation only in slices that never
+had a race would demand almost nothing of a busy key. Sampling random orders would sometimes miss the order that saves a slice, and fail a
+correct cluster. So the oracle tries every order that its own limits allow, merges equal outcomes, and stops for good where it cannot. On
+600 seeds, 394,824 of 803,663 violations were demanded, out of 1,008,785 true failures. The others are still held to the exact comparison, and to being true.
+
+**Planted bugs are part of the build.** Patch files go stale as the code moves: 7 of the 18 above no longer apply. `PlantedBugsTest` loads a second copy of the classes and passes
+one argument or result through a hook, so a place that moves fails the test. The witness is spared wherever a bug filters verdicts.
+
+| Bug | First seed that breaks | Invariant |
+|---|---|---|
+| Keyed verdicts are discarded after a rule's first drop | 4 | `NO_SILENT_MISS` |
+| Gaps are not reported | 0 | `NO_SILENT_MISS` |
+| Every failure is a suspect | 0 | `NO_NEEDLESS_DOUBT` |
+| Tags prove nothing | 1 | `NO_NEEDLESS_DOUBT` |
+| A gap's suspects are violations | 0 | `NO_FALSE_VIOLATION` |
+| A race's suspects are violations | 1 | `NO_FALSE_VIOLATION` |
+| Stamps have no error bound | 1 | `NO_FALSE_VIOLATION` |
+| What a gap held back is never released | 1 | `HELD_BACK_IS_RELEASED` |
+| A retried post is applied twice | 2 | `EXACTLY_ONCE` |
+| Promises count 0.4 s ahead | 0 | `EXACTLY_ONCE` |
+| A restore loses timers | 1 | `TRACE_ORDER` |
+
+**Work is counted in bytes of data.** Real CPU time would not replay, and a fixed cost for each message would overload the heartbeats before the events. Prices are set from each
+run's own first seconds, so that a few thousand events overload it.
+
+The price of all this is speed: 100 seeds took 20 s on four cores before, and 400 take 170 s now.
+
+### What it found
+
+Random traffic alone passed 60 of 60 seeds in true time before the cluster knew of races. It took hand-offs, events near deadlines and tags from the
+future to make clocks matter. Tags from the future found most of the faults below, since they give one event a bound a thousand times its neighbours'.
+
+| Invariant | Bug |
+|---|---|
+| `RECOVERS_FROM_OVERLOAD` | Once the verdict log was 0.5 s behind, each relay sent its whole window again twice a second, and the log never caught up. 6 of 6 seeds. The first fix, a probe with one batch, was itself a loop in 1 of 40 until it backed off |
+| `EXACTLY_ONCE` | A node sent a post to its lane several times. One copy was refused and the next taken, and the client was told that nothing had been |
+| `EXACTLY_ONCE` | Sources born in an outage were refused as late by a lane that had been added around it |
+| `PROGRESS` | A merging shard that waited for racing events never became whole |
+| `NO_FALSE_VIOLATION` | Steps were taken to commute although they decided which event started a timer, a deadline ended the state in which they commuted, a racer between them changed it, or a total crossed its limit into a state where the racer fails |
+| `NO_FALSE_VIOLATION` | A time that a variable held had no error bound |
+| `NO_FALSE_VIOLATION` | A late or dropped event was taken at its exact stamp |
+| `NO_NEEDLESS_DOUBT` | All failures of one instant became suspects if one of them raced |
+
+### Where the oracle was wrong
+
+- It had a gap start at the last event that was answered for. A gap starts at the last promise in the log, which is older.
+- It let tags and sources prove an order through a chain. A tag orders only its bearer, and an unsigned one only after its very cause.
+- Its limit on bounds left out that a timer's bound is rounded up and counts both ways, that a restart adds to it, and that it is fixed only when the event is sent.
+- It measured an overload's usual load while random rules were still gathering looping timers, so the usual load later outgrew the cluster.
