@@ -25,6 +25,7 @@
     <module>reference</module>
     <module>engine</module>
     <module>traces</module>
+    <module>feeds</module>
     <module>cluster</module>
     <module>server</module>
     <module>simulator</module>
@@ -39,6 +40,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- -Werror stops at the first file. With -Dchecks.warnings=-g, all warnings are listed. -->
     <checks.warnings>-Werror</checks.warnings>
+    <kafka.version>4.4.0</kafka.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
 
@@ -72,6 +74,11 @@
       <dependency>
         <groupId>io.slicewatch</groupId>
         <artifactId>slicewatch-traces</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.slicewatch</groupId>
+        <artifactId>slicewatch-feeds</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

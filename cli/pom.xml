@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-feeds</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.slicewatch</groupId>
       <artifactId>slicewatch-bench</artifactId>
     </dependency>
     <dependency>

@@ -13,7 +13,6 @@
 
   <properties>
     <flink.version>2.3.0</flink.version>
-    <kafka.version>4.4.0</kafka.version>
   </properties>
 
   <dependencies>

@@ -9,5 +9,7 @@ RATE, SECONDS, START_MS = 25_000, 40, 1_800_000_000_000
 for i in range(RATE * SECONDS):
     ms = i * 1000 // RATE
     lost = sys.argv[1] == "lost" and 5_000 <= ms < 35_000
-    print(f'{{"event":"hold","source":"auth{i % 10}","time":{START_MS + ms},"account":"a{i % 50_000}","hold":"h{i}","amount":5}}')
-    print(f'{{"event":"capture","source":"pay{i % 100}","time":{START_MS + ms + 1000},"hold":"h{i}","amount":5,"lost":{str(lost).lower()}}}')
+    print(f'{{"event":"hold","source":"auth{i % 10}","time":{START_MS + ms},'
+          f'"account":"a{i % 50_000}","hold":"h{i}","amount":5}}')
+    print(f'{{"event":"capture","source":"pay{i % 100}","time":{START_MS + ms + 1000},'
+          f'"hold":"h{i}","amount":5,"lost":{str(lost).lower()}}}')

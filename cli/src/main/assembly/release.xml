@@ -21,12 +21,14 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>clients/**</include>
         <include>docs/**</include>
         <include>deploy/**</include>
         <include>examples/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
       </excludes>
     </fileSet>
   </fileSets>
@@ -34,6 +36,44 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <scope>runtime</scope>
+      <excludes>
+        <exclude>org.apache.kafka:kafka-clients</exclude>
+        <exclude>com.github.luben:zstd-jni</exclude>
+        <exclude>at.yawk.lz4:lz4-java</exclude>
+        <exclude>org.xerial.snappy:snappy-java</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- Only the kafka command has lib/kafka on its class path. -->
+    <dependencySet>
+      <outputDirectory>lib/kafka</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>org.apache.kafka:kafka-clients</include>
+      </includes>
+    </dependencySet>
+    <!-- Kafka's compression, with the native code of Linux on x86-64 and ARM64 only. -->
+    <dependencySet>
+      <outputDirectory>lib/kafka/compression</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>com.github.luben:zstd-jni</include>
+        <include>at.yawk.lz4:lz4-java</include>
+        <include>org.xerial.snappy:snappy-java</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>*/**/*.class</include>
+          <include>org/xerial/snappy/VERSION</include>
+          <include>**/linux/amd64/*</include>
+          <include>**/linux/aarch64/*</include>
+          <include>**/Linux/x86_64/*</include>
+          <include>**/Linux/aarch64/*</include>
+        </includes>
+        <excludes>
+          <exclude>META-INF/**</exclude>
+        </excludes>
+      </unpackOptions>
     </dependencySet>
   </dependencySets>
 </assembly>

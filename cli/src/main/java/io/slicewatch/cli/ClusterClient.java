@@ -103,6 +103,14 @@ final class ClusterClient {
     return new ClusterClient(endpoints, login, Duration.ofMinutes(1));
   }
 
+  /** A client that chooses its node apart from this one, and starts at the next. */
+  synchronized ClusterClient forAnotherCaller() {
+    ClusterClient other = new ClusterClient(endpoints, login, leastPatience);
+    other.current = current;
+    current = (current + 1) % endpoints.size();
+    return other;
+  }
+
   static Credentials readCredentials(Path file) {
     try {
       return Credentials.read(file);
@@ -158,6 +166,11 @@ final class ClusterClient {
   /** Posts an operator's request, and prints the cluster's word on it. */
   void order(String path, Object body) {
     Terminal.println(Terminal.text(call("POST", path, body).path("message")));
+  }
+
+  /** Posts a body, or gets a path if there is none, and gives the answer's body. */
+  byte[] bytes(String path, byte @Nullable [] body, int timeoutMs) {
+    return exchange(body == null ? "GET" : "POST", path, body, timeoutMs).body();
   }
 
   JsonNode call(String method, String path, @Nullable Object body) {

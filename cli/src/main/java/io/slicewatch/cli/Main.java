@@ -37,6 +37,7 @@ public final class Main {
 
           // Feeding a cluster.
           SendCommand.class,
+          KafkaCommand.class,
           AgentCommand.class,
 
           // Measuring.

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Reads the sizes and durations that options take. */
@@ -19,6 +20,22 @@ final class Units {
     return size.matches()
         ? Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20)
         : 0;
+  }
+
+  /** Reads a duration such as {@code 30s}, or gives null if the text is none. */
+  static @Nullable Duration durationIn(String text) {
+    Matcher duration = DURATION.matcher(text);
+    if (!duration.matches()) {
+      return null;
+    }
+    long count = Long.parseLong(duration.group(1));
+    return switch (Objects.requireNonNullElse(duration.group(2), "s")) {
+      case "ms" -> Duration.ofMillis(count);
+      case "m" -> Duration.ofMinutes(count);
+      case "h" -> Duration.ofHours(count);
+      case "d" -> Duration.ofDays(count);
+      default -> Duration.ofSeconds(count);
+    };
   }
 
   /** A memory size such as {@code 512m} or {@code 16g}, in bytes. */
@@ -39,19 +56,12 @@ final class Units {
   static final class Time implements CommandLine.ITypeConverter<Duration> {
     @Override
     public Duration convert(String text) {
-      Matcher duration = DURATION.matcher(text);
-      if (!duration.matches()) {
+      Duration duration = durationIn(text);
+      if (duration == null) {
         throw new CommandLine.TypeConversionException(
             "give a whole number and ms, s, m, h or d, such as 30s");
       }
-      long count = Long.parseLong(duration.group(1));
-      return switch (Objects.requireNonNullElse(duration.group(2), "s")) {
-        case "ms" -> Duration.ofMillis(count);
-        case "m" -> Duration.ofMinutes(count);
-        case "h" -> Duration.ofHours(count);
-        case "d" -> Duration.ofDays(count);
-        default -> Duration.ofSeconds(count);
-      };
+      return duration;
     }
   }
 }

@@ -29,6 +29,7 @@ class ArchitectureTest {
           "rules", Set.of("wire"),
           "engine", Set.of("wire", "rules"),
           "traces", Set.of("wire", "rules", "engine", "emitter"),
+          "feeds", Set.of("wire", "emitter", "traces"),
           "cluster", Set.of("wire", "rules", "engine"),
           "server", Set.of("wire", "rules", "engine", "emitter", "traces", "cluster"),
           "bench", Set.of("wire", "emitter"));
@@ -76,6 +77,17 @@ class ArchitectureTest {
                     used -> isOutside(used, module, allowed)))
             .allowEmptyShould(true)
             .check(CLASSES));
+  }
+
+  @Test
+  void onlyTheKafkaRelayNeedsKafkasClasses() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.slicewatch.feeds.kafka")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.kafka..")
+        .check(CLASSES);
   }
 
   @Test

@@ -105,6 +105,13 @@ final class Processes {
     return found;
   }
 
+  /** A verdict as its kind and the values of its binding, such as "violation h1". */
+  static String kindAndKey(JsonNode verdict) {
+    return verdict.path("verdict").asString()
+        + " "
+        + verdict.path("binding").valueStream().map(JsonNode::asString).collect(Collectors.joining(","));
+  }
+
   private static String textOf(BufferedReader reader) {
     return reader.lines().map(line -> line + "\n").collect(Collectors.joining());
   }

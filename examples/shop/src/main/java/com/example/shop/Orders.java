@@ -12,18 +12,19 @@ public final class Orders {
 
   private Orders() {}
 
-  /** Takes its own port and the warehouse's. */
+  /** Takes its own port, the warehouse's and that of payments. */
   public static void main(String[] args) throws IOException {
     Emitter emitter = Emitter.builder("orders").declare(ORDERED, WITHDRAWN).connect();
     Causality causality = new Causality(emitter);
     Service service = new Service(causality, Integer.parseInt(args[0]));
     String warehouse = "http://127.0.0.1:" + args[1];
+    String payments = "http://127.0.0.1:" + args[2];
 
     service.on(
         "/order/",
         order -> {
           causality.event(ORDERED).set("order", order).emit();
-          return service.call(warehouse + "/pack/" + order);
+          return service.call(payments + "/pay/" + order);
         });
     service.on(
         "/withdraw/",

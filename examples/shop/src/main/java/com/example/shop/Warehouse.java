@@ -14,9 +14,10 @@ import java.util.concurrent.locks.LockSupport;
 /** Packs and sends orders, one at a time. It has a race, on purpose. */
 public final class Warehouse {
   private static final EventType SENT = EventType.named("sent").key("order");
+  private static final EventType QUEUED = EventType.named("queued").key("order");
   private static final long PACKING_NS = 2_000_000_000L;
 
-  private final Emitter emitter = Emitter.builder("warehouse").declare(SENT).connect();
+  private final Emitter emitter = Emitter.builder("warehouse").declare(QUEUED, SENT).connect();
   private final Causality causality = new Causality(emitter);
   private final Set<String> unsent = ConcurrentHashMap.newKeySet();
   private final ExecutorService packer = Context.taskWrapping(Executors.newSingleThreadExecutor());
@@ -33,6 +34,7 @@ public final class Warehouse {
   }
 
   private boolean accept(String order) {
+    causality.event(QUEUED).set("order", order).emit();
     unsent.add(order);
     packer.execute(() -> packAndSend(order));
     return true;

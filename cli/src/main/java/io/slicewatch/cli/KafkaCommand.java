@@ -1,0 +1,178 @@
+package io.slicewatch.cli;
+
+import io.slicewatch.feeds.kafka.KafkaProblem;
+import io.slicewatch.feeds.kafka.KafkaRelay;
+import io.slicewatch.feeds.kafka.KafkaSettings;
+import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.wire.Protocol;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Feeds a cluster from Kafka. Kafka's own classes are on the class path of this command only. */
+@Command(
+    name = "kafka",
+    sortOptions = false,
+    description = {
+      "Feed the cluster from Kafka topics of JSON events, counting each record once.",
+      "It runs until it is stopped. Several with one --group share the partitions."
+    })
+final class KafkaCommand implements Callable<Integer> {
+  private static final String SERVERS = "bootstrap.servers";
+  private static final long LEAVE_SECONDS = 5;
+
+  @Parameters(paramLabel = "TOPIC", arity = "1..*", description = "The topics to read.")
+  List<String> topics = List.of();
+
+  @Option(
+      names = "--bootstrap-server",
+      paramLabel = "HOST:PORT,...",
+      description = "Any of Kafka's brokers.")
+  @Nullable String servers;
+
+  @Mixin ClusterOption cluster;
+
+  @Option(
+      names = "--group",
+      paramLabel = "NAME",
+      description = "The consumer group. A new one starts at the topics' ends. Default: slicewatch.")
+  String group = "slicewatch";
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A properties file for Kafka's client, as for TLS or SASL.")
+  @Nullable Path config;
+
+  @Option(
+      names = "--types",
+      paramLabel = "EVENT",
+      split = ",",
+      description = "The event types in the topics. Only their rules wait for Kafka. Default: all.")
+  @Nullable List<String> types;
+
+  @Option(
+      names = "--time-error",
+      paramLabel = "DURATION",
+      description = "How wrong the events' times may be, up to 1s. 0 means exact. Default: 50ms.")
+  String timeError = "50ms";
+
+  @Option(
+      names = "--max-delay",
+      paramLabel = "DURATION",
+      converter = Units.Time.class,
+      description =
+          "How long after its time a record may reach Kafka. Alerts wait as long. Default: 1s.")
+  Duration maxDelay = Duration.ofSeconds(1);
+
+  @Option(
+      names = "--fresh",
+      description = "Say that the records from before the first start do not matter: no gap.")
+  boolean fresh;
+
+  @Option(
+      names = "--event-column",
+      paramLabel = "NAME",
+      description = "The member with the event's type. Default: event.")
+  String eventColumn = TraceOptions.DEFAULT.eventColumn();
+
+  @Option(
+      names = "--time-column",
+      paramLabel = "NAME",
+      description = "The member with the time. Default: time, or else the record's timestamp.")
+  String timeColumn = TraceOptions.DEFAULT.timeColumn();
+
+  @Option(
+      names = "--source-column",
+      paramLabel = "NAME",
+      description = "The member with the source. Default: source.")
+  @Nullable String sourceColumn;
+
+  @Option(
+      names = "--after-column",
+      paramLabel = "NAME",
+      description = "The member with the causal tag. Default: after.")
+  @Nullable String afterColumn;
+
+  @Option(
+      names = "--time-unit",
+      paramLabel = "s|ms|us|ns",
+      description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
+  Times.@Nullable Unit timeUnit;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The zone of times that give none, such as UTC. Default: refuse them.")
+  @Nullable ZoneId zone;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    TraceOptions layout =
+        new TraceOptions(
+            eventColumn, timeColumn, sourceColumn, afterColumn, null, timeUnit, zone, false);
+    KafkaSettings settings =
+        new KafkaSettings(topics, group, client(), layout, types, timeError(), maxDelay, fresh);
+    CompletableFuture<Void> stop = new CompletableFuture<>();
+    CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
+    // Leaving the group hands the partitions on at once.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              stop.cancel(false);
+              left.completeOnTimeout(null, LEAVE_SECONDS, TimeUnit.SECONDS).join();
+            }));
+    try {
+      KafkaRelay.run(settings, RelayCalls.of(cluster), Terminal::println, stop);
+      return 0;
+    } catch (KafkaProblem problem) {
+      String message = String.valueOf(problem.getMessage());
+      throw problem.isBadSetting()
+          ? CommandFailure.badInput(message)
+          : CommandFailure.unfinished(message);
+    } finally {
+      left.complete(null);
+    }
+  }
+
+  private Duration timeError() {
+    Duration error = timeError.matches("0(ms|s)?") ? Duration.ZERO : Units.durationIn(timeError);
+    if (error == null || error.toNanos() > Protocol.MAX_ERROR_NS) {
+      throw CommandFailure.badInput("--time-error is from 0 to 1s, such as 50ms");
+    }
+    return error;
+  }
+
+  private Map<String, String> client() throws IOException {
+    Properties file = new Properties();
+    if (config != null) {
+      try (Reader reader = Files.newBufferedReader(config)) {
+        file.load(reader);
+      }
+    }
+    Map<String, String> client = new HashMap<>();
+    file.stringPropertyNames().forEach(name -> client.put(name, file.getProperty(name)));
+    if (servers != null) {
+      client.put(SERVERS, servers);
+    } else if (!client.containsKey(SERVERS)) {
+      throw CommandFailure.badInput("name one of Kafka's brokers with --bootstrap-server HOST:PORT");
+    }
+    return client;
+  }
+}

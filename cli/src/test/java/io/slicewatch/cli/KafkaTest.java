@@ -1,0 +1,275 @@
+package io.slicewatch.cli;
+
+import static io.slicewatch.cli.Processes.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The kafka command, a broker and nodes, as real processes. Each test has types of its own. */
+@Timeout(240)
+@SuppressWarnings("NullAway.Init")
+class KafkaTest {
+  private static final String RULES =
+      """
+      event tick(counter: key, n: int) event hold(hold: key) event capture(hold: key)
+      rule counted per counter {
+        var next: int = 0
+        state start { on tick if n != next set next = n + 1 fail f"{n} came, not {next}"
+                      on tick set next = n + 1 } }
+      rule settled per hold { expect hold followed by capture within 1s }
+
+      event open from "Open Case"(case: key from "case.id")
+      event shut from "Shut Case"(case: key from "case.id", fee: int)
+      rule cases per case {
+        state start { on open -> opened
+                      on shut fail "shut, but not open" }
+        state opened { on shut -> done
+                       after 1s fail "not shut" -> done } }
+
+      event lend(book: key) event give_back(book: key)
+      rule loans per book { expect lend followed by give_back within 1s }
+      """;
+  private static final int COUNTERS = 3;
+
+  @TempDir static Path folder;
+  private static Children children;
+  private static RealKafka kafka;
+  private static LocalCluster cluster;
+  private static ClusterClient client;
+
+  @BeforeAll
+  static void start() throws Exception {
+    children = new Children(folder);
+    int port = LocalCluster.freePorts(4);
+    kafka = new RealKafka(children, folder, port + 2);
+    cluster = LocalCluster.start(folder.resolve("data"), 2, port);
+    client = new ClusterClient(cluster.endpoints(), null);
+    client.applyRules(Map.of("rules", RULES), false, false);
+    try (Admin admin = kafka.admin()) {
+      Map<String, Integer> partitions = Map.of("pay", COUNTERS + 1, "cases", 1, "loans", 1);
+      List<NewTopic> topics = new ArrayList<>();
+      partitions.forEach((name, count) -> topics.add(new NewTopic(name, count, (short) 1)));
+      admin.createTopics(topics).all().get();
+    }
+  }
+
+  @AfterAll
+  static void stop() {
+    children.close();
+    cluster.close();
+  }
+
+  /** The last partition stays idle, and a hold's capture is in another partition than it. */
+  @Test
+  void everyCommittedRecordCountsOnceThroughKillsAndRebalances() throws IOException {
+    Process first = relay("pay", "tick,hold,capture");
+    AtomicBoolean enough = new AtomicBoolean();
+    CompletableFuture<Integer> producing =
+        CompletableFuture.supplyAsync(() -> produce(enough), Thread::startVirtualThread);
+    Process second = relay("pay", "tick,hold,capture");
+    Children.kill(first);
+    children.awaitOutput(second, "ready: relaying 4 of");
+    second.destroy();
+    second.onExit().join();
+    Process third = relay("pay", "tick,hold,capture");
+    enough.set(true);
+    int rounds = producing.join();
+
+    List<String> expected = new ArrayList<>();
+    IntStream.range(0, rounds)
+        .filter(round -> round % 10 == 0)
+        .forEach(round -> expected.add("violation h" + round));
+    IntStream.range(0, COUNTERS).forEach(counter -> expected.add("violation c" + counter));
+    List<JsonNode> verdicts =
+        eventually(() -> verdictsOf("counted", "settled"), all -> all.size() >= expected.size());
+    assertThat(brief(verdicts)).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(verdictsOf("counted"))
+        .allMatch(v -> v.path("message").asString().equals("-1 came, not " + rounds));
+    Children.kill(third);
+  }
+
+  /** Each round is a transaction, and some are aborted first. Every tenth hold is not captured. */
+  private static int produce(AtomicBoolean enough) {
+    try (KafkaProducer<String, String> producer =
+        kafka.producer(Map.of("transactional.id", "pay", "compression.type", "zstd"))) {
+      producer.initTransactions();
+      int round = 0;
+      for (; !enough.get(); round++) {
+        if (round % 5 == 0) {
+          producer.beginTransaction();
+          tick(producer, round);
+          send(producer, "pay", 1, "{'event':'capture','hold':'h%d'}".formatted(round));
+          producer.flush();
+          producer.abortTransaction();
+        }
+        producer.beginTransaction();
+        tick(producer, round);
+        Instant now = Instant.now();
+        String payment = "{'event':'%s','time':'%s','hold':'h%d'}";
+        send(producer, "pay", 0, payment.formatted("hold", now.minusMillis(300), round));
+        if (round % 10 != 0) {
+          send(producer, "pay", 1, payment.formatted("capture", now, round));
+        }
+        producer.commitTransaction();
+        LockSupport.parkNanos(20_000_000);
+      }
+      producer.beginTransaction();
+      tick(producer, -1);
+      producer.commitTransaction();
+      return round;
+    }
+  }
+
+  private static void tick(KafkaProducer<String, String> producer, int n) {
+    for (int counter = 0; counter < COUNTERS; counter++) {
+      String tick = "{'event':'tick','source':'clock','counter':'c%d','n':%d}";
+      send(producer, "pay", counter, tick.formatted(counter, n));
+    }
+  }
+
+  @Test
+  void badRecordsAreGapsAndProducersThatShareAPartitionAreOrderedByTime() throws IOException {
+    Process relay = relay("cases", "open,shut");
+    try (KafkaProducer<String, String> plain = kafka.producer(Map.of("compression.type", "lz4"));
+        KafkaProducer<String, String> slow =
+            kafka.producer(Map.of("transactional.id", "cases", "compression.type", "snappy"))) {
+      slow.initTransactions();
+      Instant now = Instant.now();
+      Stream.of(
+              shut("overtaken", now.plusMillis(300), "1"),
+              open("overtaken", now),
+              shut("raced", now.plusMillis(10), "1").replace("{'event'", "{'source':'b','event'"),
+              open("raced", now.plusMillis(20)).replace("{'event'", "{'source':'a','event'"),
+              open("bad-fee", now),
+              shut("bad-fee", now.plusMillis(300), "'many'"),
+              shut("never-opened", now.plusMillis(300), "1"),
+              open("forgotten", now).replace(",", ",\n  "),
+              "{'event':'Other','time':'soon'}",
+              open("slow", now))
+          .forEach(record -> send(plain, "cases", 0, record));
+      send(plain, "cases", 0, null);
+      plain.flush();
+
+      // The transaction stays open for longer than the deadline and the allowed delay together.
+      slow.beginTransaction();
+      send(slow, "cases", 0, shut("slow", now.plusMillis(500), "1"));
+      slow.flush();
+      LockSupport.parkNanos(5_500_000_000L);
+      slow.commitTransaction();
+      send(plain, "cases", 0, open("unreadable", Instant.now()));
+      plain.flush();
+      LockSupport.parkNanos(200_000_000);
+      send(plain, "cases", 0, "\u0001 not JSON");
+    }
+
+    List<String> verdicts =
+        eventually(() -> brief(verdictsOf("cases")), all -> all.toString().contains("unreadable"));
+    assertThat(verdicts)
+        .filteredOn(verdict -> verdict.startsWith("violation"))
+        .containsExactlyInAnyOrder("violation never-opened", "violation forgotten");
+    assertThat(verdicts)
+        .contains("inconclusive raced", "inconclusive bad-fee", "inconclusive unreadable")
+        .noneMatch(verdict -> verdict.endsWith("overtaken") || verdict.endsWith("slow"));
+    assertThat(children.outputOf(relay)).contains("first at offset 5: field 'fee' is \"many\"");
+    Children.kill(relay);
+  }
+
+  private static String open(String id, Instant time) {
+    return "{'event':'Open Case','time':'%s','case':{'id':'%s'}}".formatted(time, id);
+  }
+
+  private static String shut(String id, Instant time, String fee) {
+    return "{'event':'Shut Case','time':'%s','case':{'id':'%s'},'fee':%s}".formatted(time, id, fee);
+  }
+
+  @Test
+  void recordsFromBeforeTheFirstStartOrDeletedUnreadAreGaps() throws Exception {
+    try (KafkaProducer<String, String> producer = kafka.producer(Map.of());
+        Admin admin = kafka.admin()) {
+      send(producer, "loans", 0, "{'event':'lend','book':'old'}");
+      producer.flush();
+      Process first = relay("loans", "lend,give_back");
+      assertThat(brief(eventually(() -> verdictsOf("loans"), all -> !all.isEmpty())))
+          .containsExactly("inconclusive ");
+      first.destroy();
+      first.onExit().join();
+
+      send(producer, "loans", 0, "{'event':'give_back','book':'b'}");
+      send(producer, "loans", 0, "{'event':'lend','book':'b'}");
+      producer.flush();
+      admin
+          .deleteRecords(Map.of(new TopicPartition("loans", 0), RecordsToDelete.beforeOffset(2)))
+          .all()
+          .get();
+    }
+    Process second = relay("loans", "lend,give_back");
+    assertThat(brief(eventually(() -> verdictsOf("loans"), all -> all.size() >= 3)))
+        .containsExactlyInAnyOrder("inconclusive ", "inconclusive ", "inconclusive b");
+    assertThat(children.outputOf(second)).contains("offsets 1 to 1 of loans-0 were deleted unread");
+    Children.kill(second);
+  }
+
+  @Test
+  void aMissingTopicIsBadInput() {
+    Processes.Ended ended = Processes.run(command("absent", "lend"), "");
+    assertThat(ended.status()).isEqualTo(2);
+    assertThat(ended.err()).contains("Kafka has no topic 'absent'");
+  }
+
+  private static Process relay(String topic, String types) throws IOException {
+    Process relay = children.start(command(topic, types));
+    children.awaitOutput(relay, "ready");
+    return relay;
+  }
+
+  /** A loaded machine may hold a producer up for longer than the default delay. */
+  private static ProcessBuilder command(String topic, String types) {
+    return Processes.command(
+        "kafka",
+        topic,
+        "--bootstrap-server=" + kafka.address(),
+        "--cluster=" + cluster.endpoints().getFirst(),
+        "--group=" + topic,
+        "--types=" + types,
+        "--max-delay=4s");
+  }
+
+  private static void send(
+      KafkaProducer<String, String> producer, String topic, int partition, @Nullable String json) {
+    String value = json == null ? null : json.replace('\'', '"');
+    var _ = producer.send(new ProducerRecord<>(topic, partition, "key", value));
+  }
+
+  private static List<JsonNode> verdictsOf(String... rules) {
+    return Processes.verdicts(client, "").stream()
+        .filter(verdict -> List.of(rules).contains(verdict.path("rule").asString()))
+        .toList();
+  }
+
+  private static List<String> brief(List<JsonNode> verdicts) {
+    return verdicts.stream().map(Processes::kindAndKey).toList();
+  }
+}

@@ -1,0 +1,76 @@
+package io.slicewatch.feeds;
+
+import io.slicewatch.traces.relay.RelayBatch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends one log's batches, one at a time and through any fault, and logs what became gaps. */
+public final class Relay {
+  /** A batch is cut once it has this many bytes. */
+  public static final int BATCH_BYTES = 1 << 20;
+
+  /** How often a log without new records renews its promise. */
+  public static final Duration PROMISE_EVERY = Duration.ofMillis(200);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+  private final Nodes nodes;
+  private final RareWarning unreachable = new RareWarning(LOG);
+  private final RareWarning malformed = new RareWarning(LOG);
+  private final RareWarning refused = new RareWarning(LOG);
+  private final RareWarning ignored = new RareWarning(LOG, Duration.ofHours(1));
+  private volatile boolean stopped;
+
+  public Relay(Nodes nodes) {
+    this.nodes = nodes;
+  }
+
+  /**
+   * Returns the position that the next batch must start at. The batch was taken, now or before, if
+   * that is its end.
+   *
+   * @param places says where in the log the record with an index is
+   */
+  public long send(RelayBatch batch, IntFunction<String> places) {
+    String name = batch.header().log().name();
+    while (!stopped) {
+      try {
+        RelayBatch.Receipt receipt = nodes.relay(batch);
+        report(name, receipt, places);
+        return receipt.position();
+      } catch (IOException e) {
+        unreachable.warn(name + " is waiting for the cluster: " + e.getMessage());
+        LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+      }
+    }
+    throw new CancellationException();
+  }
+
+  /** Makes {@link #send} give up. */
+  public void stop() {
+    stopped = true;
+  }
+
+  private void report(String name, RelayBatch.Receipt receipt, IntFunction<String> places) {
+    if (receipt.malformed() > 0) {
+      malformed.warn(
+          "%s has bad records, which are gaps: %d in one batch, first %s: %s"
+              .formatted(
+                  name, receipt.malformed(), places.apply(receipt.firstMalformed()), receipt.problem()));
+    }
+    if (receipt.refused() > 0) {
+      refused.warn(
+          "%s has events that are late or over 1 s in the future, which are gaps: %d in one batch"
+              .formatted(name, receipt.refused()));
+    }
+    if (receipt.ignored() > 0) {
+      ignored.warn(name + " has events of types that no rule file declares, which are ignored");
+    }
+  }
+}

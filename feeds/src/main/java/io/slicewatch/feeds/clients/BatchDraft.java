@@ -1,0 +1,117 @@
+package io.slicewatch.feeds.clients;
+
+import io.slicewatch.emitter.sender.ClockReadings;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns lines of an emitter's log into a batch, by giving their moments the cluster's times.
+ *
+ * <p>An event keeps the time that its emitter gave it, since tags that the emitter has handed out
+ * depend on that. Its error bound is how far that time may be from its moment.
+ */
+final class BatchDraft {
+  /**
+   * What earlier batches have settled.
+   *
+   * @param momentNs no later line counts as happening before this. One that was stamped earlier was
+   *     not yet written then, so its {@code emit} was still under way
+   * @param droppedUntilNs the moment of the last drop that the cluster knows of
+   */
+  record Settled(long momentNs, long promiseNs, long droppedUntilNs) {
+    static final Settled NOTHING = new Settled(Long.MIN_VALUE, 0, 0);
+  }
+
+  /** A batch has one bound, so an event whose own is wider by over this starts another. */
+  private static final long SHARED_ERROR_NS = 5_000_000;
+
+  private static final int MOST_LOSSES = 100;
+
+  private final ClockReadings clock;
+  private final long readNs;
+  private final long promisedNs;
+  private final List<RelayBatch.Entry> records = new ArrayList<>();
+  private final List<RelayBatch.Loss> losses = new ArrayList<>();
+  private long momentNs;
+  private long droppedUntilNs;
+  private long firstErrorNs;
+  private long errorNs;
+
+  /** Starts a batch of lines that were read by {@code readNs}, which the clock has confirmed. */
+  BatchDraft(ClockReadings clock, Settled settled, long readNs) {
+    this.clock = clock;
+    this.readNs = readNs;
+    this.promisedNs = settled.promiseNs();
+    this.momentNs = settled.momentNs();
+    this.droppedUntilNs = settled.droppedUntilNs();
+  }
+
+  /** Adds a line, or returns false if it must start the next batch. */
+  boolean add(ClientFolder.Line line) {
+    if (losses.size() >= MOST_LOSSES) {
+      return false;
+    }
+    switch (line) {
+      case ClientFolder.Event event -> {
+        return addEvent(event);
+      }
+      case ClientFolder.Drops drops -> addDrops(drops);
+      case ClientFolder.Damage _ -> loseAll();
+    }
+    return true;
+  }
+
+  private boolean addEvent(ClientFolder.Event event) {
+    long atNs = Math.clamp(event.momentNs(), Math.min(momentNs, readNs), readNs);
+    ClockReadings.Span truth = clock.find(atNs);
+    // An emitter that has not had the agent's offset goes by its wall clock, which may be anything.
+    boolean isPlausible =
+        event.timeNs() >= truth.earliestNs() - Protocol.MAX_ERROR_NS
+            && event.timeNs() <= truth.latestNs() + Protocol.MAX_AHEAD_NS;
+    long timeNs = Math.max(isPlausible ? event.timeNs() : truth.middleNs(), promisedNs + 1);
+    long ownErrorNs = Math.max(timeNs - truth.earliestNs(), truth.latestNs() - timeNs);
+    if (records.isEmpty()) {
+      firstErrorNs = ownErrorNs;
+    } else if (ownErrorNs > 2 * firstErrorNs + SHARED_ERROR_NS
+        || (ownErrorNs > Protocol.MAX_ERROR_NS) != (errorNs > Protocol.MAX_ERROR_NS)) {
+      return false;
+    }
+    momentNs = atNs;
+    errorNs = Math.max(errorNs, ownErrorNs);
+    records.add(new RelayBatch.Entry(timeNs, event.json()));
+    return true;
+  }
+
+  /** Adds drops, unless the cluster has been told of them. */
+  void addDrops(ClientFolder.Drops drops) {
+    if (drops.lastNs() > droppedUntilNs) {
+      long fromNs = clock.earliestAt(Math.max(drops.firstNs(), droppedUntilNs));
+      long untilNs = clock.find(Math.clamp(drops.lastNs(), Math.min(momentNs, readNs), readNs)).latestNs();
+      losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, fromNs, untilNs));
+      droppedUntilNs = drops.lastNs();
+    }
+  }
+
+  /** Says that anything may have been lost, from the last promise until now. */
+  void loseAll() {
+    losses.add(new RelayBatch.Loss(RelayBatch.Cause.DIED, 0, clock.find(readNs).latestNs()));
+  }
+
+  /** Says that the log had no more lines at a moment. */
+  void endedAt(long emptyNs) {
+    momentNs = Math.max(momentNs, emptyNs);
+  }
+
+  Settled settled() {
+    long earliestNs = momentNs == Long.MIN_VALUE ? 0 : clock.earliestAt(momentNs) - 1;
+    return new Settled(momentNs, Math.max(promisedNs, earliestNs), droppedUntilNs);
+  }
+
+  RelayBatch toBatch(RelayedLog log, long from, long next, long promiseNs, boolean closes) {
+    return new RelayBatch(
+        new RelayBatch.Header(log, from, next, errorNs, promiseNs, 0, losses, closes), records);
+  }
+}

@@ -1,0 +1,166 @@
+package io.slicewatch.feeds.clients;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The files that one Python or Node emitter writes, as {@code docs/clients.md} describes them. A
+ * position in its log is a segment's number in the high half of a long, and an offset in the low.
+ */
+final class ClientFolder {
+  static final String HEADER = "source.json";
+  static final int VERSION = 1;
+  private static final String SEGMENT = ".log";
+  private static final byte[] GAP = "gap ".getBytes(US_ASCII);
+
+  /** What an emitter says of itself. {@code boot} tells whose monotonic clock its moments are. */
+  record Header(int version, String source, String incarnation, List<String> events, String boot) {}
+
+  /** A line of the log. {@code next} is the position after it. */
+  sealed interface Line {
+    long next();
+  }
+
+  /** An event, at a moment on the monotonic clock, with its emitter's idea of the cluster's time. */
+  record Event(long next, long momentNs, long timeNs, byte[] json) implements Line {}
+
+  /** The moments of the first and last of some events that were dropped. */
+  record Drops(long next, long firstNs, long lastNs) implements Line {}
+
+  /** A line that is not as an emitter writes them, or segments that are missing. */
+  record Damage(long next) implements Line {}
+
+  /** Some lines, the position after them, and whether the log had no more. */
+  record Lines(List<Line> lines, long next, boolean isEnd) {}
+
+  private final Path path;
+
+  ClientFolder(Path path) {
+    this.path = path;
+  }
+
+  Path path() {
+    return path;
+  }
+
+  Header header() throws IOException {
+    return JsonMapper.shared().readValue(Files.readAllBytes(path.resolve(HEADER)), Header.class);
+  }
+
+  long firstPosition() throws IOException {
+    return segments().stream().findFirst().orElse(0L) << Integer.SIZE;
+  }
+
+  /** The drops since the last line, which the log itself may have had no room to tell of. */
+  Drops latestDrops() throws IOException {
+    ByteBuffer moments = ByteBuffer.wrap(Files.readAllBytes(path.resolve("drops")));
+    return new Drops(0, moments.getLong(), moments.getLong());
+  }
+
+  /** Reads the whole lines that start at a position, in one segment. */
+  Lines read(long position) throws IOException {
+    long segment = position >>> Integer.SIZE;
+    // A segment is complete once a later one exists, so that must be known before it is read.
+    long later = segments().stream().filter(each -> each > segment).findFirst().orElse(-1L);
+    List<Line> lines = new ArrayList<>();
+    long next = position;
+    try (FileChannel file = FileChannel.open(fileOf(segment))) {
+      ByteBuffer buffer = ByteBuffer.allocate((int) Math.max(0, file.size() - (int) position));
+      while (buffer.hasRemaining() && file.read(buffer, (int) position + (long) buffer.position()) > 0) {
+        // Each read moves the buffer's position.
+      }
+      byte[] bytes = buffer.array();
+      for (int start = 0, end = 0; end < buffer.position(); end++) {
+        if (bytes[end] == '\n') {
+          next = position + end + 1;
+          lines.add(parse(bytes, start, end, next));
+          start = end + 1;
+        }
+      }
+    } catch (NoSuchFileException gone) {
+      next = later < 0 ? position : later << Integer.SIZE;
+      lines.add(new Damage(next));
+    }
+    return new Lines(lines, later < 0 ? next : later << Integer.SIZE, later < 0);
+  }
+
+  private static Line parse(byte[] bytes, int start, int end, long next) {
+    int first = spaceFrom(bytes, start, end);
+    int second = spaceFrom(bytes, first + 1, end);
+    try {
+      long middle = number(bytes, first + 1, second);
+      if (Arrays.equals(bytes, start, first + 1, GAP, 0, GAP.length)) {
+        return new Drops(next, middle, number(bytes, second + 1, end));
+      }
+      byte[] json = Arrays.copyOfRange(bytes, second + 1, end);
+      return new Event(next, number(bytes, start, first), middle, json);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      return new Damage(next);
+    }
+  }
+
+  private static int spaceFrom(byte[] bytes, int start, int end) {
+    int at = start;
+    while (at < end && bytes[at] != ' ') {
+      at++;
+    }
+    return at;
+  }
+
+  private static long number(byte[] bytes, int start, int end) {
+    return Long.parseLong(new String(bytes, start, end - start, US_ASCII));
+  }
+
+  /** Gives the emitter back the room of the segments before a position. */
+  void trim(long position) throws IOException {
+    for (long segment : segments()) {
+      if (segment < position >>> Integer.SIZE) {
+        Files.deleteIfExists(fileOf(segment));
+      }
+    }
+  }
+
+  /** Tells the emitter that the cluster waits for it. */
+  void markWatched() throws IOException {
+    Files.write(path.resolve("watched"), new byte[0]);
+  }
+
+  /** The header goes first, since a folder without one is left alone. */
+  void delete() throws IOException {
+    Files.deleteIfExists(path.resolve(HEADER));
+    for (Path file : list(path)) {
+      Files.deleteIfExists(file);
+    }
+    Files.deleteIfExists(path);
+  }
+
+  private Path fileOf(long segment) {
+    return path.resolve(segment + SEGMENT);
+  }
+
+  private List<Long> segments() throws IOException {
+    return list(path).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.endsWith(SEGMENT))
+        .map(name -> Long.valueOf(name.substring(0, name.length() - SEGMENT.length())))
+        .sorted()
+        .toList();
+  }
+
+  static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.toList();
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.slicewatch.feeds.kafka;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/** Questions to the brokers, from any thread. A failure is the cause of a CompletionException. */
+final class Brokers implements AutoCloseable {
+  /** The oldest record that a partition still has. Its offset is negative if there is none. */
+  record Oldest(long offset, long timeNs) {}
+
+  private final Admin admin;
+
+  Brokers(Map<String, String> client) {
+    Map<String, Object> settings = new HashMap<>(client);
+    settings.putIfAbsent("request.timeout.ms", "5000");
+    settings.putIfAbsent("default.api.timeout.ms", "15000");
+    admin = Admin.create(settings);
+  }
+
+  /** A topic that is deleted and made again has a new ID. */
+  Uuid idOf(String topic) {
+    return of(admin.describeTopics(List.of(topic)).allTopicNames()).join().get(topic).topicId();
+  }
+
+  Oldest oldest(TopicPartition partition) {
+    ListOffsetsResultInfo first = offset(partition, OffsetSpec.forTimestamp(0));
+    return new Oldest(first.offset(), MILLISECONDS.toNanos(first.timestamp()));
+  }
+
+  long start(TopicPartition partition) {
+    return offset(partition, OffsetSpec.earliest()).offset();
+  }
+
+  /** The end of a partition, or the start of its oldest open transaction. */
+  long stableEnd(TopicPartition partition) {
+    return offset(partition, OffsetSpec.latest()).offset();
+  }
+
+  /** Asks where partitions end, with their open transactions. Each has its own answer. */
+  Map<TopicPartition, CompletableFuture<Long>> ends(Collection<TopicPartition> partitions) {
+    ListOffsetsResult result =
+        admin.listOffsets(
+            partitions.stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())),
+            new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED));
+    return partitions.stream()
+        .collect(
+            Collectors.toMap(
+                each -> each,
+                each -> of(result.partitionResult(each)).thenApply(ListOffsetsResultInfo::offset)));
+  }
+
+  private ListOffsetsResultInfo offset(TopicPartition partition, OffsetSpec which) {
+    ListOffsetsOptions options = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+    return of(admin.listOffsets(Map.of(partition, which), options).partitionResult(partition))
+        .join();
+  }
+
+  private static <T> CompletableFuture<T> of(KafkaFuture<T> future) {
+    return future.toCompletionStage().toCompletableFuture();
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+}

@@ -1,0 +1,307 @@
+package io.slicewatch.feeds.kafka;
+
+import io.slicewatch.feeds.ClusterTimes;
+import io.slicewatch.feeds.Nodes;
+import io.slicewatch.feeds.RareWarning;
+import io.slicewatch.feeds.Relay;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Relays its share of a consumer group's partitions to a cluster.
+ *
+ * <p>It keeps no state. The cluster has each partition's position, and refuses a batch that starts
+ * elsewhere, so the group only shares out the work: two relays that both think they own a partition
+ * do no harm. One thread polls, and never waits for the cluster, so that it stays in the group.
+ */
+public final class KafkaRelay {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaRelay.class);
+  private static final Duration POLL = Duration.ofMillis(10);
+  private static final long LOOK_EVERY_NS = Duration.ofMillis(100).toNanos();
+  private static final long COMMIT_EVERY_NS = Duration.ofSeconds(2).toNanos();
+
+  /** What a user may change. A dead relay's partitions must move well within the source wait. */
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          "session.timeout.ms", "6000",
+          "heartbeat.interval.ms", "500",
+          "partition.assignment.strategy", CooperativeStickyAssignor.class.getName(),
+          "metadata.max.age.ms", "5000",
+          "fetch.max.wait.ms", "50",
+          "max.poll.records", "20000");
+
+  /** What counting each record once depends on. */
+  private static final Map<String, String> FIXED =
+      Map.of(
+          "isolation.level", "read_committed",
+          "enable.auto.commit", "false",
+          "auto.offset.reset", "none",
+          "allow.auto.create.topics", "false",
+          "group.protocol", "classic");
+
+  /** A question about where a partition ends. */
+  private record Look(long askedNs, CompletableFuture<Long> end) {}
+
+  /** A partition that the group has given to this relay. */
+  private static final class Assigned {
+    final Relay relay;
+    final CompletableFuture<Partition> opening;
+    @Nullable Partition partition;
+    @Nullable Look look;
+
+    Assigned(Relay relay, CompletableFuture<Partition> opening) {
+      this.relay = relay;
+      this.opening = opening;
+    }
+  }
+
+  private final Supplier<Nodes> nodes;
+  private final Consumer<String> out;
+  private final Brokers brokers;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final ClusterTimes times;
+  private final Starts starts;
+  private final Map<TopicPartition, Assigned> assigned = new HashMap<>();
+  private final RareWarning trouble = new RareWarning(LOG);
+  private long lookedNs = System.nanoTime();
+  private long committedNs = System.nanoTime();
+  private boolean announced = true;
+
+  private KafkaRelay(
+      KafkaSettings settings,
+      Supplier<Nodes> nodes,
+      Consumer<String> out,
+      Brokers brokers,
+      KafkaConsumer<byte[], byte[]> consumer)
+      throws InterruptedException {
+    this.nodes = nodes;
+    this.out = out;
+    this.brokers = brokers;
+    this.consumer = consumer;
+    this.times = ClusterTimes.start(nodes.get());
+    this.starts = new Starts(settings, brokers, times);
+  }
+
+  /**
+   * Relays until {@code stop} completes, and then leaves the group.
+   *
+   * @param out is told whenever the cluster watches all the partitions that this relay has
+   * @throws KafkaProblem if it cannot go on
+   */
+  public static void run(
+      KafkaSettings settings, Supplier<Nodes> nodes, Consumer<String> out, CompletableFuture<?> stop)
+      throws InterruptedException {
+    Map<String, Object> reading = consumerSettings(settings);
+    try (Brokers brokers = new Brokers(settings.client());
+        KafkaConsumer<byte[], byte[]> consumer =
+            new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      settings.topics().forEach(topic -> requireTopic(brokers, topic));
+      KafkaRelay relay = new KafkaRelay(settings, nodes, out, brokers, consumer);
+      consumer.subscribe(settings.topics(), relay.new Rebalances());
+      while (!stop.isDone()) {
+        relay.step();
+      }
+    } catch (KafkaException | CompletionException e) {
+      throw explain(e);
+    }
+  }
+
+  private static Map<String, Object> consumerSettings(KafkaSettings settings) {
+    Map<String, Object> all = new HashMap<>(DEFAULTS);
+    all.putAll(settings.client());
+    FIXED.forEach((name, value) -> {
+      Object given = all.put(name, value);
+      if (given != null && !given.equals(value)) {
+        throw new KafkaProblem("Kafka's setting " + name + " must be " + value, true);
+      }
+    });
+    all.put("group.id", settings.group());
+    return all;
+  }
+
+  private static void requireTopic(Brokers brokers, String topic) {
+    try {
+      brokers.idOf(topic);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof UnknownTopicOrPartitionException
+          ? new KafkaProblem("Kafka has no topic '" + topic + "'", true)
+          : e;
+    }
+  }
+
+  private static RuntimeException explain(RuntimeException thrown) {
+    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    if (cause instanceof RetriableException) {
+      return new KafkaProblem("Kafka does not answer: " + cause.getMessage(), false);
+    } else if (cause instanceof KafkaException) {
+      String why = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
+      return new KafkaProblem("Kafka: " + cause.getMessage() + why, true);
+    }
+    return cause instanceof RuntimeException other ? other : thrown;
+  }
+
+  private void step() {
+    try {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+      long nowNs = nowNs();
+      records.nextOffsets().forEach((id, next) -> opened(id).add(records.records(id), next.offset(), nowNs));
+    } catch (OffsetOutOfRangeException e) {
+      e.partitions().forEach(this::recover);
+    }
+    for (TopicPartition id : List.copyOf(assigned.keySet())) {
+      advance(id, assigned.get(id));
+    }
+    if (System.nanoTime() - lookedNs >= LOOK_EVERY_NS) {
+      lookAtEnds();
+    }
+    if (System.nanoTime() - committedNs >= COMMIT_EVERY_NS) {
+      commit();
+    }
+    if (!announced
+        && assigned.values().stream().allMatch(a -> a.partition != null && a.partition.isWatched())) {
+      announced = true;
+      out.accept("ready: relaying " + assigned.size() + " of the group's partitions");
+    }
+  }
+
+  private Partition opened(TopicPartition id) {
+    return assigned.get(id).opening.join();
+  }
+
+  /** Starts on a partition afresh. Nothing is fetched until its position is known. */
+  private void open(TopicPartition id) {
+    drop(id);
+    consumer.pause(Set.of(id));
+    // Without some position, a poll would fail.
+    consumer.seek(id, 0);
+    Relay relay = new Relay(nodes.get());
+    assigned.put(
+        id,
+        new Assigned(
+            relay,
+            CompletableFuture.supplyAsync(() -> starts.open(id, relay), Thread::startVirtualThread)));
+  }
+
+  private void drop(TopicPartition id) {
+    Assigned old = assigned.remove(id);
+    if (old != null) {
+      old.relay.stop();
+    }
+  }
+
+  private void advance(TopicPartition id, Assigned entry) {
+    if (entry.partition == null) {
+      if (!entry.opening.isDone()) {
+        return;
+      }
+      try {
+        entry.partition = entry.opening.join();
+      } catch (CompletionException e) {
+        retryOrThrow(id, e);
+        return;
+      }
+      consumer.seek(id, entry.partition.fetchedUntil());
+    }
+    Partition partition = entry.partition;
+    Look look = entry.look;
+    if (look != null && look.end.isDone()) {
+      entry.look = null;
+      if (!look.end.isCompletedExceptionally()) {
+        partition.progress().ended(look.end.join(), look.askedNs, nowNs());
+      } else {
+        trouble.warn("cannot find the end of " + id + ": " + look.end.exceptionNow().getMessage());
+      }
+    }
+    if (!partition.advance()) {
+      open(id);
+    } else if (partition.isFull()) {
+      consumer.pause(Set.of(id));
+    } else {
+      consumer.resume(Set.of(id));
+    }
+  }
+
+  private void recover(TopicPartition id) {
+    try {
+      if (starts.recover(id, opened(id))) {
+        consumer.seek(id, opened(id).fetchedUntil());
+      } else {
+        open(id);
+      }
+    } catch (CompletionException e) {
+      retryOrThrow(id, e);
+    }
+  }
+
+  private void retryOrThrow(TopicPartition id, CompletionException failure) {
+    if (!(failure.getCause() instanceof RetriableException cause)) {
+      throw failure;
+    }
+    trouble.warn(id + " is waiting for Kafka: " + cause.getMessage());
+    open(id);
+  }
+
+  private void lookAtEnds() {
+    lookedNs = System.nanoTime();
+    List<TopicPartition> due =
+        assigned.keySet().stream().filter(id -> assigned.get(id).look == null).toList();
+    if (!due.isEmpty()) {
+      long askedNs = nowNs();
+      brokers.ends(due).forEach((id, end) -> assigned.get(id).look = new Look(askedNs, end));
+    }
+  }
+
+  /** Committed offsets are never read. They are for the tools that show a group's lag. */
+  private void commit() {
+    committedNs = System.nanoTime();
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    assigned.forEach((id, entry) -> {
+      if (entry.partition != null) {
+        offsets.put(id, new OffsetAndMetadata(entry.partition.position()));
+      }
+    });
+    if (!offsets.isEmpty()) {
+      consumer.commitAsync(offsets, (_, _) -> {});
+    }
+  }
+
+  private long nowNs() {
+    return times.readings().earliestAt(System.nanoTime());
+  }
+
+  /** A partition that is given up stays open in the cluster, which waits for its next relay. */
+  private final class Rebalances implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      partitions.forEach(KafkaRelay.this::open);
+      announced = false;
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      partitions.forEach(KafkaRelay.this::drop);
+    }
+  }
+}

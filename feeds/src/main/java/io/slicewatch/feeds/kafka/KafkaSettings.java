@@ -1,0 +1,27 @@
+package io.slicewatch.feeds.kafka;
+
+import io.slicewatch.traces.TraceOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to read from Kafka, and how.
+ *
+ * @param group the consumer group. It also names the positions that the cluster keeps
+ * @param client settings of Kafka's client, such as its servers and their TLS
+ * @param types the event types whose rules wait for the topics, or null for all
+ * @param timeError how wrong the events' times may be, either way
+ * @param maxDelay how long after its time a record may reach its partition
+ * @param fresh whether the records from before a partition's first start make no gap
+ */
+public record KafkaSettings(
+    List<String> topics,
+    String group,
+    Map<String, String> client,
+    TraceOptions layout,
+    @Nullable List<String> types,
+    Duration timeError,
+    Duration maxDelay,
+    boolean fresh) {}
