@@ -62,7 +62,10 @@ public final class Relay {
       malformed.warn(
           "%s has bad records, which are gaps: %d in one batch, first %s: %s"
               .formatted(
-                  name, receipt.malformed(), places.apply(receipt.firstMalformed()), receipt.problem()));
+                  name,
+                  receipt.malformed(),
+                  places.apply(receipt.firstMalformed()),
+                  receipt.problem()));
     }
     if (receipt.refused() > 0) {
       refused.warn(

@@ -89,7 +89,8 @@ final class BatchDraft {
   void addDrops(ClientFolder.Drops drops) {
     if (drops.lastNs() > droppedUntilNs) {
       long fromNs = clock.earliestAt(Math.max(drops.firstNs(), droppedUntilNs));
-      long untilNs = clock.find(Math.clamp(drops.lastNs(), Math.min(momentNs, readNs), readNs)).latestNs();
+      long untilNs =
+          clock.find(Math.clamp(drops.lastNs(), Math.min(momentNs, readNs), readNs)).latestNs();
       losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, fromNs, untilNs));
       droppedUntilNs = drops.lastNs();
     }

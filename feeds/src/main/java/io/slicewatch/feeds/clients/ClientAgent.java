@@ -55,7 +55,8 @@ public final class ClientAgent {
     Path root = spoolDirectory != null ? spoolDirectory : Path.of("/dev/shm/slicewatch-" + user);
     this.folder = root.resolve("clients");
     createFolder();
-    if (spoolDirectory == null && !user.equals(Files.getAttribute(root, "unix:uid", NOFOLLOW_LINKS))) {
+    if (spoolDirectory == null
+        && !user.equals(Files.getAttribute(root, "unix:uid", NOFOLLOW_LINKS))) {
       throw new IOException(root + " belongs to another user. Set SLICEWATCH_SPOOL_DIR");
     }
   }
@@ -91,7 +92,9 @@ public final class ClientAgent {
     }
   }
 
-  /** An offset is kept while it is near the middle of what is known, so that stamps do not jitter. */
+  /**
+   * An offset is kept while it is near the middle of what is known, so that stamps do not jitter.
+   */
   private void publish(ClockReadings.Span offset) throws IOException {
     Path file = folder.resolve("clock");
     long widthNs = offset.latestNs() - offset.earliestNs();
@@ -105,7 +108,8 @@ public final class ClientAgent {
   private void relay(Path client, ClusterTimes times) {
     try {
       try {
-        ClientRelay relay = new ClientRelay(new ClientFolder(client), new Relay(nodes.get()), times);
+        ClientRelay relay =
+            new ClientRelay(new ClientFolder(client), new Relay(nodes.get()), times);
         out.accept("closed \"" + relay.run() + "\"");
       } catch (IOException | RuntimeException e) {
         trouble.warn("cannot relay " + client + ", and will try again: " + e);

@@ -32,7 +32,9 @@ final class ClientFolder {
     long next();
   }
 
-  /** An event, at a moment on the monotonic clock, with its emitter's idea of the cluster's time. */
+  /**
+   * An event, at a moment on the monotonic clock, with its emitter's idea of the cluster's time.
+   */
   record Event(long next, long momentNs, long timeNs, byte[] json) implements Line {}
 
   /** The moments of the first and last of some events that were dropped. */
@@ -77,7 +79,8 @@ final class ClientFolder {
     long next = position;
     try (FileChannel file = FileChannel.open(fileOf(segment))) {
       ByteBuffer buffer = ByteBuffer.allocate((int) Math.max(0, file.size() - (int) position));
-      while (buffer.hasRemaining() && file.read(buffer, (int) position + (long) buffer.position()) > 0) {
+      while (buffer.hasRemaining()
+          && file.read(buffer, (int) position + (long) buffer.position()) > 0) {
         // Each read moves the buffer's position.
       }
       byte[] bytes = buffer.array();

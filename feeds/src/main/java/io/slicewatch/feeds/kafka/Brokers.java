@@ -1,6 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -35,7 +36,7 @@ final class Brokers implements AutoCloseable {
 
   /** A topic that is deleted and made again has a new ID. */
   Uuid idOf(String topic) {
-    return of(admin.describeTopics(List.of(topic)).allTopicNames()).join().get(topic).topicId();
+    return of(admin.describeTopics(List.of(topic)).allTopicNames()).join().values().iterator().next().topicId();
   }
 
   Oldest oldest(TopicPartition partition) {
@@ -47,9 +48,11 @@ final class Brokers implements AutoCloseable {
     return offset(partition, OffsetSpec.earliest()).offset();
   }
 
-  /** The end of a partition, or the start of its oldest open transaction. */
-  long stableEnd(TopicPartition partition) {
-    return offset(partition, OffsetSpec.latest()).offset();
+  /** The offset of the first record from a time on, or else of the next that will be committed. */
+  long firstFrom(TopicPartition partition, long timeNs) {
+    long end = offset(partition, OffsetSpec.latest()).offset();
+    long found = offset(partition, OffsetSpec.forTimestamp(NANOSECONDS.toMillis(timeNs))).offset();
+    return found < 0 ? end : Math.min(found, end);
   }
 
   /** Asks where partitions end, with their open transactions. Each has its own answer. */

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
@@ -111,12 +113,16 @@ public final class KafkaRelay {
    * @throws KafkaProblem if it cannot go on
    */
   public static void run(
-      KafkaSettings settings, Supplier<Nodes> nodes, Consumer<String> out, CompletableFuture<?> stop)
+      KafkaSettings settings,
+      Supplier<Nodes> nodes,
+      Consumer<String> out,
+      CompletableFuture<?> stop)
       throws InterruptedException {
     Map<String, Object> reading = consumerSettings(settings);
     try (Brokers brokers = new Brokers(settings.client());
         KafkaConsumer<byte[], byte[]> consumer =
-            new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            new KafkaConsumer<>(
+                reading, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       settings.topics().forEach(topic -> requireTopic(brokers, topic));
       KafkaRelay relay = new KafkaRelay(settings, nodes, out, brokers, consumer);
       consumer.subscribe(settings.topics(), relay.new Rebalances());
@@ -166,12 +172,14 @@ public final class KafkaRelay {
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
       long nowNs = nowNs();
-      records.nextOffsets().forEach((id, next) -> opened(id).add(records.records(id), next.offset(), nowNs));
+      records
+          .nextOffsets()
+          .forEach((id, next) -> opened(id).add(records.records(id), next.offset(), nowNs));
     } catch (OffsetOutOfRangeException e) {
       e.partitions().forEach(this::recover);
     }
     for (TopicPartition id : List.copyOf(assigned.keySet())) {
-      advance(id, assigned.get(id));
+      advance(id, entryOf(id));
     }
     if (System.nanoTime() - lookedNs >= LOOK_EVERY_NS) {
       lookAtEnds();
@@ -180,14 +188,19 @@ public final class KafkaRelay {
       commit();
     }
     if (!announced
-        && assigned.values().stream().allMatch(a -> a.partition != null && a.partition.isWatched())) {
+        && assigned.values().stream()
+            .allMatch(a -> a.partition != null && a.partition.isWatched())) {
       announced = true;
       out.accept("ready: relaying " + assigned.size() + " of the group's partitions");
     }
   }
 
+  private Assigned entryOf(TopicPartition id) {
+    return requireNonNull(assigned.get(id));
+  }
+
   private Partition opened(TopicPartition id) {
-    return assigned.get(id).opening.join();
+    return entryOf(id).opening.join();
   }
 
   /** Starts on a partition afresh. Nothing is fetched until its position is known. */
@@ -201,7 +214,8 @@ public final class KafkaRelay {
         id,
         new Assigned(
             relay,
-            CompletableFuture.supplyAsync(() -> starts.open(id, relay), Thread::startVirtualThread)));
+            CompletableFuture.supplyAsync(
+                () -> starts.open(id, relay), Thread::startVirtualThread)));
   }
 
   private void drop(TopicPartition id) {
@@ -266,10 +280,10 @@ public final class KafkaRelay {
   private void lookAtEnds() {
     lookedNs = System.nanoTime();
     List<TopicPartition> due =
-        assigned.keySet().stream().filter(id -> assigned.get(id).look == null).toList();
+        assigned.keySet().stream().filter(id -> entryOf(id).look == null).toList();
     if (!due.isEmpty()) {
       long askedNs = nowNs();
-      brokers.ends(due).forEach((id, end) -> assigned.get(id).look = new Look(askedNs, end));
+      brokers.ends(due).forEach((id, end) -> entryOf(id).look = new Look(askedNs, end));
     }
   }
 

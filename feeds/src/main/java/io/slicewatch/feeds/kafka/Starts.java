@@ -6,6 +6,7 @@ import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,9 @@ final class Starts {
   private final Brokers brokers;
   private final ClusterTimes times;
 
+  /** New partitions all start at this one time, so that no effect is read without its cause. */
+  private final AtomicLong firstOpenedNs = new AtomicLong();
+
   Starts(KafkaSettings settings, Brokers brokers, ClusterTimes times) {
     this.settings = settings;
     this.brokers = brokers;
@@ -27,6 +31,7 @@ final class Starts {
   /** Starts at the cluster's position. If it has none, the records so far are too old to judge. */
   Partition open(TopicPartition id, Relay relay) {
     RelayedLog log = describe(id);
+    long cutNs = firstOpenedNs.updateAndGet(first -> first == 0 ? nowNs() : first);
     long errorNs = settings.timeError().toNanos();
     long none = RelayBatch.NO_POSITION;
     RelayBatch.Header question = new RelayBatch.Header(log, none, none, 0, 0, 0, List.of(), false);
@@ -35,15 +40,15 @@ final class Starts {
       LOG.info("{} goes on from offset {}", id, position);
       return new Partition(log, errorNs, relay, position);
     }
-    long end = brokers.stableEnd(id);
+    long start = brokers.firstFrom(id, cutNs);
     Brokers.Oldest oldest = brokers.oldest(id);
-    Partition partition = new Partition(log, errorNs, relay, end);
-    if (oldest.offset() >= 0 && oldest.offset() < end && !settings.fresh()) {
+    Partition partition = new Partition(log, errorNs, relay, start);
+    if (oldest.offset() >= 0 && oldest.offset() < start && !settings.fresh()) {
       long fromNs = Math.max(1, oldest.timeNs() - log.delayNs() - errorNs);
-      partition.lose(end, new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, nowNs() + errorNs));
-      LOG.warn("{} starts at offset {}. Its earlier records are too old, and are a gap", id, end);
+      partition.lose(start, new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, cutNs + errorNs));
+      LOG.warn("{} starts at offset {}. Its earlier records are too old, and are a gap", id, start);
     } else {
-      LOG.info("{} starts at offset {}", id, end);
+      LOG.info("{} starts at offset {}", id, start);
     }
     return partition;
   }
