@@ -33,7 +33,8 @@ final class AgentCommand implements Callable<Integer> {
     SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);
     System.err.println("watching for the spools of dead processes");
     boolean isNamed = spoolDirectory != null && !spoolDirectory.toString().isEmpty();
-    new ClientAgent(isNamed ? spoolDirectory : null, RelayCalls.of(cluster), Terminal::println).run();
+    new ClientAgent(isNamed ? spoolDirectory : null, RelayCalls.of(cluster), Terminal::println)
+        .run();
     return 0;
   }
 }

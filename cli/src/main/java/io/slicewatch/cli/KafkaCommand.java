@@ -51,7 +51,8 @@ final class KafkaCommand implements Callable<Integer> {
   @Option(
       names = "--group",
       paramLabel = "NAME",
-      description = "The consumer group. A new one starts at the topics' ends. Default: slicewatch.")
+      description =
+          "The consumer group. A new one starts at the topics' ends. Default: slicewatch.")
   String group = "slicewatch";
 
   @Option(
@@ -171,7 +172,8 @@ final class KafkaCommand implements Callable<Integer> {
     if (servers != null) {
       client.put(SERVERS, servers);
     } else if (!client.containsKey(SERVERS)) {
-      throw CommandFailure.badInput("name one of Kafka's brokers with --bootstrap-server HOST:PORT");
+      throw CommandFailure.badInput(
+          "name one of Kafka's brokers with --bootstrap-server HOST:PORT");
     }
     return client;
   }

@@ -202,9 +202,14 @@ class ClientsTest {
   /** The index of the node that takes a source's events. */
   private static int primaryOf(String source) {
     JsonNode status = client.status();
-    int lane = find(client.call("GET", "/v1/sources", null).path("sources"), "name", source).required("lane").asInt();
+    int lane =
+        find(client.call("GET", "/v1/sources", null).path("sources"), "name", source)
+            .required("lane")
+            .asInt();
     int node = find(status.path("lanes"), "id", lane).path("nodes").required(0).asInt();
-    return cluster.endpoints().indexOf(find(status.path("nodes"), "id", node).required("endpoint").asString());
+    return cluster
+        .endpoints()
+        .indexOf(find(status.path("nodes"), "id", node).required("endpoint").asString());
   }
 
   private static JsonNode find(JsonNode rows, String member, Object value) {

@@ -109,7 +109,11 @@ final class Processes {
   static String kindAndKey(JsonNode verdict) {
     return verdict.path("verdict").asString()
         + " "
-        + verdict.path("binding").valueStream().map(JsonNode::asString).collect(Collectors.joining(","));
+        + verdict
+            .path("binding")
+            .valueStream()
+            .map(JsonNode::asString)
+            .collect(Collectors.joining(","));
   }
 
   private static String textOf(BufferedReader reader) {

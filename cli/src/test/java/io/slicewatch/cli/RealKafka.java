@@ -38,7 +38,8 @@ final class RealKafka {
     Path file = folder.resolve("broker.properties");
     Files.writeString(file, SETTINGS.formatted(port, port + 1, folder.resolve("broker")));
     String id = "--cluster-id=" + Uuid.randomUuid();
-    Processes.run(java("kafka.tools.StorageTool", "format", id, "-c", file.toString()), "").outIfOk();
+    Processes.run(java("kafka.tools.StorageTool", "format", id, "-c", file.toString()), "")
+        .outIfOk();
     children.start(java("kafka.Kafka", file.toString()));
   }
 

@@ -157,7 +157,8 @@ final class Relays {
   /** Gives a log's sources incarnations of their own, which no other log shares. */
   private static Post.Part identified(Post.Part log, String name, int role, List<Post.Line> lines) {
     long incarnation =
-        Hashing.komihash5_0().hashLongLongLongToLong(log.incarnation(), Post.hash(log.source() + "\n" + name), role);
+        Hashing.komihash5_0()
+            .hashLongLongLongToLong(log.incarnation(), Post.hash(log.source() + "\n" + name), role);
     return role == LOG_ITSELF
         ? log.withoutLines().numbered(incarnation, log.firstSequence())
         : transientPart(log, name, incarnation, lines);

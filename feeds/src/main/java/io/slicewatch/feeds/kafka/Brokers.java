@@ -36,7 +36,12 @@ final class Brokers implements AutoCloseable {
 
   /** A topic that is deleted and made again has a new ID. */
   Uuid idOf(String topic) {
-    return of(admin.describeTopics(List.of(topic)).allTopicNames()).join().values().iterator().next().topicId();
+    return of(admin.describeTopics(List.of(topic)).allTopicNames())
+        .join()
+        .values()
+        .iterator()
+        .next()
+        .topicId();
   }
 
   Oldest oldest(TopicPartition partition) {
