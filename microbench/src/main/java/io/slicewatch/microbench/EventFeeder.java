@@ -9,6 +9,10 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Varints;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.order.SourceNames;
 import java.util.SplittableRandom;
 
 /** An engine, and a block that is filled outside the timed code and applied inside it. */
@@ -34,7 +38,8 @@ final class EventFeeder implements AutoCloseable {
     }
   }
 
-  final Engine engine;
+  final Program program;
+  final List<Engine> engines;
   long verdicts;
   long nowNs = 1_800_000_000_000_000_000L;
   private final EventBlock block = new EventBlock(BLOCK_EVENTS);
@@ -42,21 +47,30 @@ final class EventFeeder implements AutoCloseable {
   private final byte[] bytes = new byte[BLOCK_EVENTS * MAX_EVENT_BYTES];
   private final StringBuilder key = new StringBuilder();
   private final SplittableRandom random = new SplittableRandom(1);
+  private final @Nullable RoutedShards shards;
   private int used;
   private long sequence;
 
-  EventFeeder(String ruleText) {
-    Program program = Program.of(RuleSet.compile(ruleText));
+  /** Makes one engine that takes blocks directly, or several that are {@code routed} to. */
+  EventFeeder(String ruleText, boolean routed) {
+    program = Program.of(RuleSet.compile(ruleText));
     Sources sources = new Sources();
+    SourceNames names = new SourceNames();
     for (int i = 0; i < SOURCES; i++) {
+      names.put(i, "service-" + i, i);
       sources.intern("service-" + i, i);
     }
-    engine = Engine.create(program, PositionRange.ALL, sources, _ -> verdicts++);
+    VerdictSink sink = _ -> verdicts++;
+    shards = routed ? new RoutedShards(program, sources, names, sink) : null;
+    engines =
+        shards != null
+            ? shards.engines
+            : List.of(Engine.create(program, PositionRange.ALL, sources, sink));
     rules.set(0, program.rules().size());
   }
 
   int type(String name) {
-    return engine.program().typesNamed(name).getFirst().index();
+    return program.typesNamed(name).getFirst().index();
   }
 
   /** Starts an event, 1 ns after the last. Its fields follow. */
@@ -85,19 +99,35 @@ final class EventFeeder implements AutoCloseable {
     used = Varints.writeSigned(value, bytes, used);
   }
 
+  /** Says that the last event was caused by the one at a time. */
+  void tag(long tagNs) {
+    block.setTiming(block.size() - 1, 0, 0, tagNs);
+  }
+
   boolean isFull() {
     return block.isFull();
   }
 
+  /** Does the work on a full block that is not the engine's, and so is not to be timed. */
+  void route() {
+    if (shards != null) {
+      shards.route(block, used);
+    }
+  }
+
   void apply() {
-    engine.apply(block, rules);
-    engine.advance(rules, nowNs);
+    if (shards != null) {
+      shards.advance();
+    } else {
+      engines.getFirst().apply(block, rules);
+      engines.getFirst().advance(rules, nowNs);
+    }
     block.clear();
     used = 0;
   }
 
   @Override
   public void close() {
-    engine.close();
+    engines.forEach(Engine::close);
   }
 }

@@ -47,7 +47,7 @@ public class FanOutBenchmark {
 
   @Setup(Level.Iteration)
   public void openHolds() {
-    feeder = new EventFeeder(RULES);
+    feeder = new EventFeeder(RULES, false);
     for (holds = 0; holds < children; holds++) {
       child("hold", holds);
       if (feeder.isFull()) {

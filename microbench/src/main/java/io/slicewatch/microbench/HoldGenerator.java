@@ -9,22 +9,22 @@ import java.util.stream.IntStream;
  * and the rest are Zipf 1.0. One hold in 10,000 is never settled.
  */
 final class HoldGenerator {
-  private static final int HOLDS_A_SECOND = 50_000;
-  private static final int ACCOUNTS = 250_000;
   private static final int ORGS = 100;
-  private static final int WHEEL = 21 * HOLDS_A_SECOND;
 
   private final Traffic traffic;
+  private final int holdsASecond;
+  private final int accounts;
   private final EventFeeder feeder;
   private final SplittableRandom random = new SplittableRandom(2);
   private final int[] holdTypes;
   private final int[] captureTypes;
   private final int[] releaseTypes;
 
-  /** By the tick that settles it: a hold's number, or 0, and its account. */
-  private final long[] dueHolds = new long[WHEEL];
+  /** By the tick that settles it: a hold's number, or 0, its time and its account. */
+  private final long[] dueHolds;
+  private final long[] heldAtNs;
 
-  private final int[] dueAccounts = new int[WHEEL];
+  private final int[] dueAccounts;
   private long tick;
   private int phase;
   private int closedAccount;
@@ -32,13 +32,18 @@ final class HoldGenerator {
   HoldGenerator(Traffic traffic, EventFeeder feeder) {
     this.traffic = traffic;
     this.feeder = feeder;
+    this.holdsASecond = traffic.holdsASecond();
+    this.accounts = traffic.accounts();
+    this.dueHolds = new long[21 * holdsASecond];
+    this.heldAtNs = new long[dueHolds.length];
+    this.dueAccounts = new int[dueHolds.length];
     this.holdTypes = types("hold");
     this.captureTypes = types("capture");
     this.releaseTypes = types("release");
   }
 
   long seconds() {
-    return tick / HOLDS_A_SECOND;
+    return tick / holdsASecond;
   }
 
   void fillBlock() {
@@ -50,25 +55,27 @@ final class HoldGenerator {
       }
       phase = (phase + 1) % 3;
     }
+    feeder.route();
   }
 
   private void hold() {
-    feeder.nowNs += 1_000_000_000 / HOLDS_A_SECOND;
+    feeder.nowNs += 1_000_000_000 / holdsASecond;
     long hold = ++tick;
     int account = account();
     withAccount(holdTypes[copy(hold)], account).key(holdSpelling(), hold).number(5000);
     if (random.nextInt(10_000) != 0) {
-      long due = tick + random.nextInt(HOLDS_A_SECOND / 20, 20 * HOLDS_A_SECOND);
-      for (int tries = 0; dueHolds[(int) (due % WHEEL)] != 0; tries++) {
-        due = tries < 8 ? tick + random.nextInt(HOLDS_A_SECOND / 20, 20 * HOLDS_A_SECOND) : due + 1;
+      long due = tick + random.nextInt(holdsASecond / 20, 20 * holdsASecond);
+      for (int tries = 0; dueHolds[(int) (due % dueHolds.length)] != 0; tries++) {
+        due = tries < 8 ? tick + random.nextInt(holdsASecond / 20, 20 * holdsASecond) : due + 1;
       }
-      dueHolds[(int) (due % WHEEL)] = hold;
-      dueAccounts[(int) (due % WHEEL)] = account;
+      dueHolds[(int) (due % dueHolds.length)] = hold;
+      heldAtNs[(int) (due % dueHolds.length)] = feeder.nowNs;
+      dueAccounts[(int) (due % dueHolds.length)] = account;
     }
   }
 
   private void settle() {
-    int slot = (int) (tick % WHEEL);
+    int slot = (int) (tick % dueHolds.length);
     long hold = dueHolds[slot];
     if (hold == 0) {
       return;
@@ -78,6 +85,7 @@ final class HoldGenerator {
     int type = (captured ? captureTypes : releaseTypes)[copy(hold)];
     (traffic == Traffic.HOLD_ONLY ? feeder.event(type) : withAccount(type, dueAccounts[slot]))
         .key(holdSpelling(), hold);
+    feeder.tag(heldAtNs[slot]);
     if (captured) {
       feeder.number(4000);
     }
@@ -85,12 +93,12 @@ final class HoldGenerator {
 
   private void closeOrReopen() {
     boolean often = traffic == Traffic.THREE_LEVELS;
-    long period = often ? 25 : HOLDS_A_SECOND;
+    long period = often ? 25 : holdsASecond;
     if (tick % period != 0) {
       return;
     }
     if (tick / period % 2 == 0) {
-      closedAccount = often ? account() : ACCOUNTS / 2 + random.nextInt(ACCOUNTS / 2);
+      closedAccount = often ? account() : accounts / 2 + random.nextInt(accounts / 2);
       withAccount(feeder.type("close0"), closedAccount);
     } else {
       withAccount(feeder.type("reopen0"), closedAccount);
@@ -108,7 +116,7 @@ final class HoldGenerator {
 
   private int account() {
     boolean hot = traffic == Traffic.ONE_SLICE || random.nextInt(100) < 30;
-    return hot ? 0 : (int) Math.pow(ACCOUNTS, random.nextDouble());
+    return hot ? 0 : (int) Math.pow(accounts, random.nextDouble());
   }
 
   private Spelling holdSpelling() {

@@ -23,7 +23,7 @@ import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * The engine's time for one event, through every rule that it matches and with its share of timers,
- * once state is full: about 10 million instances. At the end it prints their memory, and the size
+ * once state is full: about 10 million instances, or 30 million for {@link Traffic#WHOLE}. At the end it prints the first engine's memory, and the size
  * and time of a snapshot and a restore. The collector and the compiler are set as in a node.
  */
 @State(Scope.Thread)
@@ -51,7 +51,7 @@ public class StepBenchmark {
 
   @Setup(Level.Trial)
   public void fill() {
-    feeder = new EventFeeder(traffic.rules());
+    feeder = new EventFeeder(traffic.rules(), traffic == Traffic.WHOLE);
     generator = new HoldGenerator(traffic, feeder);
     while (generator.seconds() < FILL_SECONDS) {
       generator.fillBlock();
@@ -72,7 +72,7 @@ public class StepBenchmark {
 
   @TearDown(Level.Trial)
   public void report() {
-    Engine engine = feeder.engine;
+    Engine engine = feeder.engines.getFirst();
     double rows = engine.rows();
     List<byte[]> chunks = new ArrayList<>();
     long startNs = System.nanoTime();

@@ -4,6 +4,11 @@ package io.slicewatch.microbench;
 public enum Traffic {
   /** Tallyfin's five rules at a twentieth of its rate, which is what one core's shards get. */
   STANDARD,
+  /**
+   * The same rules at an eighth of Tallyfin's rate and with all its accounts, for four shards, with
+   * their ordering and their search for races.
+   */
+  WHOLE,
   /** Captures and releases name only the hold, and there is no running total. */
   HOLD_ONLY,
   /** Keys of about 120 bytes that are not ASCII. */
@@ -93,6 +98,14 @@ public enum Traffic {
         state paused { on capture0 or release0 -> done  on reopen0 -> open  after 1m -> done }
       }
       """;
+
+  int holdsASecond() {
+    return this == WHOLE ? 125_000 : 50_000;
+  }
+
+  int accounts() {
+    return this == WHOLE ? 5_000_000 : 250_000;
+  }
 
   int copies() {
     return this == MANY_RULES ? 600 : 1;
