@@ -56,8 +56,6 @@ public final class HashIndex {
   private long maxQuietSize;
   private int settled;
 
-  /** Whether a block has been freed or moved since the last {@link #homeForHint}. */
-  private boolean hintsAreStale;
 
   public HashIndex(Slabs slabs) {
     this.slabs = slabs;
@@ -67,10 +65,6 @@ public final class HashIndex {
     return frozen == null ? size : size + frozen.size();
   }
 
-  /** Returns a home bucket that has no candidates. */
-  public static long emptyHome(int hash) {
-    return Buckets.home(EMPTY_BLOCK, hash);
-  }
 
   /** Returns a hash's home bucket, which is good until the index changes. */
   public long home(int hash) {
@@ -78,10 +72,14 @@ public final class HashIndex {
     return at < drained ? rebuiltHome(hash) : Buckets.home(addresses[at], hash);
   }
 
-  /** Does the same for a look-up whose slot will be given back as a hint. */
-  public long homeForHint(int hash) {
-    hintsAreStale = false;
-    return home(hash);
+  /** Returns the first {@linkplain Buckets slot} with a hash, or 0. It is good until a change. */
+  public long find(int hash) {
+    return Buckets.find(home(hash), hash);
+  }
+
+  /** Returns the next slot with the same hash, or 0. */
+  public long findNext(int hash, long slot) {
+    return Buckets.findNext(home(hash), hash, slot);
   }
 
   public void add(int hash, int value) {
@@ -97,9 +95,9 @@ public final class HashIndex {
     }
   }
 
-  /** Changes a value that is present. The hint is its {@linkplain #homeForHint slot}, or 0. */
-  public void replace(int hash, int value, int newValue, long hint) {
-    long slot = slot(hash, value, hint);
+  /** Changes a value that is present. */
+  public void replace(int hash, int value, int newValue) {
+    long slot = slot(hash, value);
     if (slot != 0) {
       Buckets.replace(slot, newValue);
     } else {
@@ -109,13 +107,18 @@ public final class HashIndex {
   }
 
   /** Removes a value that is present. */
-  public void remove(int hash, int value, long hint) {
-    long slot = slot(hash, value, hint);
-    if (slot == 0) {
+  public void remove(int hash, int value) {
+    long slot = slot(hash, value);
+    if (slot != 0) {
+      removeAt(slot, hash);
+    } else {
       removeFrozen(hash);
-      return;
     }
-    Buckets.remove(slot);
+  }
+
+  /** Removes the entry that {@link #find} has just found. */
+  public void removeAt(long slot, int hash) {
+    Buckets.remove(slot, hash);
     if (--size < minQuietSize) {
       resizeSomewhat();
     }
@@ -145,7 +148,8 @@ public final class HashIndex {
     // These go in order of hash. A rebuild that began midway would be too small for the rest.
     for (int i = 0; i < count; i++) {
       if (idle[i] != Buckets.NOTHING) {
-        Buckets.remove(slot((int) (idle[i] >>> 32), (int) idle[i], 0));
+        int hash = (int) (idle[i] >>> 32);
+        Buckets.remove(slot(hash, (int) idle[i]), hash);
         size--;
       }
     }
@@ -176,7 +180,7 @@ public final class HashIndex {
 
   /** Moves an entry that is present to its bucket, if it is not there. This reads no disk. */
   public void thaw(int hash, int value) {
-    replace(hash, value, value, 0);
+    replace(hash, value, value);
   }
 
   /** Does a little of what returns memory, for when the index is not changing. */
@@ -196,7 +200,6 @@ public final class HashIndex {
       }
       settled = settled + 1 < blocks.length ? settled + 1 : 0;
       if (settled >= drained) {
-        hintsAreStale = true;
         blocks[settled] = slabs.settle(blocks[settled]);
         addresses[settled] = slabs.address(blocks[settled]);
       }
@@ -216,7 +219,6 @@ public final class HashIndex {
   }
 
   private void clearBuckets() {
-    hintsAreStale = true;
     for (; drained < blocks.length; drained++) {
       slabs.free(blocks[drained]);
     }
@@ -251,10 +253,12 @@ public final class HashIndex {
   }
 
   /** Returns 0 if the value is in no bucket. */
-  private long slot(int hash, int value, long hint) {
-    return hint != 0 && !hintsAreStale && Buckets.value(hint, hash) == value
-        ? hint
-        : Buckets.locate(home(hash), hash, value);
+  private long slot(int hash, int value) {
+    long slot = find(hash);
+    while (slot != 0 && Buckets.value(slot) != value) {
+      slot = findNext(hash, slot);
+    }
+    return slot;
   }
 
   private void start() {
@@ -306,7 +310,6 @@ public final class HashIndex {
         throw collisions();
       }
     }
-    hintsAreStale = true;
     slabs.free(blocks[drained++]);
     if (drained == blocks.length) {
       finishRebuild();

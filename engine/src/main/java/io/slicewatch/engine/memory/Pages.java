@@ -29,7 +29,6 @@ public final class Pages implements AutoCloseable {
   private static final int NO_BLOCK = -1;
   private static final long COUNT = 0xFF;
   private static final long TOUCHED = 0x100;
-  private static final long NOTED = 0x200;
   private static final int LABEL_SHIFT = 48;
   private static final long ADDRESS = (1L << LABEL_SHIFT) - Slabs.BLOCK_BYTES;
 
@@ -97,20 +96,7 @@ public final class Pages implements AutoCloseable {
     return table[page] & ADDRESS;
   }
 
-  /** Does the same, and counts a page in memory as touched, and as noted for what follows. */
-  public long note(int page) {
-    long entry = table[page];
-    if ((~entry & (NOTED | TOUCHED)) != 0 && (entry & ADDRESS) != 0) {
-      table[page] = entry | NOTED | TOUCHED;
-    }
-    return entry & ADDRESS;
-  }
 
-  /** Returns where a page is if it is in memory and has not been freed since it was noted, or 0. */
-  public long addressIfNoted(int page) {
-    long entry = table[page];
-    return (entry & NOTED) == 0 ? 0 : entry & ADDRESS;
-  }
 
   /** Returns where a page can be read until the next call of this. A cold page stays cold. */
   public long peek(int page) {

@@ -34,11 +34,11 @@ final class BoundKeys {
   int hash;
 
   /** Looks at the keys that an event binds. */
-  void view(DecodedEvents events, long match, int mask) {
+  void view(DecodedEvents events, int record, int bindingCell, int mask) {
     view(events.bytes, events.cells);
-    cell = Matches.cell(match);
+    cell = bindingCell;
     wholeMask = mask;
-    offset = events.offset(Matches.record(match), cell);
+    offset = events.offset(record, cell);
     length = events.length(cell);
     hash = (int) events.cells[cell + HASH];
   }
@@ -116,7 +116,7 @@ final class BoundKeys {
 
   /** Tells whether stored keys agree with these in some parameters, which both have. */
   boolean matches(int mask, long start, int storedMask) {
-    if (mask == wholeMask && mask == storedMask) {
+    if (mask == wholeMask && (storedMask & (2 * Integer.highestOneBit(mask) - 1)) == mask) {
       return matches(start);
     }
     long address = start;
@@ -140,6 +140,9 @@ final class BoundKeys {
   /** Tells whether a binding's keys are among these. */
   boolean matches(Binding binding) {
     byte[] other = binding.keys();
+    if (binding.mask() == wholeMask) {
+      return Arrays.equals(other, 0, other.length, bytes, offset, offset + length);
+    }
     int at = offset;
     int otherAt = 0;
     for (int rest = wholeMask; (rest & binding.mask()) != 0; rest &= rest - 1) {

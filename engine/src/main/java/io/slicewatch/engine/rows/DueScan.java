@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.ErrorGrade;
@@ -7,6 +9,10 @@ import java.util.function.Consumer;
 
 /** Shows the instances with deadlines in a stretch of time, with no allocation for each. */
 final class DueScan implements DueInstance {
+  /** A page that came due for a row that has ended, and its earliest deadline. */
+  private record Postponed(RowPage page, long dueNs) {}
+
+  private final List<Postponed> postponed = new ArrayList<>();
   private final RowStore store;
   private final BoundKeys keys = new BoundKeys();
   private final Row row = new Row();
@@ -30,6 +36,8 @@ final class DueScan implements DueInstance {
             }
           }
         });
+    postponed.forEach(each -> run.timers.schedule(each.page, each.dueNs));
+    postponed.clear();
   }
 
   private void scan(RowPage page, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
@@ -39,13 +47,16 @@ final class DueScan implements DueInstance {
     short[] order = page.order;
     boolean isInOrder = page.sorted || order != null;
     int end = order == null ? page.usedBytes : order.length;
+    long earliestNs = Long.MAX_VALUE;
+    store.prefetch.fetchBlock(base);
     for (int at = isInOrder ? page.cursor : 0; at < end; ) {
       long address = base + (order == null ? at : order[at]);
-      at += order == null ? layout.size(address) : 1;
+      at += order == null ? page.sizeOf(address) : 1;
       if (RowLayout.isEnded(address)) {
         continue;
       }
       long deadlineNs = layout.deadlineNs(address);
+      earliestNs = Math.min(earliestNs, deadlineNs);
       if (deadlineNs > untilNs) {
         if (isInOrder) {
           return;
@@ -53,6 +64,9 @@ final class DueScan implements DueInstance {
       } else if (deadlineNs > afterNs && table.movedGroup(address) == null) {
         show(table, address, visitor);
       }
+    }
+    if (!isInOrder && earliestNs > page.dueNs) {
+      postponed.add(new Postponed(page, earliestNs));
     }
   }
 

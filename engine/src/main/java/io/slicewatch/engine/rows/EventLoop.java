@@ -44,8 +44,8 @@ final class EventLoop {
       event = matched.fill(block, event, rules);
       for (int from = 0; from < matched.size; from += Prefetch.STEPS) {
         int steps = fetch(from);
-        for (int step = 0; step < steps; ) {
-          step = applyToOneRule(block, from, step, steps, firstNs);
+        for (int step = from; step < from + steps; ) {
+          step = applyToOneRule(block, step, from + steps, firstNs);
         }
         engine.afterSteps(steps);
       }
@@ -76,27 +76,27 @@ final class EventLoop {
   }
 
   /** Takes the fetched steps from one on, as long as they are its rule's, and returns the next. */
-  private int applyToOneRule(EventBlock block, int from, int first, int steps, long firstNs) {
+  private int applyToOneRule(EventBlock block, int first, int fetched, long firstNs) {
     long[] matches = matched.matches.byRule;
     Plan[] plans = matched.plans;
-    RuleRun run = plans[Matches.plan(matches[from + first])].run;
-    if (events.timeNs(Matches.record(matches[from + first])) <= engine.cutNs(run.index)) {
+    RuleRun run = plans[Matches.plan(matches[first])].run;
+    if (events.timeNs(Matches.record(matches[first])) <= engine.cutNs(run.index)) {
       throw new IllegalArgumentException("an event is not after the cut of " + run.rule);
     }
-    int end = Math.min(steps, matched.matches.endOf(run.index) - from);
+    int end = Math.min(fetched, matched.matches.endOf(run.index));
     if (interruptions.has(run.index)) {
       return end;
     } else if (run.stoppedAtTrigger >= 0) {
-      if (run.stoppedAtTrigger != plans[Matches.plan(matches[from + first])].trigger) {
+      if (run.stoppedAtTrigger != plans[Matches.plan(matches[first])].trigger) {
         return first + 1;
       }
       run.stoppedAtTrigger = -1;
     }
-    int stop = fireBefore(run, firstNs) ? takeSteps(block, run, from, first, end) : first;
+    int stop = fireBefore(run, firstNs) ? takeSteps(block, run, first, end) : first;
     run.matches += stop - first;
     if (stop < end) {
-      run.stoppedAtEvent = events.event(Matches.record(matches[from + stop]));
-      run.stoppedAtTrigger = plans[Matches.plan(matches[from + stop])].trigger;
+      run.stoppedAtEvent = events.event(Matches.record(matches[stop]));
+      run.stoppedAtTrigger = plans[Matches.plan(matches[stop])].trigger;
       interruptions.begin(run.index);
     }
     return end;
@@ -108,16 +108,16 @@ final class EventLoop {
    * <p>A timer that cannot affect an event need not fire before it. So where an event touches one
    * row, only the timers from before the block have fired, together in one tight loop.
    */
-  private int takeSteps(EventBlock block, RuleRun run, int from, int first, int end) {
+  private int takeSteps(EventBlock block, RuleRun run, int first, int end) {
     long[] matches = matched.matches.byRule;
     Plan[] plans = matched.plans;
     for (int step = first; ; step++) {
       Interest interest = watchers.interest(run.index);
-      step = plain.take(from, step, end, interest);
+      step = plain.take(step, end, interest);
       if (step == end || interruptions.isDue(run)) {
         return step;
       }
-      long match = matches[from + step];
+      long match = matches[step];
       Plan plan = plans[Matches.plan(match)];
       int record = Matches.record(match);
       boolean watched = !interest.isIdle() || events.isFlagged(record);

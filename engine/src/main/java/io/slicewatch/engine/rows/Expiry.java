@@ -10,13 +10,10 @@ import io.slicewatch.rules.program.Line;
  */
 final class Expiry {
   private static final int MAX_ROWS = Slabs.BLOCK_BYTES / RowLayout.MIN_BYTES;
-
   private static final int FEW = 32;
 
   private final RowStore store;
-  private final Row row = new Row();
   private final int[] offsets = new int[MAX_ROWS];
-  private final int[] sizes = new int[MAX_ROWS];
   private final int[] hashes = new int[MAX_ROWS];
   private final BoundKeys keys = new BoundKeys();
 
@@ -30,7 +27,6 @@ final class Expiry {
    */
   boolean endRows(RowPage page, long untilNs, Stepper stepper) {
     Table table = page.table;
-    RowLayout layout = table.layout;
     long base = store.pages.address(page.id);
     if (page.lastDeadlineNs <= untilNs) {
       store.prefetch.fetchBlock(base);
@@ -39,35 +35,50 @@ final class Expiry {
       page.warmed = true;
       store.prefetch.fetchPage(page, base);
     }
+    int count = uncount(page, base, untilNs, stepper);
+    if (count == 0) {
+      return false;
+    }
+    for (int i = 0; i < count; i++) {
+      store.prefetch.add(table.index, hashes[i], Prefetch.NO_ROW);
+    }
+    store.prefetch.fetchLookups();
+    for (int i = 0; i < count; i++) {
+      table.index.remove(hashes[i], RowStore.ref(page.id, offsets[i]));
+    }
+    store.beforeChange(page.id);
+    for (int i = 0; i < count && count < store.pages.count(page.id); i++) {
+      RowLayout.markEnded(base + offsets[i]);
+    }
+    return table.shelves.expire(page, count);
+  }
+
+  /** Lists the rows to end, takes them out of the table's counts, and returns how many they are. */
+  private int uncount(RowPage page, long base, long untilNs, Stepper stepper) {
+    Table table = page.table;
+    RowLayout layout = table.layout;
     int count = 0;
     int silentState = Line.DONE;
-    for (int size; page.cursor < page.usedBytes; page.cursor += size) {
-      long address = base + page.cursor;
+    int at = page.cursor;
+    for (; at < page.usedBytes; at += page.sizeOf(base + at)) {
+      long address = base + at;
       if (RowLayout.isEnded(address)) {
-        size = layout.size(address);
         continue;
       }
       int state = RowLayout.state(address);
-      if (layout.deadlineNs(address) > untilNs
+      long deadlineNs = layout.deadlineNs(address);
+      if (deadlineNs > untilNs
           || (state != silentState && !stepper.endsSilently(table.run, state))) {
         break;
       }
       silentState = state;
       table.loadKeys(address, keys);
-      store.prefetch.add(table.index, keys.hash, layout);
-      size = layout.size(address, keys.length);
-      offsets[count] = page.cursor;
-      sizes[count] = size;
+      long weight = layout.weight(address, keys.hash);
+      table.count(state, -1, -weight * Row.digestFactor(state, deadlineNs));
+      offsets[count] = at;
       hashes[count++] = keys.hash;
     }
-    store.prefetch.fetchBuckets();
-    boolean all = count == store.pages.count(page.id);
-    for (int i = 0; i < count; i++) {
-      long address = base + offsets[i];
-      table.shelves.beforeTimer(page);
-      table.readHead(address, row);
-      table.removeUnlinked(RowStore.ref(page.id, offsets[i]), address, hashes[i], sizes[i], row);
-    }
-    return all;
+    page.cursor = at;
+    return count;
   }
 }

@@ -64,12 +64,8 @@ final class Kin {
   /** Returns NONE, the first row of a plain list, or a {@linkplain RowStore#tag tagged} family. */
   int find(BoundKeys keys) {
     int hash = keys.hash(mask);
-    long home = index.home(hash);
-    for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
-      int found = Buckets.value(Buckets.slot(home, hash, bits), hash);
-      if (found == NONE) {
-        continue;
-      }
+    for (long slot = index.find(hash); slot != 0; slot = index.findNext(hash, slot)) {
+      int found = Buckets.value(slot);
       if (RowStore.isTag(found)
           ? keys.matches(family(found).binding)
           : table.hasKeys(found, keys, mask)) {
@@ -130,7 +126,7 @@ final class Kin {
       long first = store.address(found);
       bound += mark(first);
       setPrevious(first, ref);
-      index.replace(keys.hash(mask), found, ref, 0);
+      index.replace(keys.hash(mask), found, ref);
     }
     setLinks(address, NONE, found, bound);
     if (bound / (MEASURE_FACTOR * UNASKED_FACTOR) >= familySize) {
@@ -165,7 +161,7 @@ final class Kin {
       table.loadKeys(address, memberKeys);
       groups.join(family, ref, address, table.layout.weight(address, memberKeys.hash));
     }
-    index.replace(family.hash, first, RowStore.tag(family.id), 0);
+    index.replace(family.hash, first, RowStore.tag(family.id));
     return RowStore.tag(family.id);
   }
 
@@ -173,7 +169,7 @@ final class Kin {
     if (mark(address) < 0) {
       Family family = groups.leave(address, weight);
       if (family.size == 0) {
-        index.remove(family.hash, RowStore.tag(family.id), 0);
+        index.remove(family.hash, RowStore.tag(family.id));
         families.remove(family.id);
         store.kinBytes -= Family.HEAP_BYTES;
       }
@@ -182,9 +178,9 @@ final class Kin {
     int next = next(address);
     if (previous(address) == NONE) {
       if (next == NONE) {
-        index.remove(keys.hash(mask), ref, 0);
+        index.remove(keys.hash(mask), ref);
       } else {
-        index.replace(keys.hash(mask), ref, next, 0);
+        index.replace(keys.hash(mask), ref, next);
       }
     }
     unlink(address);
@@ -214,7 +210,7 @@ final class Kin {
     if (previous != NONE) {
       setNext(store.address(previous), newRef);
     } else if (mark >= 0) {
-      index.replace(keys.hash(mask), ref, newRef, 0);
+      index.replace(keys.hash(mask), ref, newRef);
     } else {
       groups.root(mark).head = newRef;
     }

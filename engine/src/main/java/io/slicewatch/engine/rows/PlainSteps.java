@@ -1,6 +1,6 @@
 package io.slicewatch.engine.rows;
 
-import static io.slicewatch.engine.rows.RowStore.NONE;
+import io.slicewatch.engine.memory.Buckets;
 
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Interest;
@@ -11,14 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A short cut for the steps that nearly all events take: one that reports nothing, on the event's
- * own row, which holds only numbers and is where the {@link Hints} say.
+ * own row, which holds only numbers.
  *
  * <p>It writes straight to the row, in half the instructions of a {@link Stepper}. Whenever a step
  * turns out to need more, it gives up before it has changed anything, and the stepper takes it.
  */
 final class PlainSteps {
   private final RowStore store;
-  private final Hints hints;
   private final MatchedBlock matched;
   private final DecodedEvents events;
   private final Frame frame = new Frame();
@@ -26,30 +25,30 @@ final class PlainSteps {
 
   PlainSteps(RowStore store, MatchedBlock matched) {
     this.store = store;
-    this.hints = store.hints;
     this.matched = matched;
     this.events = matched.events;
   }
 
-  /**
-   * Takes some of one rule's fetched steps, and returns the first that it does not.
-   *
-   * @param from the match that step 0 is
-   */
-  int take(int from, int first, int end, Interest interest) {
+  /** Takes some of one rule's matches, and returns the first that it does not. */
+  int take(int first, int end, Interest interest) {
     boolean idle = interest.isIdle();
     long[] matches = matched.matches.byRule;
+    long[] cells = events.cells;
     Plan[] plans = matched.plans;
     for (int step = first; step < end; step++) {
-      long match = matches[from + step];
+      long match = matches[step];
       Plan plan = plans[Matches.plan(match)];
       Table table = plan.plainTable;
+      int hash = (int) cells[Matches.cell(match) + BoundKeys.HASH];
       if (table == null
           || events.isFlagged(Matches.record(match))
-          || !(idle || isUnseen(plan, interest, match, hints.hash(step)))
-          || !(hints.ref(step) == NONE
-              ? stepFresh(plan, table, match, hints.hash(step), interest)
-              : stepStored(plan, table, match, step, interest))) {
+          || !(idle || isUnseen(plan, interest, match, hash))) {
+        return step;
+      }
+      long slot = table.index.find(hash);
+      if (!(slot == 0
+          ? stepFresh(plan, table, match, hash, interest)
+          : stepStored(plan, table, match, slot, interest))) {
         return step;
       }
     }
@@ -67,7 +66,7 @@ final class PlainSteps {
   }
 
   private boolean stepFresh(Plan plan, Table table, long match, int hash, Interest interest) {
-    if (!plan.touchesOneRow || hints.mayHaveAdded(table, hash)) {
+    if (!plan.touchesOneRow || table.index.isFrozen(hash)) {
       return false;
     }
     int record = Matches.record(match);
@@ -110,20 +109,18 @@ final class PlainSteps {
     long weight = RowLayout.weightOf(hash, layout.writeNumbers(address, frame));
     table.count(state, 1, weight * Row.digestFactor(state, deadlineNs));
     table.index.add(hash, ref);
-    hints.noteAdded(table, hash);
+    int next = 0;
     for (Kin kin = table.firstKin; kin != null; kin = kin.nextKin) {
-      keys.view(events, match, plan.mask);
+      keys.view(events, record, record + plan.kinCells[next++], kin.mask);
       kin.add(ref, address, keys, weight);
     }
     return true;
   }
 
-  private boolean stepStored(Plan plan, Table table, long match, int step, Interest interest) {
-    int ref = hints.ref(step);
-    // Until a page is freed, a row in it can only give way to another of its table and size.
-    long page = store.pages.addressIfNoted(RowStore.pageOf(ref));
-    long address = page + RowStore.offsetOf(ref);
-    int state = page == 0 ? -1 : RowLayout.liveState(address);
+  private boolean stepStored(Plan plan, Table table, long match, long slot, Interest interest) {
+    int ref = Buckets.value(slot);
+    long address = store.address(ref);
+    int state = RowLayout.liveState(address);
     int record = Matches.record(match);
     int cell = Matches.cell(match);
     int length = events.length(cell);
@@ -140,7 +137,7 @@ final class PlainSteps {
     if (deadlineNs < timeNs || line == null) {
       return deadlineNs >= timeNs && !interest.inUntraced(plan.trigger, state);
     }
-    int hash = hints.hash(step);
+    int hash = (int) events.cells[cell + BoundKeys.HASH];
     long weight = RowLayout.weightOf(hash, layout.readVariables(address, frame));
     if (!line.isBare()) {
       line = run(line, record, timeNs);
@@ -166,11 +163,12 @@ final class PlainSteps {
     table.count(state, -1, -weight * factor);
     int size = layout.plainSize(length);
     if (target == Line.DONE) {
+      int next = 0;
       for (Kin kin = table.firstKin; kin != null; kin = kin.nextKin) {
-        keys.view(events, match, plan.mask);
+        keys.view(events, record, record + plan.kinCells[next++], kin.mask);
         kin.remove(ref, address, keys, weight);
       }
-      table.index.remove(hash, ref, hints.slot(step));
+      table.index.removeAt(slot, hash);
       table.shelves.end(ref, address, size);
       return true;
     }
@@ -179,7 +177,7 @@ final class PlainSteps {
       int newRef = place(table, size, target, newDeadlineNs, interest);
       long newAddress = store.address(newRef);
       Memory.copy(address, newAddress, size);
-      table.index.replace(hash, ref, newRef, hints.slot(step));
+      Buckets.replace(slot, newRef);
       table.shelves.end(ref, address, size);
       address = newAddress;
     }

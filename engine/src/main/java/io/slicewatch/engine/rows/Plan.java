@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import java.util.Arrays;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
@@ -9,8 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /** How the events of one route reach rows in one engine, worked out when the first one does. */
 final class Plan {
-  /** Another index that a step is likely to need, and the cell of the binding to look up. */
-  record Lookup(HashIndex index, RowLayout layout, int cell, @Nullable Lookup next) {}
+  /**
+   * Another index that a step is likely to need.
+   *
+   * @param shapeMask the part of the layout's {@link Prefetch#shape} that is to be fetched
+   * @param cell that of the binding to look up
+   */
+  record Lookup(
+      HashIndex index, RowLayout layout, int shapeMask, int cell, @Nullable Lookup next) {}
+
+  private static final int WHOLE_ROW = Prefetch.withoutLinks(-1);
 
   final Route route;
   final RuleRun run;
@@ -26,6 +35,9 @@ final class Plan {
   final Kin @Nullable [] kins;
 
   final @Nullable Lookup lookups;
+
+  /** For each kin of {@link #table}, the cell of the part of the binding that it goes by. */
+  final int[] kinCells;
 
   /** Whether an event can step or copy no row but the one with its own binding. */
   final boolean touchesOneRow;
@@ -45,19 +57,24 @@ final class Plan {
     Lookup needed = null;
     for (Table each : run.tables) {
       if (each.mask != mask && (each.mask & ~mask) == 0) {
-        needed = new Lookup(each.index, each.layout, type.bindingCell(route, each.mask), needed);
+        needed = new Lookup(each.index, each.layout, WHOLE_ROW, type.bindingCell(route, each.mask), needed);
       }
       for (Kin kin : each.kins) {
         if (kin.mask == mask) {
           below.add(kin);
         }
-        if (kin.mask == mask || (each.mask == mask && mayAddRow)) {
-          needed = new Lookup(kin.index, each.layout, type.bindingCell(route, kin.mask), needed);
+        if (kin.mask == mask || each.mask == mask) {
+          int shapeMask = kin.mask == mask || mayAddRow ? WHOLE_ROW : Prefetch.NO_ROW;
+          needed = new Lookup(kin.index, each.layout, shapeMask, type.bindingCell(route, kin.mask), needed);
         }
       }
     }
     this.kins = below.isEmpty() ? null : below.toArray(new Kin[0]);
     this.lookups = needed;
+    this.kinCells =
+        Arrays.stream(table == null ? new Kin[0] : table.kins)
+            .mapToInt(kin -> type.bindingCell(route, kin.mask))
+            .toArray();
     this.touchesOneRow = route.level() == 0 && below.isEmpty();
     this.plainTable = kins == null && table != null && table.layout.isPlain() ? table : null;
   }

@@ -45,7 +45,7 @@ final class RowLayout {
   final int linksOffset;
 
   /** See {@link Prefetch#shape}. */
-  long shape;
+  int shape;
 
   private final int changedOffset;
   private final int deadlineOffset;
@@ -82,7 +82,7 @@ final class RowLayout {
     this.numbersOffset = afterChanged + (computesDeadline ? Long.BYTES : 0);
     this.linksOffset = numbersOffset + numbers.length * Long.BYTES;
     this.keysOffset = linksOffset + kins * Kin.LINK_BYTES;
-    this.shape = Prefetch.shape(keysOffset, linksOffset, keysOffset);
+    this.shape = Prefetch.shape(keysOffset, linksOffset, kins);
   }
 
   static boolean isEnded(long row) {
@@ -314,8 +314,8 @@ final class RowLayout {
 
   /** Notes the size of a new row, which stands for all when fetching ahead. */
   void noteSize(int size) {
-    if (size != (char) shape) {
-      shape = Prefetch.shape(size, linksOffset, keysOffset);
+    if (size != Prefetch.withoutLinks(shape)) {
+      shape = Prefetch.shape(size, linksOffset, (keysOffset - linksOffset) / Kin.LINK_BYTES);
     }
   }
 

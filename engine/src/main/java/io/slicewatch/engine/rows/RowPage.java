@@ -24,6 +24,10 @@ final class RowPage extends Due {
 
   int usedBytes;
 
+  /** The size of each row if all have the same, and otherwise 0. */
+  int rowBytes;
+
+
   /** How many rows have been appended, ended ones included. */
   int rows;
 
@@ -54,6 +58,11 @@ final class RowPage extends Due {
     this.table = table;
   }
 
+  /** Returns the size of one of its rows, ended or not. */
+  int sizeOf(long row) {
+    return rowBytes != 0 ? rowBytes : table.layout.size(row);
+  }
+
   void unsort() {
     sorted = false;
     order = null;
@@ -62,7 +71,7 @@ final class RowPage extends Due {
   /** Returns the address of a row that has not ended, by its place among those. */
   long liveRow(long base, int ordinal) {
     int left = ordinal;
-    for (long row = base; ; row += table.layout.size(row)) {
+    for (long row = base; ; row += sizeOf(row)) {
       if (!RowLayout.isEnded(row) && left-- == 0) {
         return row;
       }

@@ -26,8 +26,7 @@ final class RowStore implements AutoCloseable {
 
   final Slabs slabs = new Slabs();
   final Pages pages = new Pages(slabs);
-  final Hints hints = new Hints();
-  final Prefetch prefetch = new Prefetch(pages, hints);
+  final Prefetch prefetch = new Prefetch(pages);
 
   /** Open snapshots, which must copy a page before its rows change. */
   final ArrayList<SnapshotWriter> snapshots = new ArrayList<>();

@@ -46,7 +46,7 @@ final class Shelf {
     if (size != rowBytes) {
       rowBytes = size;
       holeCount = 0;
-      penalize();
+      penalize(1);
     }
     if (holeCount == 0 && !(store.isShort && listHoles(store))) {
       return RowStore.NONE;
@@ -102,8 +102,8 @@ final class Shelf {
     holes[holeCount++] = ref;
   }
 
-  void penalize() {
-    credit = Math.max(-MAX_CREDIT, credit - PENALTY);
+  void penalize(int times) {
+    credit = Math.max(-MAX_CREDIT, credit - times * PENALTY);
   }
 
   /** Call when a page is freed. */

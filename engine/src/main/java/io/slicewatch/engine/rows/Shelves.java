@@ -75,10 +75,22 @@ final class Shelves {
     }
   }
 
+  /** Counts out some rows of a page that silent timers have ended. Tells whether that frees it. */
+  boolean expire(RowPage page, int rows) {
+    shelf(page.shelf).penalize(rows);
+    store.liveRows -= rows;
+    store.holes += rows;
+    if (pages.addToCount(page.id, -rows) > 0) {
+      return false;
+    }
+    free(page);
+    return true;
+  }
+
   /** Notes that a timer is about to fire in a page, whose rows have been put in order. */
   void beforeTimer(RowPage page) {
     pages.setLabel(page.id, page.shelf);
-    shelf(page.shelf).penalize();
+    shelf(page.shelf).penalize(1);
   }
 
   /** Tells whether new rows have gone to the page's holes since its last timer. */
@@ -145,6 +157,7 @@ final class Shelves {
       timers.schedule(page, deadlineNs);
     }
     int ref = RowStore.ref(page.id, page.usedBytes);
+    page.rowBytes = page.rows == 0 || page.rowBytes == size ? size : 0;
     page.usedBytes += size;
     page.rows++;
     pages.addToCount(page.id, 1);

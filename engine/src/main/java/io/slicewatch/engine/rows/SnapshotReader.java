@@ -136,9 +136,9 @@ final class SnapshotReader implements Restore {
   private void linkPending(Table table) {
     Prefetch prefetch = table.store.prefetch;
     for (int i = 0; i < pending; i++) {
-      prefetch.add(table.index, pendingKeys[i].hash, table.layout);
+      prefetch.add(table.index, pendingKeys[i].hash, Prefetch.NO_ROW);
       for (Kin kin : table.kins) {
-        prefetch.add(kin.index, pendingKeys[i].hash(kin.mask), table.layout);
+        prefetch.add(kin.index, pendingKeys[i].hash(kin.mask), Prefetch.withoutLinks(table.layout.shape));
       }
     }
     prefetch.fetchLookups();

@@ -65,7 +65,7 @@ final class Stepper {
     timeNs = events.timeNs(record);
     cause = Cause.of(events.origin(record), plan.trigger, 0);
     event = events.event(record);
-    eventKeys.view(events, match, plan.mask);
+    eventKeys.view(events, record, Matches.cell(match), plan.mask);
     frame.event(
         events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
     Table table = plan.table;

@@ -88,10 +88,9 @@ final class Table {
   /** Returns the row with these keys, or NONE. It may belong to a group that has ended. */
   int find(BoundKeys keys) {
     int hash = keys.hash(mask);
-    long home = index.home(hash);
-    for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
-      int ref = Buckets.value(Buckets.slot(home, hash, bits), hash);
-      if (ref != RowStore.NONE && hasKeys(ref, keys, mask)) {
+    for (long slot = index.find(hash); slot != 0; slot = index.findNext(hash, slot)) {
+      int ref = Buckets.value(slot);
+      if (hasKeys(ref, keys, mask)) {
         return ref;
       }
     }
@@ -168,7 +167,6 @@ final class Table {
 
   void link(int ref, BoundKeys keys) {
     index.add(keys.hash, ref);
-    store.hints.noteAdded(this, keys.hash);
     for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
       long address = store.address(ref);
       kin.add(ref, address, keys, layout.weight(address, keys.hash));
@@ -190,7 +188,7 @@ final class Table {
       newRef = shelves.place(size, row.state, row.deadlineNs);
       newAddress = store.address(newRef);
       Memory.copy(address, newAddress, layout.keysOffset + keys.length);
-      index.replace(keys.hash, ref, newRef, 0);
+      index.replace(keys.hash, ref, newRef);
     }
     layout.write(newAddress, row, frame);
     long weight = admit(newAddress, keys.hash, row);
@@ -204,19 +202,13 @@ final class Table {
 
   /** Ends an instance that was read into {@code row}. */
   void remove(int ref, long address, BoundKeys keys, Row row) {
+    store.beforeChange(RowStore.pageOf(ref));
     for (Kin kin = firstKin; kin != null; kin = kin.nextKin) {
-      store.beforeChange(RowStore.pageOf(ref));
       kin.remove(ref, address, keys, layout.weight(address, keys.hash));
     }
-    removeUnlinked(ref, address, keys.hash, layout.size(address, keys.length), row);
-  }
-
-  /** Does the same for one that is in no kin's list. */
-  void removeUnlinked(int ref, long address, int hash, int size, Row row) {
-    store.beforeChange(RowStore.pageOf(ref));
-    retire(address, hash, row);
-    index.remove(hash, ref, 0);
-    shelves.end(ref, address, size);
+    retire(address, keys.hash, row);
+    index.remove(keys.hash, ref);
+    shelves.end(ref, address, layout.size(address, keys.length));
   }
 
   /**
@@ -240,7 +232,7 @@ final class Table {
     int newRef = shelves.placeAtEnd(size, RowLayout.state(address), deadlineNs);
     long newAddress = store.address(newRef);
     Memory.copy(address, newAddress, size);
-    index.replace(keys.hash, ref, newRef, 0);
+    index.replace(keys.hash, ref, newRef);
     for (Kin kin : kins) {
       kin.relink(ref, address, newRef, newAddress, keys);
     }
@@ -250,7 +242,7 @@ final class Table {
   /** Visits the rows of a page that have not ended. The visitor must change nothing. */
   void forEachRow(RowPage page, IntConsumer visitor) {
     long base = store.pages.address(page.id);
-    for (int offset = 0; offset < page.usedBytes; offset += layout.size(base + offset)) {
+    for (int offset = 0; offset < page.usedBytes; offset += page.sizeOf(base + offset)) {
       if (!RowLayout.isEnded(base + offset)) {
         visitor.accept(RowStore.ref(page.id, offset));
       }

@@ -82,7 +82,7 @@ final class Timers {
     long base = store.pages.address(page.id);
     store.prefetch.fetchBlock(base);
     long earliestNs = Long.MAX_VALUE;
-    for (long at = base; at < base + page.usedBytes; at += layout.size(at)) {
+    for (long at = base; at < base + page.usedBytes; at += page.sizeOf(at)) {
       if (!RowLayout.isEnded(at)) {
         earliestNs = Math.min(earliestNs, layout.deadlineNs(at));
       }
@@ -92,7 +92,7 @@ final class Timers {
 
   private static int firstInPlace(RowPage page, long base) {
     while (RowLayout.isEnded(base + page.cursor)) {
-      page.cursor += page.table.layout.size(base + page.cursor);
+      page.cursor += page.sizeOf(base + page.cursor);
     }
     return page.cursor;
   }
@@ -116,7 +116,7 @@ final class Timers {
     long[] deadlinesNs = new long[page.rows];
     short[] order = new short[page.rows];
     int count = 0;
-    for (int offset = 0; offset < page.usedBytes; offset += layout.size(base + offset)) {
+    for (int offset = 0; offset < page.usedBytes; offset += page.sizeOf(base + offset)) {
       if (!RowLayout.isEnded(base + offset)) {
         long deadlineNs = layout.deadlineNs(base + offset);
         int place = count++;

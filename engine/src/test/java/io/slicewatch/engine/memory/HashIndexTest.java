@@ -33,8 +33,8 @@ class HashIndexTest {
     assertThat(slabs.usedBytes() / hashes.length).isBetween(10L, 14L);
 
     for (int i = 0; i < hashes.length - 100; i++) {
-      index.replace(hashes[i], i + 1, -i - 1, 0);
-      index.remove(hashes[i], -i - 1, 0);
+      index.replace(hashes[i], i + 1, -i - 1);
+      index.remove(hashes[i], -i - 1);
       assertThat(contains(hashes[i], i + 1)).isFalse();
     }
     assertThat(IntStream.range(hashes.length - 100, hashes.length))
@@ -80,12 +80,12 @@ class HashIndexTest {
       int[] some = entries.get(random.nextInt(entries.size()));
       switch (value % 8) {
         case 0 -> {
-          index.replace(some[0], some[1], -value, 0);
+          index.replace(some[0], some[1], -value);
           some[1] = -value;
         }
         case 1 -> {
           int[] last = entries.getLast().clone();
-          index.remove(some[0], some[1], 0);
+          index.remove(some[0], some[1]);
           System.arraycopy(last, 0, some, 0, 2);
           entries.removeLast();
         }
@@ -105,7 +105,7 @@ class HashIndexTest {
     assertThat(index.size()).isEqualTo(entries.size());
     for (int[] entry : entries) {
       assertThat(contains(entry[0], entry[1]) || index.thaw(entry[0]) == entry[1]).isTrue();
-      index.remove(entry[0], entry[1], 0);
+      index.remove(entry[0], entry[1]);
       index.tidy();
     }
     assertThat(slabs.usedBytes()).isZero();
@@ -133,9 +133,8 @@ class HashIndexTest {
   }
 
   private boolean contains(int hash, int value) {
-    long home = index.home(hash);
-    for (long bits = Buckets.candidates(home, hash); bits != 0; bits &= bits - 1) {
-      if (Buckets.value(Buckets.slot(home, hash, bits), hash) == value) {
+    for (long slot = index.find(hash); slot != 0; slot = index.findNext(hash, slot)) {
+      if (Buckets.value(slot) == value) {
         return true;
       }
     }

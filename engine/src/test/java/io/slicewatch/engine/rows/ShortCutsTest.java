@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The edges of decoding, hints and packing, which small random rules seldom reach. */
+/** The edges of decoding and packing, which small random rules seldom reach. */
 class ShortCutsTest {
   @Test
   void numbersOfEveryLengthAreReadBetweenKeysThatAreOutOfOrder() {
@@ -73,20 +73,6 @@ class ShortCutsTest {
     }
   }
 
-  @Test
-  void aHintDiesWithItsPageThoughTheNumberIsUsedAgain() {
-    try (Slabs slabs = new Slabs();
-        Pages pages = new Pages(slabs)) {
-      int page = pages.allocate(1);
-      long address = pages.note(page);
-      assertThat(pages.addressIfNoted(page)).isEqualTo(address);
-
-      pages.free(page);
-      assertThat(pages.addressIfNoted(page)).isZero();
-      assertThat(pages.allocate(1)).isEqualTo(page);
-      assertThat(pages.addressIfNoted(page)).isZero();
-    }
-  }
 
   @Test
   void aCauseHoldsTheLastSourceTriggerAndState() {
