@@ -1,6 +1,5 @@
 package io.slicewatch.engine.memory;
 
-import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -24,23 +23,15 @@ public final class HashIndex {
   private static final int GROW_AT = Buckets.SLOTS * 3 / 4;
   private static final int REBUILT_AT = Buckets.SLOTS * 3 / 5;
   private static final int SHRINK_AT = Buckets.SLOTS * 3 / 8;
-  private static final int[] NO_BLOCKS = {};
 
-  /** An index with no blocks of its own reads this one, in which nothing is ever found. */
-  private static final long EMPTY_BLOCK =
-      Arena.global().allocate(Slabs.BLOCK_BYTES, Slabs.BLOCK_BYTES).address();
 
-  private static final long[] NO_ADDRESSES = {EMPTY_BLOCK};
 
   private final Slabs slabs;
-  private int[] blocks = NO_BLOCKS;
-  private long[] addresses = NO_ADDRESSES;
+  private IndexBlocks blocks;
 
-  /** The blocks being filled by a rebuild, of which {@code started} exist so far. */
-  private int[] rebuilt = NO_BLOCKS;
+  /** The blocks being filled by a rebuild. */
+  private IndexBlocks rebuilt;
 
-  private long[] rebuiltAddresses = NO_ADDRESSES;
-  private int started;
 
   /** How many of {@code blocks} a rebuild has emptied. */
   private int drained;
@@ -59,6 +50,8 @@ public final class HashIndex {
 
   public HashIndex(Slabs slabs) {
     this.slabs = slabs;
+    this.blocks = new IndexBlocks(slabs, 0);
+    this.rebuilt = blocks;
   }
 
   public int size() {
@@ -68,8 +61,8 @@ public final class HashIndex {
 
   /** Returns a hash's home bucket, which is good until the index changes. */
   public long home(int hash) {
-    int at = blockOf(hash, addresses.length);
-    return at < drained ? rebuiltHome(hash) : Buckets.home(addresses[at], hash);
+    int at = blocks.blockOf(hash);
+    return at < drained ? rebuiltHome(hash) : Buckets.home(blocks.address(at), hash);
   }
 
   /** Returns the first {@linkplain Buckets slot} with a hash, or 0. It is good until a change. */
@@ -136,7 +129,7 @@ public final class HashIndex {
       if (count + Buckets.SLOTS > idle.length) {
         idle = Arrays.copyOf(idle, 2 * idle.length);
       }
-      count = listInOrder(addresses[i], isIdle, idle, count);
+      count = listInOrder(blocks.address(i), isIdle, idle, count);
     }
     if (count < minCount) {
       return;
@@ -200,8 +193,7 @@ public final class HashIndex {
       }
       settled = settled + 1 < blocks.length ? settled + 1 : 0;
       if (settled >= drained) {
-        blocks[settled] = slabs.settle(blocks[settled]);
-        addresses[settled] = slabs.address(blocks[settled]);
+        blocks.settle(settled);
       }
     }
   }
@@ -219,15 +211,12 @@ public final class HashIndex {
   }
 
   private void clearBuckets() {
-    for (; drained < blocks.length; drained++) {
-      slabs.free(blocks[drained]);
+    if (blocks.length > 0) {
+      blocks.freeBefore(blocks.length);
+      rebuilt.freeBefore(rebuilt.length);
+      rebuilt = new IndexBlocks(slabs, 0);
+      finishRebuild();
     }
-    for (int i = 0; i < started; i++) {
-      slabs.free(rebuilt[i]);
-    }
-    rebuilt = NO_BLOCKS;
-    rebuiltAddresses = NO_ADDRESSES;
-    finishRebuild();
     size = 0;
   }
 
@@ -263,7 +252,7 @@ public final class HashIndex {
 
   private void start() {
     startRebuild(1);
-    startBlocks(0);
+    rebuilt.startUpTo(0);
     finishRebuild();
   }
 
@@ -294,55 +283,40 @@ public final class HashIndex {
   }
 
   private void startRebuild(int blockCount) {
-    rebuilt = new int[blockCount];
-    rebuiltAddresses = new long[blockCount];
+    rebuilt = new IndexBlocks(slabs, blockCount);
     minQuietSize = Long.MAX_VALUE;
     maxQuietSize = -1;
   }
 
   private void drainOneBlock() {
     int lastHash = (int) Math.ceilDiv((drained + 1L) << 32, blocks.length) - 1;
-    startBlocks(blockOf(lastHash, rebuilt.length));
+    rebuilt.startUpTo(rebuilt.blockOf(lastHash));
     long[] pairs = slabs.scratch();
-    for (int i = Buckets.list(addresses[drained], pairs) - 1; i >= 0; i--) {
+    for (int i = Buckets.list(blocks.address(drained), pairs) - 1; i >= 0; i--) {
       int hash = (int) (pairs[i] >>> 32);
       if (Buckets.add(rebuiltHome(hash), hash, (int) pairs[i]) != Buckets.NOTHING) {
         throw collisions();
       }
     }
-    slabs.free(blocks[drained++]);
+    blocks.freeBefore(++drained);
     if (drained == blocks.length) {
       finishRebuild();
     }
   }
 
-  private void startBlocks(int last) {
-    for (; started <= last; started++) {
-      rebuilt[started] = slabs.allocate();
-      rebuiltAddresses[started] = slabs.address(rebuilt[started]);
-      Memory.zero(rebuiltAddresses[started], Slabs.BLOCK_BYTES);
-    }
-  }
 
   private void finishRebuild() {
     blocks = rebuilt;
-    addresses = rebuiltAddresses;
-    rebuilt = NO_BLOCKS;
-    rebuiltAddresses = NO_ADDRESSES;
-    started = 0;
+    rebuilt = new IndexBlocks(slabs, 0);
     drained = 0;
     minQuietSize = (blocks.length - 1L) * SHRINK_AT;
     maxQuietSize = (long) blocks.length * GROW_AT;
   }
 
   private long rebuiltHome(int hash) {
-    return Buckets.home(rebuiltAddresses[blockOf(hash, rebuiltAddresses.length)], hash);
+    return Buckets.home(rebuilt.address(rebuilt.blockOf(hash)), hash);
   }
 
-  /** Leaves out the tag, so that a tag of 0 that is stored as 1 stays in the same block. */
-  private static int blockOf(int hash, int blockCount) {
-    return (int) ((Integer.toUnsignedLong(hash | 0xFF) * blockCount) >>> 32);
-  }
 
   private static IllegalStateException collisions() {
     return new IllegalStateException("too many keys have nearly the same hash");

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Slabs implements AutoCloseable {
   public static final int BLOCK_BYTES = 4096;
 
-  private static final int SLAB_SHIFT = 9;
+  static final int SLAB_SHIFT = 9;
   private static final int SLAB_BLOCKS = 1 << SLAB_SHIFT;
   private static final int[] SMALL_SLAB_BLOCKS = {8, 32, 128};
 
@@ -52,6 +52,18 @@ public final class Slabs implements AutoCloseable {
     usedBlocks++;
     lowestFree = block + 1;
     return block;
+  }
+
+  /** Returns the first of all the blocks of a full-sized slab, which are freed one by one. */
+  int allocateSlab() {
+    int index = SMALL_SLAB_BLOCKS.length;
+    while (slab(index).usedBlocks > 0) {
+      index++;
+    }
+    slab(index).usedBlocks = SLAB_BLOCKS;
+    used.set(index << SLAB_SHIFT, (index + 1) << SLAB_SHIFT);
+    usedBlocks += SLAB_BLOCKS;
+    return index << SLAB_SHIFT;
   }
 
   public void free(int block) {
