@@ -70,6 +70,11 @@ public final class HashIndex {
     return Buckets.find(home(hash), hash);
   }
 
+  /** Tells whether any entry has this hash, frozen or not. */
+  public boolean mayHave(int hash) {
+    return find(hash) != 0 || isFrozen(hash);
+  }
+
   /** Returns the next slot with the same hash, or 0. */
   public long findNext(int hash, long slot) {
     return Buckets.findNext(home(hash), hash, slot);

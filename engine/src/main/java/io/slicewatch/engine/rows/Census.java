@@ -26,14 +26,24 @@ final class Census {
     for (int id = store.pages.nextInUse(0); id >= 0; id = store.pages.nextInUse(id + stride)) {
       RowPage page = store.pageIfLive(id);
       if (page != null) {
-        int rule = page.table.run.index;
-        byAge[rule][ageClass(store.openedNs(page), cutsNs[rule])] += store.pages.count(id);
+        sample(page, page.table.run.index, byAge, cutsNs);
+        Guests guests = page.table.guests;
+        for (int i = 0; guests != null && guests.mayBeIn(page) && i < guests.all.length; i++) {
+          if (!guests.all[i].isGone && guests.all[i].count > 0) {
+            sample(page, guests.all[i].table.run.index, byAge, cutsNs);
+          }
+        }
       }
     }
     return runs.stream()
         .map(run -> stats(run, byAge[run.index], cutsNs[run.index]))
         .sorted(Comparator.comparingInt(RuleStats::rule))
         .toList();
+  }
+
+  private static void sample(RowPage page, int rule, long[][] byAge, long[] cutsNs) {
+    RowStore store = page.table.store;
+    byAge[rule][ageClass(store.openedNs(page), cutsNs[rule])] += store.pages.count(page.id);
   }
 
   /** Scales a sample of ages to the exact count. What is left over is as old as the oldest page. */

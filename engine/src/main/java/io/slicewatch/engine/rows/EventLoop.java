@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import java.util.List;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Interest;
 import java.util.BitSet;
@@ -17,6 +18,10 @@ final class EventLoop {
   private final Stepper stepper;
   private final Timers timers;
   private final Interruptions interruptions;
+  private final List<Guest> guests;
+
+  /** The event of the block after the last that has been matched. */
+  private int endEvent;
 
   EventLoop(
       RowEngine engine,
@@ -27,8 +32,9 @@ final class EventLoop {
       Interruptions interruptions) {
     this.interruptions = interruptions;
     this.engine = engine;
+    this.guests = store.guests;
     this.prefetch = store.prefetch;
-    this.matched = new MatchedBlock(engine, engine.range());
+    this.matched = new MatchedBlock(engine, store, engine.range());
     this.events = matched.events;
     this.watchers = watchers;
     this.plain = new PlainSteps(store, matched);
@@ -39,16 +45,38 @@ final class EventLoop {
   /** Applies a block from one event on. A rule that is or becomes interrupted is passed over. */
   void apply(EventBlock block, int firstEvent, BitSet rules) {
     stepper.startBlock(block);
+    Matches matches = matched.matches;
     for (int event = firstEvent; event < block.size() && !interruptions.hasAll(rules); ) {
       long firstNs = block.timeNs(event);
       event = matched.fill(block, event, rules);
-      for (int from = 0; from < matched.size; from += Prefetch.STEPS) {
-        int steps = fetch(from);
-        for (int step = from; step < from + steps; ) {
-          step = applyToOneRule(block, step, from + steps, firstNs);
-        }
-        engine.afterSteps(steps);
+      endEvent = event;
+      for (Guest guest : guests) {
+        guest.steps.start(matches, mayStepWithHost(guest.table.run, rules, firstNs));
       }
+      applyMatches(block, 0, matches.firstOfGuests, firstNs);
+      guests.forEach(guest -> guest.steps.stop());
+      matches.dropTaken(rules, matched.guestRules);
+      applyMatches(block, matches.firstOfGuests, matches.wantedCount, firstNs);
+    }
+  }
+
+  /** A guest's steps leave the trace's order, so nobody may be watching or waiting for them. */
+  private boolean mayStepWithHost(RuleRun run, BitSet rules, long firstNs) {
+    return rules.get(run.index)
+        && !matched.hasFlagged
+        && !interruptions.has(run.index)
+        && run.stoppedAtTrigger < 0
+        && firstNs > engine.cutNs(run.index)
+        && watchers.interest(run.index).isIdle();
+  }
+
+  private void applyMatches(EventBlock block, int first, int end, long firstNs) {
+    for (int from = first; from < end; from += Prefetch.STEPS) {
+      int steps = fetch(from, end);
+      for (int step = from; step < from + steps; ) {
+        step = applyToOneRule(block, step, from + steps, firstNs);
+      }
+      engine.afterSteps(steps);
     }
   }
 
@@ -56,8 +84,8 @@ final class EventLoop {
   void warm(EventBlock block, BitSet rules) {
     for (int event = 0; event < block.size(); ) {
       event = matched.fill(block, event, rules);
-      for (int from = 0; from < matched.size; ) {
-        from += fetch(from);
+      for (int from = 0; from < matched.matches.wantedCount; ) {
+        from += fetch(from, matched.matches.wantedCount);
       }
     }
   }
@@ -66,8 +94,8 @@ final class EventLoop {
     matched.forgetPlans();
   }
 
-  private int fetch(int from) {
-    int steps = Math.min(matched.size - from, Prefetch.STEPS);
+  private int fetch(int from, int end) {
+    int steps = Math.min(end - from, Prefetch.STEPS);
     if (matched.isScattered()) {
       prefetch.touched += matched.touch(from, from + steps);
     }
@@ -98,8 +126,20 @@ final class EventLoop {
       run.stoppedAtEvent = events.event(Matches.record(matches[stop]));
       run.stoppedAtTrigger = plans[Matches.plan(matches[stop])].trigger;
       interruptions.begin(run.index);
+      Guest guest = run.asGuest();
+      if (guest != null && guest.steps.hasTakenAny()) {
+        noteTakenEvents(run, stop);
+      }
     }
     return end;
+  }
+
+  /** Keeps an interrupted guest from taking again the later events that it took with its host. */
+  private void noteTakenEvents(RuleRun run, int stop) {
+    run.takenEvents.set(run.stoppedAtEvent, endEvent);
+    for (int left = stop; left < matched.matches.endOf(run.index); left++) {
+      run.takenEvents.clear(events.event(Matches.record(matched.matches.byRule[left])));
+    }
   }
 
   /**
@@ -137,7 +177,7 @@ final class EventLoop {
   }
 
   private boolean fireBefore(RuleRun run, long timeNs) {
-    return run.timers.firstDueNs() >= timeNs || timers.fire(run, timeNs - 1);
+    return run.firstDueNs() >= timeNs || timers.fire(run, timeNs - 1);
   }
 
   /** Shows an event to the gap hooks, and applies it unless it was lost or late. */

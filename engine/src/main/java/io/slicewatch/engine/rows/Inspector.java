@@ -27,7 +27,6 @@ final class Inspector {
   private final Sources sources;
   private final BoundKeys glimpsedKeys = new BoundKeys();
   private final Row glimpsedRow = new Row();
-  private @Nullable Frame scratch;
 
   Inspector(RowStore store, Sources sources) {
     this.store = store;
@@ -37,8 +36,8 @@ final class Inspector {
   @Nullable Instance find(RuleRun run, Binding binding) {
     for (Table table : run.tables) {
       if (table.mask == binding.mask()) {
-        int ref = table.find(keys(run, binding));
-        return ref != RowStore.NONE && isLive(table, ref) ? instance(table, ref) : null;
+        int ref = findLive(table, keys(run, binding));
+        return ref != RowStore.NONE ? instance(table, ref) : null;
       }
     }
     return null;
@@ -52,16 +51,37 @@ final class Inspector {
     for (Table table : run.tables) {
       if (table.mask == binding.mask()) {
         glimpsedKeys.view(binding.keys(), 0, table.mask, run.program);
-        int ref = table.find(glimpsedKeys);
-        if (ref != RowStore.NONE && isLive(table, ref)) {
-          table.read(store.address(ref), glimpsedRow);
-          table.layout.readVariables(store.address(ref), into.frame);
+        int ref = findLive(table, glimpsedKeys);
+        if (ref != RowStore.NONE) {
+          read(table, ref, glimpsedRow, into.frame);
           into.state = glimpsedRow.overflowed ? Glimpse.FROZEN : glimpsedRow.state;
           into.deadlineNs = glimpsedRow.deadlineNs;
           into.errorNs = ErrorGrade.errorNs(Cause.grade(glimpsedRow.enteredCause));
         }
       }
     }
+  }
+
+  /** Returns the row that holds an instance, which may be a host's, or NONE. */
+  private int findLive(Table table, BoundKeys keys) {
+    int ref = table.find(keys);
+    if (ref != RowStore.NONE) {
+      return isLive(table, ref) ? ref : RowStore.NONE;
+    }
+    return table.asGuest == null ? RowStore.NONE : table.asGuest.find(keys);
+  }
+
+  /** Reads a table's instance from its own row or a host's, and returns the row's table. */
+  private Table read(Table table, int ref, Row row, Frame frame) {
+    long address = store.address(ref);
+    Guest guest = table.asGuest;
+    if (guest != null && guest.host.equals(store.page(RowStore.pageOf(ref)).table)) {
+      guest.read(address, row, frame);
+      return guest.host;
+    }
+    table.read(address, row);
+    table.layout.readVariables(address, frame);
+    return table;
   }
 
   void forEachContaining(RuleRun run, Binding binding, Consumer<Instance> visitor) {
@@ -79,6 +99,14 @@ final class Inspector {
         kin.forEachRow(kin.find(keys), ref -> visitIfLive(table, ref, visitor));
       } else {
         table.shelves.forEach(page -> scan(page, keys, binding.mask(), visitor));
+      }
+      Guest guest = table.asGuest;
+      if (guest != null) {
+        guest.forEach(ref -> {
+          if (guest.host.hasKeys(ref, keys, binding.mask())) {
+            visitor.accept(instance(table, ref));
+          }
+        });
       }
     }
   }
@@ -98,28 +126,28 @@ final class Inspector {
             }
           }
         });
+    Guest guest = run.asGuest();
+    if (guest != null && states.test(guest.state)) {
+      for (RowPage page : guest.duePages(untilNs)) {
+        guest.forEachDue(page, afterNs, untilNs, ref -> visitor.accept(instance(guest.table, ref)));
+      }
+    }
   }
 
   /** Copies a live row. */
   Instance instance(Table table, int ref) {
     RuleVersion rule = table.run.rule;
-    long address = store.address(ref);
     Row row = new Row();
-    table.read(address, row);
     BoundKeys keys = new BoundKeys();
-    table.loadKeys(address, keys);
+    Frame frame = store.scratchFrame();
+    read(table, ref, row, frame).loadKeys(store.address(ref), keys);
     long[] numbers = new long[rule.variables().count()];
     List<String> texts = new ArrayList<>(numbers.length);
-    if (numbers.length > 0) {
-      Frame frame = scratch == null ? new Frame() : scratch;
-      scratch = frame;
-      table.layout.readVariables(address, frame);
-      for (int i = 0; i < numbers.length; i++) {
+    for (int i = 0; i < numbers.length; i++) {
         boolean isText = rule.variables().isText(i);
         numbers[i] = isText ? 0 : frame.number(i);
         int length = isText ? frame.textLength(i) : 0;
         texts.add(new String(frame.textBytes(i), 0, length, StandardCharsets.UTF_8));
-      }
     }
     return new Instance(
         rule,

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.Line;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
@@ -31,10 +33,14 @@ final class MatchedBlock {
   /** By the numbers that matches have for them. */
   Plan[] plans = {};
 
-  /** How many of the matches are to be applied. */
-  int size;
+  /** The rules that are guests. */
+  final BitSet guestRules = new BitSet();
+
+  /** Whether any of the events was lost or late. */
+  boolean hasFlagged;
 
   private final RowEngine engine;
+  private final RowStore store;
 
   /** The top halves of the range's first position, and of its last less that. */
   private final long firstTop;
@@ -45,7 +51,8 @@ final class MatchedBlock {
   private int planCount;
   private long[] hashByField = {};
 
-  MatchedBlock(RowEngine engine, PositionRange range) {
+  MatchedBlock(RowEngine engine, RowStore store, PositionRange range) {
+    this.store = store;
     this.engine = engine;
     this.firstTop = range.first() >>> Integer.SIZE;
     this.topSpan = (range.last() >>> Integer.SIZE) - firstTop;
@@ -56,6 +63,8 @@ final class MatchedBlock {
     typePlans = new TypePlan[engine.program().types().size()];
     plans = new Plan[8];
     planCount = 0;
+    guestRules.clear();
+    store.guests.forEach(guest -> guestRules.set(guest.table.run.index));
   }
 
   /** Takes a block's events from one on, and returns the event after the last that it took. */
@@ -63,13 +72,36 @@ final class MatchedBlock {
     Program program = engine.program();
     matches.clear(program.rules().size());
     events.clear();
+    int flags = 0;
     int event = from;
     for (; event < block.size() && events.sizeBytes() < partBytes(); event++) {
+      flags |= block.flags(event);
       TypePlan type = typePlan(block.type(event));
       match(type, events.add(block, event, type, program), block, rules);
     }
-    size = matches.sort(rules);
+    hasFlagged = flags != 0;
+    matches.sort(rules, guestRules);
     return event;
+  }
+
+  /** Returns the hash by which a match's binding is indexed. */
+  int hash(long match) {
+    return (int) events.cells[Matches.cell(match) + BoundKeys.HASH];
+  }
+
+  /** Does what {@link Frame#step} does, for a match's event. A bare line leaves the frame alone. */
+  @Nullable Line run(@Nullable Line first, long match, Frame frame) {
+    if (first == null || first.isBare()) {
+      return first;
+    }
+    int record = Matches.record(match);
+    frame.event(
+        events.bytes,
+        events.offset(record),
+        events.cells,
+        record + DecodedEvents.FIELDS,
+        events.timeNs(record));
+    return frame.step(first);
   }
 
   /** A few rules take a block in parts that stay in the cache. Many need long runs each. */
@@ -175,6 +207,12 @@ final class MatchedBlock {
     }
     plans[planCount] = new Plan(gate.route, type, engine.run(gate.rule));
     gate.plan = Matches.of(planCount++, type.bindingCell(gate.route, gate.route.mask()));
+    Sharing.Pair pair = type.pairs.get(gate.route);
+    if (pair != null) {
+      RuleRun run = engine.run(gate.rule);
+      run.tables[0].joinIfFree(engine.run(pair.host().route().rule().index()).tables[0], pair);
+      guestRules.set(gate.rule, run.asGuest() != null);
+    }
     return true;
   }
 }

@@ -8,12 +8,21 @@ import java.util.BitSet;
  * the binding that it steps, and the {@linkplain DecodedEvents record} of the event.
  */
 final class Matches {
+  /** Stands for a guest's match once its step has been taken with the host's. */
+  static final long TAKEN = -1;
+
   private static final int CELL_BITS = 20;
   private static final int CELL_MASK = (1 << CELL_BITS) - 1;
 
   /** The matches, once they are sorted. */
   long[] byRule = new long[64];
 
+  /** Where the matches of guests start, and where those of wanted rules end. */
+  int firstOfGuests;
+
+  int wantedCount;
+
+  private int[] starts = {};
   private long[] inOrder = new long[64];
   private int[] rules = new int[64];
 
@@ -45,6 +54,7 @@ final class Matches {
       Arrays.fill(ends, 0);
     } else {
       ends = new int[ruleCount];
+      starts = new int[ruleCount];
     }
   }
 
@@ -58,25 +68,56 @@ final class Matches {
     ends[rule]++;
   }
 
-  /** Sorts by rule and otherwise keeps the order. Returns how many are of the wanted rules. */
-  int sort(BitSet wanted) {
-    int[] next = ends;
+  /**
+   * Sorts by rule and otherwise keeps the order. The wanted rules come first, and last among them
+   * those that are guests.
+   */
+  void sort(BitSet wanted, BitSet guests) {
     int front = 0;
     int back = size;
-    for (int rule = 0; rule < next.length; rule++) {
-      int count = next[rule];
-      if (count == 0 || wanted.get(rule)) {
-        next[rule] = front;
+    for (int rule = 0; rule < ends.length; rule++) {
+      int count = ends[rule];
+      if (count == 0 || (wanted.get(rule) && !guests.get(rule))) {
+        starts[rule] = front;
         front += count;
-      } else {
+      } else if (!wanted.get(rule)) {
         back -= count;
-        next[rule] = back;
+        starts[rule] = back;
       }
     }
+    firstOfGuests = front;
+    for (int rule = guests.nextSetBit(0); rule >= 0; rule = guests.nextSetBit(rule + 1)) {
+      if (wanted.get(rule)) {
+        starts[rule] = front;
+        front += ends[rule];
+      }
+    }
+    wantedCount = front;
+    int[] next = ends;
+    System.arraycopy(starts, 0, next, 0, next.length);
     for (int i = 0; i < size; i++) {
       byRule[next[rules[i]]++] = inOrder[i];
     }
-    return front;
+  }
+
+  /** Closes the gaps that {@link #TAKEN} matches leave among those of the guests. */
+  void dropTaken(BitSet wanted, BitSet guests) {
+    int kept = firstOfGuests;
+    for (int rule = guests.nextSetBit(0); rule >= 0; rule = guests.nextSetBit(rule + 1)) {
+      if (wanted.get(rule)) {
+        for (int i = starts[rule]; i < ends[rule]; i++) {
+          byRule[kept] = byRule[i];
+          kept += byRule[i] == TAKEN ? 0 : 1;
+        }
+        ends[rule] = kept;
+      }
+    }
+    wantedCount = kept;
+  }
+
+  /** Returns the index of a rule's first match, until the taken ones are dropped. */
+  int startOf(int rule) {
+    return starts[rule];
   }
 
   /** Returns the index after a rule's last match. */

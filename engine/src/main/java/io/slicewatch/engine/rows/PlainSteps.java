@@ -33,13 +33,12 @@ final class PlainSteps {
   int take(int first, int end, Interest interest) {
     boolean idle = interest.isIdle();
     long[] matches = matched.matches.byRule;
-    long[] cells = events.cells;
     Plan[] plans = matched.plans;
     for (int step = first; step < end; step++) {
       long match = matches[step];
       Plan plan = plans[Matches.plan(match)];
       Table table = plan.plainTable;
-      int hash = (int) cells[Matches.cell(match) + BoundKeys.HASH];
+      int hash = matched.hash(match);
       if (table == null
           || events.isFlagged(Matches.record(match))
           || !(idle || isUnseen(plan, interest, match, hash))) {
@@ -70,6 +69,12 @@ final class PlainSteps {
       return false;
     }
     int record = Matches.record(match);
+    if (table.asGuest != null) {
+      keys.view(events, record, Matches.cell(match), plan.mask);
+      if (table.asGuest.find(keys) != RowStore.NONE) {
+        return false;
+      }
+    }
     long timeNs = events.timeNs(record);
     Line line = plan.firstLines[0];
     if (line == null || timeNs >= plan.run.drainFromNs) {
@@ -77,13 +82,11 @@ final class PlainSteps {
     }
     RowLayout layout = table.layout;
     layout.initialVariables(frame);
-    if (!line.isBare()) {
-      line = run(line, record, timeNs);
-      if (line == null || !line.isSimple()) {
-        return line == null
-            && !frame.overflowed()
-            && !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
-      }
+    line = matched.run(line, match, frame);
+    if (line == null || !line.isSimple()) {
+      return line == null
+          && !frame.overflowed()
+          && !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
     }
     if (!line.keepsCopy()) {
       return !interest.inUntraced(plan.trigger, Glimpse.ABSENT);
@@ -92,7 +95,9 @@ final class PlainSteps {
     long deadlineNs = line.deadlineNs(timeNs);
     int cell = Matches.cell(match);
     int length = events.length(cell);
-    int size = layout.plainSize(length);
+    Guests guests = table.guests;
+    int places = guests == null ? 0 : guests.placesFor(plan.trigger, state);
+    int size = layout.plainSize(length, places);
     layout.noteSize(size);
     int ref = place(table, size, state, deadlineNs, interest);
     long address = store.address(ref);
@@ -114,6 +119,12 @@ final class PlainSteps {
       keys.view(events, record, record + plan.kinCells[next++], kin.mask);
       kin.add(ref, address, keys, weight);
     }
+    if (guests != null && places > 0) {
+      long annex = layout.startAnnex(address, length, places);
+      for (int place = 0; place < places; place++) {
+        guests.all[place].steps.open(matched, match, annex, deadlineNs, frame);
+      }
+    }
     return true;
   }
 
@@ -133,17 +144,23 @@ final class PlainSteps {
     }
     long timeNs = events.timeNs(record);
     long deadlineNs = layout.plainDeadlineNs(address, state);
+    int places = RowLayout.places(address);
+    long annex = address + layout.keysOffset + length;
+    if (table.guests != null && places > 0 && deadlineNs >= timeNs) {
+      for (int present = Memory.getByte(annex) & 0xFF; present != 0; present &= present - 1) {
+        Guest guest = table.guests.all[Integer.numberOfTrailingZeros(present)];
+        guest.steps.step(matched, match, ref, address, annex, frame);
+      }
+    }
     Line line = plan.firstLines[state];
     if (deadlineNs < timeNs || line == null) {
       return deadlineNs >= timeNs && !interest.inUntraced(plan.trigger, state);
     }
-    int hash = (int) events.cells[cell + BoundKeys.HASH];
+    int hash = matched.hash(match);
     long weight = RowLayout.weightOf(hash, layout.readVariables(address, frame));
-    if (!line.isBare()) {
-      line = run(line, record, timeNs);
-      if (line == null || !line.isSimple()) {
-        return line == null && !frame.overflowed() && !interest.inUntraced(plan.trigger, state);
-      }
+    line = matched.run(line, match, frame);
+    if (line == null || !line.isSimple()) {
+      return line == null && !frame.overflowed() && !interest.inUntraced(plan.trigger, state);
     }
     int target = line.target();
     if (line.keepsCopy() ? table.firstKin != null : interest.inUntraced(plan.trigger, state)) {
@@ -161,7 +178,10 @@ final class PlainSteps {
       return true;
     }
     table.count(state, -1, -weight * factor);
-    int size = layout.plainSize(length);
+    if (places > 0 && Memory.getByte(annex) != 0) {
+      table.releaseGuests(ref, address);
+    }
+    int size = layout.plainSize(length, places);
     if (target == Line.DONE) {
       int next = 0;
       for (Kin kin = table.firstKin; kin != null; kin = kin.nextKin) {
@@ -173,10 +193,11 @@ final class PlainSteps {
       return true;
     }
     long newDeadlineNs = line.deadlineNs(timeNs);
-    if (newDeadlineNs != deadlineNs) {
-      int newRef = place(table, size, target, newDeadlineNs, interest);
+    int newSize = layout.plainSize(length, 0);
+    if (newDeadlineNs != deadlineNs || newSize != size) {
+      int newRef = place(table, newSize, target, newDeadlineNs, interest);
       long newAddress = store.address(newRef);
-      Memory.copy(address, newAddress, size);
+      Memory.copy(address, newAddress, newSize);
       Buckets.replace(slot, newRef);
       table.shelves.end(ref, address, size);
       address = newAddress;
@@ -197,9 +218,4 @@ final class PlainSteps {
         : table.shelves.place(size, state, deadlineNs);
   }
 
-  private @Nullable Line run(Line first, int record, long timeNs) {
-    frame.event(
-        events.bytes, events.offset(record), events.cells, record + DecodedEvents.FIELDS, timeNs);
-    return frame.step(first);
-  }
 }

@@ -84,7 +84,11 @@ final class Prefetch {
       Plan plan = plans[Matches.plan(match)];
       Table table = plan.table;
       if (table != null) {
-        add(table.index, (int) cells[Matches.cell(match) + BoundKeys.HASH], table.layout.shape);
+        int hash = (int) cells[Matches.cell(match) + BoundKeys.HASH];
+        add(table.index, hash, table.layout.shape);
+        if (table.asGuest != null && table.asGuest.count > 0) {
+          add(table.asGuest.host.index, hash, table.asGuest.host.layout.shape);
+        }
       }
       for (Plan.Lookup lookup = plan.lookups; lookup != null; lookup = lookup.next()) {
         int hash = (int) cells[Matches.record(match) + lookup.cell() + BoundKeys.HASH];
@@ -104,7 +108,7 @@ final class Prefetch {
     for (int step = from; step < from + steps; step++) {
       long match = matched.matches.byRule[step];
       Table table = matched.plans[Matches.plan(match)].table;
-      int hash = (int) matched.events.cells[Matches.cell(match) + BoundKeys.HASH];
+      int hash = matched.hash(match);
       if (table != null && table.index.hasFrozen() && table.index.find(hash) == 0) {
         indexes[count] = table.index;
         sought[count++] = hash;

@@ -98,7 +98,16 @@ public final class RowEngine implements Engine {
 
   private void postpone(EventBlock block, int rule) {
     RuleRun run = run(rule);
-    interruptions.postpone(rule, new RestOfBlock(run, block.copyFrom(takeStop(run))));
+    int event = takeStop(run);
+    EventBlock rest = new EventBlock(block.size() - event);
+    run.takenEvents.set(block.size());
+    while (event < block.size()) {
+      int end = run.takenEvents.nextSetBit(event);
+      rest.addAll(block, event, end);
+      event = run.takenEvents.nextClearBit(end);
+    }
+    run.takenEvents.clear();
+    interruptions.postpone(rule, new RestOfBlock(run, rest));
   }
 
   private static int takeStop(RuleRun run) {
@@ -190,10 +199,22 @@ public final class RowEngine implements Engine {
           interruptions.postpone(rule, () -> reach(index, timeNs));
         }
       }
+      leaveReplacedHosts();
       tidier.afterAdvance(started);
       spiller.relieveInPause(timeNs);
     } finally {
       Reference.reachabilityFence(this);
+    }
+  }
+
+  /** Frees the guests of a version that opens no more rows, so that they can join its successor. */
+  private void leaveReplacedHosts() {
+    for (int i = store.guests.size() - 1; i >= 0; i--) {
+      Guest guest = store.guests.get(i);
+      if (guest.count == 0 && guest.host.run.drainFromNs <= cutsNs[guest.host.run.index]) {
+        guest.leave();
+        loop.forgetPlans();
+      }
     }
   }
 
@@ -330,7 +351,7 @@ public final class RowEngine implements Engine {
   @Override
   public long rows() {
     long ended = store.endedGroups.stream().mapToLong(group -> group.size).sum();
-    return store.liveRows - ended;
+    return store.liveRows - ended + store.guests.stream().mapToLong(guest -> guest.count).sum();
   }
 
   @Override

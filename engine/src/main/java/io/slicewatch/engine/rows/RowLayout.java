@@ -14,13 +14,15 @@ import java.util.stream.IntStream;
  *
  * <pre>
  *  8  when the state was entered. A fixed deadline is this plus the state's duration
- *  8  what caused that (48 bits), the state (12), and the flags ended and overflowed
+ *  8  what caused that (48 bits), the state (10), for how many guests there is room (4), and the
+ *     flags ended and overflowed
  * 14  when and why the instance was opened
  * 14  when and why its variables last changed, if some line sets them and has no arrow
  *  8  the deadline, if some state computes it
  *  8  each variable that is a number
  * 12  the links of each {@link Kin}
- *     the packed keys; each text variable as 4 bytes of length and UTF-8; padding to 4 bytes
+ *     the packed keys; each text variable as 4 bytes of length and UTF-8; the annex for
+ *     {@link Guests}, if it has one; padding to 4 bytes
  * </pre>
  *
  * So an instance with a UUID for its key and no variables takes 48 bytes.
@@ -35,6 +37,9 @@ final class RowLayout {
   private static final int OPTIONAL = 30;
   private static final int CAUSE_BYTES = 6;
   private static final int STATE_SHIFT = 48;
+  private static final int STATE = 0x3FF;
+  private static final int PLACES_SHIFT = 58;
+  private static final int PLACES = 0xF;
   private static final long ENDED = 1L << 63;
   private static final long OVERFLOWED = 1L << 62;
   private static final int ABSENT = -1;
@@ -56,6 +61,9 @@ final class RowLayout {
   private final Variables variables;
   private final boolean hasVariables;
   private final boolean hasTexts;
+
+  /** The size of an annex, by the number of guests that it has room for. */
+  private final int[] annexBytes = new int[Guests.MOST + 1];
 
   RowLayout(RuleVersion rule, int mask, int kins) {
     this.variables = rule.variables();
@@ -94,13 +102,13 @@ final class RowLayout {
   }
 
   static int state(long row) {
-    return (int) (Memory.getLong(row + HEAD) >>> STATE_SHIFT) & 0xFFF;
+    return (int) (Memory.getLong(row + HEAD) >>> STATE_SHIFT) & STATE;
   }
 
   /** Returns the state, or a negative number if the row has ended or overflowed. */
   static int liveState(long row) {
     long head = Memory.getLong(row + HEAD);
-    return (int) (((head | (head << 1)) >> 63) | (head >>> STATE_SHIFT));
+    return (int) (((head | (head << 1)) >> 63) | ((head >>> STATE_SHIFT) & STATE));
   }
 
   /** Tells whether rows hold no text and no deadline of their own. */
@@ -113,8 +121,40 @@ final class RowLayout {
     return Timer.fixedDeadlineNs(Memory.getLong(row + ENTERED_NS), durationsNs[state]);
   }
 
-  int plainSize(int keysLength) {
-    return padded(keysOffset + keysLength);
+  int plainSize(int keysLength, int places) {
+    return padded(keysOffset + keysLength + annexBytes[places]);
+  }
+
+  /** Returns for how many guests a row has room. */
+  static int places(long row) {
+    return (int) (Memory.getLong(row + HEAD) >>> PLACES_SHIFT) & PLACES;
+  }
+
+  /** Gives a new row an empty annex, and returns its address. */
+  long startAnnex(long row, int keysLength, int places) {
+    Memory.putLong(row + HEAD, Memory.getLong(row + HEAD) | (long) places << PLACES_SHIFT);
+    Memory.putByte(row + keysOffset + keysLength, (byte) 0);
+    return row + keysOffset + keysLength;
+  }
+
+  /** Returns the address of a row's annex. A row that has one has no texts. */
+  long annex(long row) {
+    return textsAddress(row);
+  }
+
+  /** Adds a place after so many others in the annex, and returns its offset there. */
+  int extendAnnex(int places, int bytes) {
+    int offset = Math.max(Byte.BYTES, annexBytes[places]);
+    annexBytes[places + 1] = offset + bytes;
+    return offset;
+  }
+
+  int numberBytes() {
+    return linksOffset - numbersOffset;
+  }
+
+  static long openedCause(long row) {
+    return Memory.getLong(row + OPENED_CAUSE) & Cause.MASK;
   }
 
   static boolean isOverflowed(long row) {
@@ -135,7 +175,7 @@ final class RowLayout {
     }
     return (head & OVERFLOWED) != 0
         ? Timer.NEVER
-        : Timer.fixedDeadlineNs(enteredNs, durationsNs[(int) (head >>> STATE_SHIFT) & 0xFFF]);
+        : Timer.fixedDeadlineNs(enteredNs, durationsNs[(int) (head >>> STATE_SHIFT) & STATE]);
   }
 
   /** Returns the size of a row that is stored, ended or not. */
@@ -145,7 +185,7 @@ final class RowLayout {
 
   /** Does the same, given the length of its keys. */
   int size(long row, int keysLength) {
-    int size = keysOffset + keysLength;
+    int size = keysOffset + keysLength + annexBytes[places(row)];
     if (hasTexts) {
       for (int i = 0; i < texts.length; i++) {
         size += Integer.BYTES + Memory.getInt(row + size);
@@ -169,7 +209,7 @@ final class RowLayout {
   void readHead(long row, Row into) {
     long head = Memory.getLong(row + HEAD);
     long enteredNs = Memory.getLong(row + ENTERED_NS);
-    into.state = (int) (head >>> STATE_SHIFT) & 0xFFF;
+    into.state = (int) (head >>> STATE_SHIFT) & STATE;
     into.overflowed = (head & OVERFLOWED) != 0;
     into.deadlineNs = deadlineNs(row, head, enteredNs);
     into.enteredNs = enteredNs;
@@ -180,7 +220,7 @@ final class RowLayout {
   /** Reads the rest of the evidence. */
   void readRest(long row, Row into) {
     into.openedNs = Memory.getLong(row + OPENED_NS);
-    into.openedCause = Memory.getLong(row + OPENED_CAUSE) & Cause.MASK;
+    into.openedCause = openedCause(row);
     if (changedOffset == ABSENT) {
       into.changedNs = Row.NO_TIME;
       into.changedCause = 0;
@@ -204,10 +244,15 @@ final class RowLayout {
     if (hasTexts) {
       readTexts(row, into);
     }
+    return readNumbersAt(row + numbersOffset, into);
+  }
+
+  /** Does the same for the numbers alone, wherever they are kept. */
+  long readNumbersAt(long start, Frame into) {
     long hash = 0;
     int i = 0;
-    for (int at = numbersOffset; at != linksOffset; at += Long.BYTES) {
-      long number = Memory.getLong(row + at);
+    for (long at = start; at != start + numberBytes(); at += Long.BYTES) {
+      long number = Memory.getLong(at);
       into.setNumber(numbers[i++], number);
       hash = (hash + number) * MIX;
     }
@@ -259,11 +304,15 @@ final class RowLayout {
 
   /** Stores a frame's numbers, and returns their hash. */
   long writeNumbers(long row, Frame frame) {
+    return writeNumbersAt(row + numbersOffset, frame);
+  }
+
+  long writeNumbersAt(long start, Frame frame) {
     long hash = 0;
     int i = 0;
-    for (int at = numbersOffset; at != linksOffset; at += Long.BYTES) {
+    for (long at = start; at != start + numberBytes(); at += Long.BYTES) {
       long number = frame.number(numbers[i++]);
-      Memory.putLong(row + at, number);
+      Memory.putLong(at, number);
       hash = (hash + number) * MIX;
     }
     return hash;

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.rules.program.Frame;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.memory.Pages;
@@ -27,6 +28,9 @@ final class RowStore implements AutoCloseable {
   final Slabs slabs = new Slabs();
   final Pages pages = new Pages(slabs);
   final Prefetch prefetch = new Prefetch(pages);
+
+  /** The rules that keep instances in other rules' rows. */
+  final List<Guest> guests = new ArrayList<>();
 
   /** Open snapshots, which must copy a page before its rows change. */
   final ArrayList<SnapshotWriter> snapshots = new ArrayList<>();
@@ -59,6 +63,7 @@ final class RowStore implements AutoCloseable {
 
   private @Nullable RowPage[] byId = new RowPage[8];
   private int pageObjects;
+  private @Nullable Frame scratchFrame;
 
   static int ref(int page, int offset) {
     return page << OFFSET_BITS | offset >>> 2;
@@ -88,6 +93,12 @@ final class RowStore implements AutoCloseable {
 
   static int untag(int value) {
     return value >>> OFFSET_BITS;
+  }
+
+  /** Returns a frame for a brief use, which may come in the middle of any step. */
+  Frame scratchFrame() {
+    scratchFrame = scratchFrame != null ? scratchFrame : new Frame();
+    return scratchFrame;
   }
 
   long address(int ref) {

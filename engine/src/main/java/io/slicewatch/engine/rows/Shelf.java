@@ -44,9 +44,12 @@ final class Shelf {
   /** Returns the ref of a hole for a new row, or NONE. */
   int takeHole(int size, RowStore store) {
     if (size != rowBytes) {
+      penalize(1);
+      if (credit > 0) {
+        return RowStore.NONE;
+      }
       rowBytes = size;
       holeCount = 0;
-      penalize(1);
     }
     if (holeCount == 0 && !(store.isShort && listHoles(store))) {
       return RowStore.NONE;

@@ -36,10 +36,12 @@ final class SnapshotWriter implements Snapshot {
     final @Nullable Kin movedKin;
     final @Nullable Row[] moves;
     final IntStack pages = new IntStack();
+    final List<Guest> guests;
     int next;
 
     Part(Table table) {
       this.table = table;
+      this.guests = table.store.guests.stream().filter(guest -> guest.host.equals(table)).toList();
       this.movedKin = table.movedKin;
       this.moves = movedKin == null ? new Row[0] : movedKin.groups.copyMoves();
     }
@@ -149,18 +151,17 @@ final class SnapshotWriter implements Snapshot {
 
   /** Writes some pages of one table, and returns how many. */
   private int writeRun(Part part, int maxPages) {
-    RuleVersion rule = part.table.run.rule;
-    codec.startRule(rule);
-    out.writeVarint(rule.index());
-    out.writeLong(rule.key());
-    out.writeVarint(part.table.level);
+    startRun(part.table);
     int pages = 0;
     for (; pages < maxPages && out.size() < CHUNK_BYTES && part.next < part.pages.size(); pages++) {
       int page = part.pages.get(part.next++);
       int usedBytes = part.pages.get(part.next++);
       Integer copy = copies.remove(page);
       waiting.clear(page);
-      writePage(part, store.pages.peek(copy == null ? page : copy), usedBytes);
+      long base = store.pages.peek(copy == null ? page : copy);
+      if (writePage(part, base, usedBytes)) {
+        writeGuests(part, base, usedBytes);
+      }
       if (copy != null) {
         store.pages.free(copy);
       }
@@ -172,13 +173,41 @@ final class SnapshotWriter implements Snapshot {
     return pages;
   }
 
-  private void writePage(Part part, long base, int usedBytes) {
+  private void startRun(Table table) {
+    RuleVersion rule = table.run.rule;
+    codec.startRule(rule);
+    out.writeVarint(rule.index());
+    out.writeLong(rule.key());
+    out.writeVarint(table.level);
+  }
+
+  /** Breaks off the host's run, to write the guests in a page as rows of their own rules. */
+  private void writeGuests(Part part, long base, int usedBytes) {
+    RowLayout layout = part.table.layout;
+    for (Guest guest : part.guests) {
+      out.writeByte(0);
+      startRun(guest.table);
+      for (long address = base; address < base + usedBytes; address += layout.size(address)) {
+        if (!RowLayout.isEnded(address) && guest.isIn(address)) {
+          guest.read(address, row, frame);
+          writeRow(guest.table, address + layout.keysOffset);
+        }
+      }
+    }
+    out.writeByte(0);
+    startRun(part.table);
+  }
+
+  /** Writes a page's rows, and tells whether any has an annex. */
+  private boolean writePage(Part part, long base, int usedBytes) {
+    boolean hasAnnex = false;
     RowLayout layout = part.table.layout;
     store.prefetch.fetchBlock(base);
     for (long address = base; address < base + usedBytes; address += layout.size(address)) {
       if (RowLayout.isEnded(address)) {
         continue;
       }
+      hasAnnex |= RowLayout.places(address) != 0;
       layout.readHead(address, row);
       layout.readRest(address, row);
       int mark = part.movedKin == null ? 0 : part.movedKin.mark(address);
@@ -187,23 +216,25 @@ final class SnapshotWriter implements Snapshot {
         row.follow(move);
       }
       if (row.state != Line.DONE) {
-        writeRow(part.table, address);
+        layout.readVariables(address, frame);
+        writeRow(part.table, address + layout.keysOffset);
       }
     }
+    return hasAnnex;
   }
 
-  private void writeRow(Table table, long address) {
+  /** Writes the instance that has been read into {@link #row} and {@link #frame}. */
+  private void writeRow(Table table, long keysAddress) {
     if (filter != null) {
-      table.loadKeys(address, keys);
+      keys.load(keysAddress, table.mask, table.run.program);
       if (!table.overlaps(filter, keys)) {
         return;
       }
     }
-    table.layout.readVariables(address, frame);
     codec.write(out, table.run.rule, row, frame);
-    int length = BoundKeys.storedLength(address + table.layout.keysOffset, table.mask);
+    int length = BoundKeys.storedLength(keysAddress, table.mask);
     int offset = out.skip(length);
-    Memory.read(address + table.layout.keysOffset, out.array(), offset, length);
+    Memory.read(keysAddress, out.array(), offset, length);
     rows++;
   }
 }

@@ -23,6 +23,10 @@ final class Timers {
 
   /** Fires a rule's timers up to and including a time, or returns false if it is to stop first. */
   boolean fire(RuleRun run, long untilNs) {
+    Guest guest = run.asGuest();
+    if (guest != null && guest.firstDueNs() <= untilNs && !releaseDue(guest, untilNs)) {
+      return false;
+    }
     while (run.timers.firstDueNs() <= untilNs) {
       if (interruptions.isDue(run)) {
         return false;
@@ -32,6 +36,23 @@ final class Timers {
         case Group group -> stepper.fireGroup(group);
       }
     }
+    return true;
+  }
+
+  /** Gives rows, and so timers, to a guest's due instances, unless the rule is to stop first. */
+  private boolean releaseDue(Guest guest, long untilNs) {
+    RuleRun run = guest.table.run;
+    long aheadNs = guest.releaseUntilNs(untilNs);
+    for (RowPage page : guest.duePages(aheadNs)) {
+      if (interruptions.isDue(run)) {
+        return false;
+      }
+      long before = guest.count;
+      guest.forEachDue(page, Long.MIN_VALUE, aheadNs, guest::release);
+      run.stepsInTurn += before - guest.count;
+      spiller.relieve();
+    }
+    guest.releasedUntilNs = aheadNs;
     return true;
   }
 

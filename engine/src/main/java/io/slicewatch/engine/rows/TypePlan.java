@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import java.util.Map;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Route;
 import java.util.Arrays;
@@ -70,6 +71,9 @@ final class TypePlan {
 
   final EventType type;
 
+  /** The shared rows that this type opens, by the route of the guest. */
+  final Map<Route, Sharing.Pair> pairs;
+
   /** Gates with the same leading key are together, so that one test of it turns all away. */
   final @Nullable Gate first;
 
@@ -80,6 +84,7 @@ final class TypePlan {
 
   TypePlan(EventType type) {
     this.type = type;
+    this.pairs = Sharing.pairs(type);
     this.cells = DecodedEvents.FIELDS + type.usedCells();
     for (Route route : type.routes()) {
       for (Route inner : route.rule().routes()) {
