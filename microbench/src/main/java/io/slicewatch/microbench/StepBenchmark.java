@@ -36,6 +36,8 @@ import org.openjdk.jmh.annotations.Warmup;
     jvmArgsAppend = {
       "-Xmx6g",
       "-XX:+UseG1GC",
+      "-XX:+IgnoreUnrecognizedVMOptions",
+      "-XX:+UseTransparentHugePages",
       "-XX:FreqInlineSize=100",
       "-XX:InlineSmallCode=1000"
     })

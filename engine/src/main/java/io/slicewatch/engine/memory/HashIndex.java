@@ -24,14 +24,11 @@ public final class HashIndex {
   private static final int REBUILT_AT = Buckets.SLOTS * 3 / 5;
   private static final int SHRINK_AT = Buckets.SLOTS * 3 / 8;
 
-
-
   private final Slabs slabs;
   private IndexBlocks blocks;
 
   /** The blocks being filled by a rebuild. */
   private IndexBlocks rebuilt;
-
 
   /** How many of {@code blocks} a rebuild has emptied. */
   private int drained;
@@ -47,7 +44,6 @@ public final class HashIndex {
   private long maxQuietSize;
   private int settled;
 
-
   public HashIndex(Slabs slabs) {
     this.slabs = slabs;
     this.blocks = new IndexBlocks(slabs, 0);
@@ -57,7 +53,6 @@ public final class HashIndex {
   public int size() {
     return frozen == null ? size : size + frozen.size();
   }
-
 
   /** Returns a hash's home bucket, which is good until the index changes. */
   public long home(int hash) {
@@ -309,7 +304,6 @@ public final class HashIndex {
     }
   }
 
-
   private void finishRebuild() {
     blocks = rebuilt;
     rebuilt = new IndexBlocks(slabs, 0);
@@ -321,7 +315,6 @@ public final class HashIndex {
   private long rebuiltHome(int hash) {
     return Buckets.home(rebuilt.address(rebuilt.blockOf(hash)), hash);
   }
-
 
   private static IllegalStateException collisions() {
     return new IllegalStateException("too many keys have nearly the same hash");

@@ -96,8 +96,6 @@ public final class Pages implements AutoCloseable {
     return table[page] & ADDRESS;
   }
 
-
-
   /** Returns where a page can be read until the next call of this. A cold page stays cold. */
   public long peek(int page) {
     if (!isCold(page)) {

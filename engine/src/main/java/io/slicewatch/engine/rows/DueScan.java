@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.ErrorGrade;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Shows the instances with deadlines in a stretch of time, with no allocation for each. */

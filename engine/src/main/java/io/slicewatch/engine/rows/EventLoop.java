@@ -1,9 +1,9 @@
 package io.slicewatch.engine.rows;
 
-import java.util.List;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Interest;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Takes a block's matches in turn, and puts timers and the gap hooks in their places among them.

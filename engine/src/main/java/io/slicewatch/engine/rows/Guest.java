@@ -76,7 +76,7 @@ final class Guest {
 
   /** Tells whether a row that the host opens through a trigger should have room for this guest. */
   boolean wantsPlace(int opening) {
-    if (opening != hostTrigger || isGone || table.run.drainFromNs != Timer.NEVER) {
+    if (opening != hostTrigger || !steps.wasAllowed() || table.run.drainFromNs != Timer.NEVER) {
       return false;
     } else if (pausedOpenings == 0) {
       return true;
@@ -164,6 +164,7 @@ final class Guest {
   /** Stops sharing, and forgets any instances that are still in the host's rows. */
   void leave() {
     isGone = true;
+    steps.forbid();
     table.asGuest = null;
     table.store.guests.remove(this);
   }
@@ -176,8 +177,8 @@ final class Guest {
   }
 
   /**
-   * Returns how far to release, for timers that are to fire up to a time. If the host lags, its
-   * due pages are read each time, so this looks further ahead and that happens less often.
+   * Returns how far to release, for timers that are to fire up to a time. If the host lags, its due
+   * pages are read each time, so this looks further ahead and that happens less often.
    */
   long releaseUntilNs(long untilNs) {
     long lagNs = untilNs - host.run.timers.firstDueNs();

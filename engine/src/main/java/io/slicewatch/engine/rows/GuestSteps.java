@@ -52,6 +52,10 @@ final class GuestSteps {
     next = end;
   }
 
+  void forbid() {
+    wasAllowed = false;
+  }
+
   boolean hasTakenAny() {
     return hasTakenAny;
   }

@@ -144,10 +144,10 @@ final class Inspector {
     long[] numbers = new long[rule.variables().count()];
     List<String> texts = new ArrayList<>(numbers.length);
     for (int i = 0; i < numbers.length; i++) {
-        boolean isText = rule.variables().isText(i);
-        numbers[i] = isText ? 0 : frame.number(i);
-        int length = isText ? frame.textLength(i) : 0;
-        texts.add(new String(frame.textBytes(i), 0, length, StandardCharsets.UTF_8));
+      boolean isText = rule.variables().isText(i);
+      numbers[i] = isText ? 0 : frame.number(i);
+      int length = isText ? frame.textLength(i) : 0;
+      texts.add(new String(frame.textBytes(i), 0, length, StandardCharsets.UTF_8));
     }
     return new Instance(
         rule,

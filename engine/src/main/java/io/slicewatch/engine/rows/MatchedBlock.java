@@ -1,11 +1,11 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.rules.program.Frame;
-import io.slicewatch.rules.program.Line;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.rows.TypePlan.Gate;
+import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import java.util.Arrays;

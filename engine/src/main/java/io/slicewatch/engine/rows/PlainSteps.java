@@ -1,13 +1,11 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.memory.Buckets;
-
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Interest;
+import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A short cut for the steps that nearly all events take: one that reports nothing, on the event's
@@ -217,5 +215,4 @@ final class PlainSteps {
         ? table.shelves.placeAtEnd(size, state, deadlineNs)
         : table.shelves.place(size, state, deadlineNs);
   }
-
 }

@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import java.util.Arrays;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,9 @@ final class Plan {
     Lookup needed = null;
     for (Table each : run.tables) {
       if (each.mask != mask && (each.mask & ~mask) == 0) {
-        needed = new Lookup(each.index, each.layout, WHOLE_ROW, type.bindingCell(route, each.mask), needed);
+        needed =
+            new Lookup(
+                each.index, each.layout, WHOLE_ROW, type.bindingCell(route, each.mask), needed);
       }
       for (Kin kin : each.kins) {
         if (kin.mask == mask) {
@@ -65,7 +67,9 @@ final class Plan {
         }
         if (kin.mask == mask || each.mask == mask) {
           int shapeMask = kin.mask == mask || mayAddRow ? WHOLE_ROW : Prefetch.NO_ROW;
-          needed = new Lookup(kin.index, each.layout, shapeMask, type.bindingCell(route, kin.mask), needed);
+          needed =
+              new Lookup(
+                  kin.index, each.layout, shapeMask, type.bindingCell(route, kin.mask), needed);
         }
       }
     }

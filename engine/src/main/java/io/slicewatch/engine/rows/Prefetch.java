@@ -9,8 +9,8 @@ import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 
 /**
- * Brings into the cache what some steps are about to need. It only reads, and no step relies on
- * it, so it may guess wrong.
+ * Brings into the cache what some steps are about to need. It only reads, and no step relies on it,
+ * so it may guess wrong.
  *
  * <p>A step follows a chain of cache misses: an index bucket, the page table, the row, and then the
  * page table and the links of its neighbours. One after another each costs 130 ns or more. Java has

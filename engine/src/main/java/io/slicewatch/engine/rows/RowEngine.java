@@ -351,7 +351,12 @@ public final class RowEngine implements Engine {
   @Override
   public long rows() {
     long ended = store.endedGroups.stream().mapToLong(group -> group.size).sum();
-    return store.liveRows - ended + store.guests.stream().mapToLong(guest -> guest.count).sum();
+    return store.liveRows - ended + guestInstances();
+  }
+
+  /** Returns how many instances are kept in the rows of other rules. */
+  long guestInstances() {
+    return store.guests.stream().mapToLong(guest -> guest.count).sum();
   }
 
   @Override

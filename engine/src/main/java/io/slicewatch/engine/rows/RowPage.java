@@ -27,7 +27,6 @@ final class RowPage extends Due {
   /** The size of each row if all have the same, and otherwise 0. */
   int rowBytes;
 
-
   /** How many rows have been appended, ended ones included. */
   int rows;
 

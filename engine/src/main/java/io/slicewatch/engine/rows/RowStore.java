@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.rules.program.Frame;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.rules.program.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.rules.program.Timer;
-import java.util.BitSet;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one engine holds for one rule version. It is made when the first event matches. */

@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, from the rules' text alone, which of those that one event opens with the same keys
- * share a row. One is the host, whose row it is, and the others are its {@link Guest}s.
+ * Decides, from the rules' text alone, which of those that one event opens with the same keys share
+ * a row. One is the host, whose row it is, and the others are its {@link Guest}s.
  *
  * <p>A guest's instance is worth keeping there if it will probably end no later than the host's
  * leaves its first state. So a guest is a rule whose first state leads only to {@code done}, and

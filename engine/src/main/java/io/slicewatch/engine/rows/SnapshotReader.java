@@ -138,7 +138,8 @@ final class SnapshotReader implements Restore {
     for (int i = 0; i < pending; i++) {
       prefetch.add(table.index, pendingKeys[i].hash, Prefetch.NO_ROW);
       for (Kin kin : table.kins) {
-        prefetch.add(kin.index, pendingKeys[i].hash(kin.mask), Prefetch.withoutLinks(table.layout.shape));
+        prefetch.add(
+            kin.index, pendingKeys[i].hash(kin.mask), Prefetch.withoutLinks(table.layout.shape));
       }
     }
     prefetch.fetchLookups();

@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import java.util.Map;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Route;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,6 @@ import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.memory.Pages;
-import io.slicewatch.engine.memory.Slabs;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,7 +70,6 @@ class ShortCutsTest {
       assertThat(rig.summaries()).hasSize(count).containsOnly("[0] 1 left open");
     }
   }
-
 
   @Test
   void aCauseHoldsTheLastSourceTriggerAndState() {
