@@ -1,5 +1,7 @@
 package io.slicewatch.microbench;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 /** The kinds of traffic that {@link StepBenchmark} measures. Each varies the standard one. */
 public enum Traffic {
   /** Tallyfin's five rules at a twentieth of its rate, which is what one core's shards get. */
@@ -20,6 +22,8 @@ public enum Traffic {
 
   /** 600 copies of the five rules, each with its own event types. */
   MANY_RULES,
+  /** Fifty rules on the same holds, each with its own tolerance and deadline. */
+  FIFTY_RULES,
   /** One rule per organisation, account and hold. One event in 50 flips a parent's children. */
   THREE_LEVELS,
   /** Only the running total, and only one account. */
@@ -81,6 +85,16 @@ public enum Traffic {
       }
       """;
 
+  private static final String WITHIN_TOLERANCE =
+      """
+      rule within_%1$d per hold {
+        var held: int = 0
+        state start { on hold0 set held = amount -> open }
+        state open  { on capture0 if amount > held + %1$d fail "captured too much" -> done
+                      on capture0 or release0 -> done  after %1$ds -> done }
+      }
+      """;
+
   private static final String THREE_LEVEL_RULE =
       """
       event hold0(org: key, account: key, hold: key, amount: int)
@@ -100,7 +114,11 @@ public enum Traffic {
       """;
 
   int holdsASecond() {
-    return this == WHOLE ? 125_000 : 50_000;
+    return switch (this) {
+      case WHOLE -> 125_000;
+      case FIFTY_RULES -> 10_000;
+      default -> 50_000;
+    };
   }
 
   int accounts() {
@@ -115,6 +133,9 @@ public enum Traffic {
   String rules() {
     if (this == THREE_LEVELS) {
       return THREE_LEVEL_RULE;
+    } else if (this == FIFTY_RULES) {
+      return DECLARATIONS.replace("NUMBER", "int").replace("ACCOUNT", "account: key,").replace('#', '0')
+          + IntStream.range(30, 80).mapToObj(WITHIN_TOLERANCE::formatted).collect(Collectors.joining());
     }
     String one =
         (DECLARATIONS

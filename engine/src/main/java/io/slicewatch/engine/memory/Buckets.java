@@ -101,8 +101,11 @@ public final class Buckets {
    * @param head the bucket's first word
    */
   public static int guess(long bucket, long head, int hash) {
-    long entry = Memory.getLong(entryWord(slot(bucket, withTag(head, hash))));
-    return (int) ((entry >>> 8) & ((((entry >>> 40) ^ (hash >>> 8)) - 1) >> 63));
+    long candidates = withTag(head, hash);
+    long entry = Memory.getLong(entryWord(slot(bucket, candidates)));
+    // With no candidate that is any slot, and an empty one still holds its last entry.
+    long isMatch = (((entry >>> 40) ^ (hash >>> 8)) - 1) & (candidates | -candidates);
+    return (int) ((entry >>> 8) & (isMatch >> 63));
   }
 
   /** Returns 1 if to find or add a hash that is not in its home would read its other bucket. */

@@ -26,6 +26,7 @@ final class Prefetch {
   static final int NO_ROW = 0;
 
   private static final int CAPACITY = 3 * STEPS;
+  private static final int RECENT = 512;
   private static final int LINE_BYTES = 64;
   private static final int LAST_IN_BLOCK = Slabs.BLOCK_BYTES - 1;
   private static final int MOST_LINES = 4 * CAPACITY;
@@ -48,6 +49,9 @@ final class Prefetch {
 
   private final long[] lines = new long[MOST_LINES + 2];
   private final long[] loaded = new long[MOST_LINES + 2];
+
+  /** Marks of the last look-ups of steps. */
+  private final int[] recent = new int[RECENT];
 
   private int lookupCount;
   private int neighbourCount;
@@ -85,14 +89,14 @@ final class Prefetch {
       Table table = plan.table;
       if (table != null) {
         int hash = (int) cells[Matches.cell(match) + BoundKeys.HASH];
-        add(table.index, hash, table.layout.shape);
+        addUnlessRecent(table.index, hash, table.layout.shape);
         if (table.asGuest != null && table.asGuest.count > 0) {
           add(table.asGuest.host.index, hash, table.asGuest.host.layout.shape);
         }
       }
       for (Plan.Lookup lookup = plan.lookups; lookup != null; lookup = lookup.next()) {
         int hash = (int) cells[Matches.record(match) + lookup.cell() + BoundKeys.HASH];
-        add(lookup.index(), hash, lookup.layout().shape & lookup.shapeMask());
+        addUnlessRecent(lookup.index(), hash, lookup.layout().shape & lookup.shapeMask());
       }
     }
     fetchLookups();
@@ -122,6 +126,16 @@ final class Prefetch {
       sum += indexes[i].touchFrozen((int) sought[i], true);
     }
     touched += sum;
+  }
+
+  /** Busy keys are often half of all look-ups, and what they need is in the cache already. */
+  private void addUnlessRecent(HashIndex index, int hash, int shape) {
+    int mark = hash + shape + index.salt;
+    int difference = recent[mark & (RECENT - 1)] ^ mark;
+    recent[mark & (RECENT - 1)] = mark;
+    int before = lookupCount;
+    add(index, hash, shape);
+    lookupCount = Math.min(lookupCount, before + ((difference | -difference) >>> 31));
   }
 
   /** Adds a look-up, unless there is no room. The index must not change until it is fetched. */

@@ -62,6 +62,16 @@ class HashIndexTest {
     assertThatThrownBy(() -> index.add(0, 17)).hasMessageContaining("same hash");
   }
 
+  @Test
+  void aGuessNeverNamesAValueThatWasRemoved() {
+    index.add(42, 7);
+    long home = index.home(42);
+    assertThat(Buckets.guess(home, Memory.getLong(home), 42)).isEqualTo(7);
+
+    index.remove(42, 7);
+    assertThat(Buckets.guess(home, Memory.getLong(home), 42)).isZero();
+  }
+
   /** Hashes repeat often here, and there are several times more batches than labels for runs. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
