@@ -4,16 +4,16 @@ import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Varints;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.engine.VerdictSink;
-import io.slicewatch.engine.order.SourceNames;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** An engine, and a block that is filled outside the timed code and applied inside it. */
 final class EventFeeder implements AutoCloseable {

@@ -22,6 +22,7 @@ final class HoldGenerator {
 
   /** By the tick that settles it: a hold's number, or 0, its time and its account. */
   private final long[] dueHolds;
+
   private final long[] heldAtNs;
 
   private final int[] dueAccounts;

@@ -2,6 +2,7 @@ package io.slicewatch.microbench;
 
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+
 /** The kinds of traffic that {@link StepBenchmark} measures. Each varies the standard one. */
 public enum Traffic {
   /** Tallyfin's five rules at a twentieth of its rate, which is what one core's shards get. */
@@ -134,8 +135,13 @@ public enum Traffic {
     if (this == THREE_LEVELS) {
       return THREE_LEVEL_RULE;
     } else if (this == FIFTY_RULES) {
-      return DECLARATIONS.replace("NUMBER", "int").replace("ACCOUNT", "account: key,").replace('#', '0')
-          + IntStream.range(30, 80).mapToObj(WITHIN_TOLERANCE::formatted).collect(Collectors.joining());
+      return DECLARATIONS
+              .replace("NUMBER", "int")
+              .replace("ACCOUNT", "account: key,")
+              .replace('#', '0')
+          + IntStream.range(30, 80)
+              .mapToObj(WITHIN_TOLERANCE::formatted)
+              .collect(Collectors.joining());
     }
     String one =
         (DECLARATIONS
