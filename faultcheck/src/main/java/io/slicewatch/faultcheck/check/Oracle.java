@@ -62,6 +62,9 @@ final class Oracle {
   /** The slices that may be inconclusive. */
   final Set<Slice> doubtful = new HashSet<>();
 
+  /** When the requests that fail around a long silence of the straggler were open. */
+  final Map<Slice, Span> unansweredInSilence = new HashMap<>();
+
   final Bounds bounds;
 
   private final Map<String, Sent> byTypeAndKey = new HashMap<>();
@@ -175,9 +178,13 @@ final class Oracle {
   private void ask(Sent ask) {
     Slice slice = new Slice("answered", ask.key());
     Span deadline = ask.time().plus(SECOND);
-    due(after(timeOf("answer", ask), deadline), slice, "not answered", deadline);
+    Truth unanswered = after(timeOf("answer", ask), deadline);
+    due(unanswered, slice, "not answered", deadline);
     if (inSilence(ask.time().latestNs())) {
       doubtful.add(slice);
+      if (unanswered == Truth.YES) {
+        unansweredInSilence.put(slice, new Span(ask.time().earliestNs(), deadline.latestNs()));
+      }
     }
   }
 

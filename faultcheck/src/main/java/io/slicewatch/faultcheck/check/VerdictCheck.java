@@ -6,8 +6,8 @@ import static io.slicewatch.faultcheck.history.Times.SECOND;
 import io.slicewatch.faultcheck.check.Oracle.Slice;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.Span;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +30,9 @@ final class VerdictCheck {
   private final Oracle oracle;
   private final GapOracle gapOracle;
 
+  /** Slices that fail, but that a reported mass loss could have saved. */
+  private final Set<Slice> inMassLoss = new HashSet<>();
+
   VerdictCheck(List<Entry> history, Findings findings) {
     this.history = history;
     this.findings = findings;
@@ -40,6 +43,7 @@ final class VerdictCheck {
   void check(Collection<Verdict> all) {
     Entry.Began began = only(Entry.Began.class, history).getFirst();
     List<Verdict> ours = all.stream().filter(v -> !began.shared() || isOf(began, v)).toList();
+    checkMassLosses(ours);
     checkFailures(ours.stream().filter(v -> v.violation() || v.isRace()).toList());
     checkDoubts(ours.stream().filter(v -> !v.violation() && !v.isRace()).toList());
     checkSuspects(ours);
@@ -51,37 +55,68 @@ final class VerdictCheck {
     }
   }
 
-  /** Each slice that fails has a verdict, but for a mass loss, of whose suspects a sample does. */
+  /** Each slice that fails has a verdict, unless a mass loss stands for it. */
   private void checkSuspects(List<Verdict> verdicts) {
     Set<Slice> judged = verdicts.stream().map(Verdict::slice).collect(Collectors.toSet());
+    for (Slice slice : gapOracle.failing) {
+      findings.require(
+          Promise.NO_LOST_ALERT,
+          judged.contains(slice) || inMassLoss.contains(slice),
+          () -> "no verdict of any kind for " + slice);
+    }
+  }
+
+  /**
+   * Checks the size of a rule's mass loss and the sample of its suspects, and notes their slices.
+   *
+   * @param dropped how many events the history shows to have been lost
+   * @param lives when the slices that fail, and that those losses may have touched, were live
+   */
+  private void checkMassLoss(
+      List<Verdict> verdicts, String rule, long dropped, Map<Slice, Span> lives) {
     List<Verdict> losses =
-        verdicts.stream().filter(v -> v.key().isEmpty() && v.lostEvents() > 0).toList();
-    long size = losses.stream().mapToLong(Verdict::lostEvents).max().orElse(0);
-    long dropped = only(Entry.Sent.class, history).stream().filter(Entry.Sent::lost).count();
+        verdicts.stream().filter(v -> v.rule().equals(rule) && v.lostEvents() > 0).toList();
+    if (losses.isEmpty()) {
+      return;
+    }
+    long size = losses.stream().mapToLong(Verdict::lostEvents).max().orElseThrow();
     findings.require(
         Promise.DROPS_ARE_REPORTED,
-        losses.isEmpty() || (size > MOST_KEYED_DROPS && size <= dropped),
+        size > MOST_KEYED_DROPS && size <= dropped,
         () -> "a mass loss of " + size + " events, of " + dropped + " that were dropped");
-    List<Span> stretches =
-        losses.stream().filter(v -> v.rule().equals("delivered")).map(Verdict::stretch).toList();
-    List<Slice> sampled = new ArrayList<>();
-    for (Slice slice : gapOracle.failing) {
-      Span life = gapOracle.livesInOverflows.get(slice);
-      if (life != null && stretches.stream().anyMatch(life::overlaps)) {
-        sampled.add(slice);
-      } else {
-        findings.require(
-            Promise.NO_LOST_ALERT,
-            judged.contains(slice),
-            () -> "no verdict of any kind for " + slice);
-      }
-    }
-    long listed = sampled.stream().filter(judged::contains).count();
-    double expected = sampled.isEmpty() ? 0 : (double) sampled.size() * SAMPLE_SIZE / size;
+    List<Span> stretches = losses.stream().map(Verdict::stretch).toList();
+    Set<Slice> touched =
+        lives.entrySet().stream()
+            .filter(life -> stretches.stream().anyMatch(life.getValue()::overlaps))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    inMassLoss.addAll(touched);
+    long listed =
+        verdicts.stream().map(Verdict::slice).filter(touched::contains).distinct().count();
+    double expected = (double) touched.size() * SAMPLE_SIZE / size;
     findings.require(
         Promise.NO_LOST_ALERT,
         listed >= expected - 5 * Math.sqrt(expected),
-        () -> "only " + listed + " of a mass loss's " + sampled.size() + " suspects are listed");
+        () -> "only " + listed + " of a mass loss's " + touched.size() + " suspects are listed");
+  }
+
+  /**
+   * A full buffer can make a mass loss, and so can a straggler whose backlog is refused as late.
+   */
+  private void checkMassLosses(List<Verdict> verdicts) {
+    long dropped = only(Entry.Sent.class, history).stream().filter(Entry.Sent::lost).count();
+    Map<Slice, Span> undelivered = new HashMap<>(gapOracle.livesInOverflows);
+    undelivered.keySet().retainAll(new HashSet<>(gapOracle.failing));
+    checkMassLoss(verdicts, "delivered", dropped, undelivered);
+    long refused =
+        only(Entry.Closed.class, history).stream()
+            .filter(closed -> closed.source().endsWith("straggler"))
+            .mapToLong(Entry.Closed::refused)
+            .sum();
+    checkMassLoss(verdicts, "answered", refused, oracle.unansweredInSilence);
+    for (String rule : List.of("settled", "ends_with_account")) {
+      checkMassLoss(verdicts, rule, dropped, Map.of());
+    }
   }
 
   private static boolean isOf(Entry.Began run, Verdict verdict) {
@@ -106,7 +141,9 @@ final class VerdictCheck {
       if (due.kind() == Oracle.Kind.VIOLATION) {
         findings.require(
             Promise.NO_LOST_ALERT,
-            found.stream().anyMatch(Verdict::violation) || !due.certain(),
+            found.stream().anyMatch(Verdict::violation)
+                || !due.certain()
+                || inMassLoss.contains(due.slice()),
             () -> "nobody got " + due);
       } else {
         mayBeSuspects.add(failure);

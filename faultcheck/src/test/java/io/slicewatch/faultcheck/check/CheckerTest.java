@@ -42,6 +42,21 @@ class CheckerTest {
   }
 
   @Test
+  void aMassLossOfLateEventsStandsOnlyForTheRequestsThatWereOpenInIt() {
+    Story story = new Story();
+    story.entries.add(new Entry.Stalled(20_000 * MILLISECOND, 60_000 * MILLISECOND, true));
+    story.entries.add(new Entry.Closed("r-straggler", 2000, 800, 1200, "WITH_GAPS"));
+    story.sent("ask", "", "r-within", 0, 55_000);
+    story.massLoss("answered", 1200, 55_500, 60_000);
+    assertThat(Checker.check(story.history()).broken()).isEmpty();
+
+    story.massLoss("answered", 1201, 55_500, 60_000);
+    assertThat(Checker.check(story.history()).broken()).containsExactly(Promise.DROPS_ARE_REPORTED);
+    story.massLoss("answered", 1200, 56_001, 60_000);
+    assertThat(Checker.check(story.history()).broken()).containsExactly(Promise.NO_LOST_ALERT);
+  }
+
+  @Test
   void waitsCountAgainstTheFaultThatCaughtThem() {
     assertThat(Timings.report(new Story().history()).lines())
         .anySatisfy(line -> assertThat(line).contains("2300 ms", "9800 ms", "pause"));

@@ -149,6 +149,16 @@ final class Story {
     verdicts.put(id, json(id, "violation", rule, key, message, timeMs, ""));
   }
 
+  void massLoss(String rule, long size, long fromMs, long untilMs) {
+    ObjectNode json =
+        (ObjectNode)
+            JsonMapper.shared()
+                .readTree(json("mass", "inconclusive", rule, "", "", fromMs, "late"));
+    json.put("lost_events", size);
+    ((ObjectNode) json.path("gaps").path(0)).put("until", Times.format(untilMs * MILLISECOND));
+    verdicts.put("mass", json.toString());
+  }
+
   void race(String id, String rule, String key, String message, long timeMs) {
     ObjectNode json =
         (ObjectNode)
