@@ -84,13 +84,8 @@ Seventeen scenarios passed at the first run. All of these came from the random t
 
 ## What is still not exact
 
-| Case | Effect |
-|---|---|
-| A sum that would fail in another order, by a line that adds nothing or leaves the state | The binding has truly failed, but a later failure of it may be a violation that strictly is a suspect |
-| A sum that overflows in only some orders | The same |
-| A failure within its own bound of the start of a gap | A hidden event is not tried on its far side |
-| A deadline computed from a time that an earlier step stored | It has the bound of the step that entered the state |
-| A gap and a race that spare a binding only together | Each is weighed alone |
+[The semantics](../docs/semantics.md#where-races-are-not-exact) lists the cases. Most come from reasoning about gaps and about
+races in two places, each of which sees the other's result and not its alternatives. One replay for both would remove them.
 
 In 12,000 seeds of the property test, whose traces race far more than any real one, two gave a binding one violation more
 than it truly had, and two gave a suspect from one engine where another gave a violation.
