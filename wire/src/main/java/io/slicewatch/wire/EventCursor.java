@@ -65,6 +65,11 @@ public final class EventCursor {
     return this;
   }
 
+  /** Gives the present record a lift that its block could not state. */
+  public void assumeLift(long assumedNs) {
+    liftNs = assumedNs;
+  }
+
   /** Moves to the next record of a block that is known to be valid; false at its end. */
   public boolean next() {
     return advance(false);

@@ -98,7 +98,10 @@ final class Intake {
       watch.promised(source, source.impliedPromiseNs(), nowNs);
     }
     if (source.nextSequence >= endSequence) {
-      watch.promised(source, frame.promiseNs() - source.unstatedErrorNs, nowNs);
+      // A lift raises such a source's promise too, though its next events may happen before that.
+      long promiseNs =
+          source.lifts == null ? frame.promiseNs() : Math.min(frame.promiseNs(), nowNs);
+      watch.promised(source, promiseNs - source.unstatedErrorNs, nowNs);
     }
   }
 
@@ -151,6 +154,12 @@ final class Intake {
         logSkipped(source);
         source.dropsInARow = isEvent ? 0 : source.dropsInARow;
         noteUse(declared, schema, timeNs);
+        long liftNs = source.lifts == null ? 0 : source.lifts.of(timeNs, source.promiseNs, nowNs);
+        if (liftNs > 0) {
+          // Only a run's first record is rewritten, so this one starts a run.
+          logRun(source, frame);
+          cursor.assumeLift(liftNs);
+        }
         extendRun(declared, schema, timeNs);
         if (Math.max(cursor.earlyNs(), cursor.lateNs()) > Protocol.MAX_ERROR_NS) {
           unsureTypes.add(declared.names.get(schema));

@@ -81,6 +81,11 @@ final class Registry {
     long missingFromNs = (known == null ? termStartNs : known.promiseNs) + 1;
     Source source = open(hello, nowNs);
     source.unstatedErrorNs = hello.unstatedErrorNs();
+    if (!hello.v2() || hello.source().ownTimes()) {
+      source.lifts = null;
+    } else if (source.lifts == null) {
+      source.lifts = new UnstatedLifts();
+    }
     if (lacksRecords && source.missingFromNs == 0) {
       source.missingFromNs = missingFromNs;
     }

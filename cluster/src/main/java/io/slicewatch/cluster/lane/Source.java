@@ -36,6 +36,9 @@ final class Source {
   /** The error bound that its protocol cannot state, and that the lane therefore assumes. */
   long unstatedErrorNs;
 
+  /** Not null if it stamps its own events, and its protocol cannot state their lifts. */
+  @Nullable UnstatedLifts lifts;
+
   /** If its hello spoke of acknowledged records that the log lacks, when they may start; else 0. */
   long missingFromNs;
 

@@ -225,6 +225,27 @@ class LaneTest {
   }
 
   @Test
+  void aReleasedEmittersLiftedEventsReachBackToWhenTheyMayHaveHappened() {
+    LaneRig.Sender shop = rig.clockedSender("shop", "hold");
+    rig.run(100);
+    shop.reconnectAsVersion2();
+    rig.run(100);
+    shop.send(0);
+    long aheadNs = rig.nowNs() + 900 * MS;
+    rig.run(100);
+    shop.send(0, "tagged", aheadNs, "next", aheadNs);
+    rig.run(100);
+    shop.send(2, "later", aheadNs);
+    rig.run(1000);
+    assertThat(rig.frontier.ofType("hold")).isLessThan(aheadNs - 700 * MS);
+    long calmNs = rig.nowNs();
+    shop.send(3, "calm", calmNs - 1000, "tie", calmNs, "tie-too", calmNs);
+    rig.run(300);
+
+    assertThat(rig.bounds).containsExactly("949/50", "949/50", "849/50", "50/50", "50/50", "50/50");
+  }
+
+  @Test
   void aBoundOfOverASecondIsAGapOverAllOfIt() {
     long atNs = rig.nowNs();
     payments.errorNs = 1000 * MS;
