@@ -199,6 +199,7 @@ future to make clocks matter. Tags from the future found most of the faults belo
 ### Where the oracle was wrong
 
 - It had a gap start at the last event that was answered for. A gap starts at the last promise in the log, which is older.
-- It let tags and sources prove an order through a chain. A tag orders only its bearer, and an unsigned one only after its very cause.
+- It let an unsigned tag order its bearer after all earlier events of the cause's source. Such a tag names only its very cause.
+- After some seeds failed, it stopped asking for chains of proofs, and excused any large group near a deadline. A review found both looser than the rules' meaning, and they were undone.
 - Its limit on bounds left out that a timer's bound is rounded up and counts both ways, that a restart adds to it, and that it is fixed only when the event is sent.
 - It measured an overload's usual load while random rules were still gathering looping timers, so the usual load later outgrew the cluster.

@@ -65,8 +65,8 @@ public final class Overload {
     int networkHeadroom = random.nextInt(6, 60);
     costs.setPrices(MEASURED.toNanos() / CPU_HEADROOM, MEASURED.toNanos() / networkHeadroom);
 
-    int times = CPU_HEADROOM * random.nextInt(3, 6);
-    Duration surge = Duration.ofSeconds(random.nextInt(3, 7));
+    int times = CPU_HEADROOM * random.nextInt(2, 6);
+    Duration surge = Duration.ofSeconds(random.nextInt(2, 7));
     history.accept("OVERLOAD of %d times the usual load for %s".formatted(times, surge));
     Runnable calm = limits.begin(Duration.ofSeconds(1));
     tenants.forEach(Tenant::noteFaultOfCluster);

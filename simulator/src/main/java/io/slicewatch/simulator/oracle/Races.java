@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +72,10 @@ final class Races {
   private long marginNs;
 
   private List<BitSet> earlier = List.of();
+
+  /** The moves of the present group that may race with a deadline. */
+  private final BitSet nearTimers = new BitSet();
+
   private boolean timerRaced;
   private boolean tooCloseToCall;
 
@@ -157,6 +160,7 @@ final class Races {
     boolean fromOneWorld = worlds.size() == 1;
     boolean commutes = true;
     timerRaced = false;
+    nearTimers.clear();
     for (int applied = 0; applied < group.size(); applied++) {
       List<World> later = new ArrayList<>();
       for (World world : worlds) {
@@ -170,7 +174,7 @@ final class Races {
     }
     boolean mustBeTried =
         group.size() <= MOST_TRIED
-            || (!timerRaced
+            || (nearTimers.cardinality() <= MOST_TRIED
                 && events.stream().map(event -> event.emission().source()).distinct().count() == 1);
     int certainBefore = certainNs.size();
     takeCertainFailures(mustBeTried);
@@ -182,7 +186,7 @@ final class Races {
         && worlds.stream().allMatch(world -> world.leastFailed > 0)) {
       certainNs.add(events.getLast().timeNs());
     }
-    return mustBeTried || (commutes && !timerRaced);
+    return mustBeTried || commutes;
   }
 
   /** A world, and those that follow from it by deadlines that may precede all events to come. */
@@ -206,6 +210,13 @@ final class Races {
           next.fire(timer.getKey());
           Set<Failure> failures = failuresAfter(world, next, null);
           timerRaced = true;
+          for (int i = 0; i < group.size(); i++) {
+            TrueEvent event = group.get(i).event;
+            if (event.earliestNs() - marginNs <= timer.getValue()
+                && timer.getValue() < event.latestNs() + marginNs) {
+              nearTimers.set(i);
+            }
+          }
           if (seen.add(List.of(next.state(), failures))) {
             waiting.add(new World(world.applied, next, failures, world.leastFailed));
           }
@@ -246,30 +257,14 @@ final class Races {
     return rest;
   }
 
-  /**
-   * For each move, those that are proved to come before it. The cluster need not follow a chain of
-   * proofs, so where the tags make one, they are left out.
-   */
+  /** For each move, those that are directly proved to come before it. */
   private static List<BitSet> provedEarlier(List<Move> group) {
-    List<BitSet> withTags = earlier(group, (a, b) -> a.plainlyPrecedes(b) || a.isCoveredByTagOf(b));
-    for (BitSet before : withTags) {
-      BitSet chained = new BitSet();
-      before.stream().forEach(i -> chained.or(withTags.get(i)));
-      chained.andNot(before);
-      if (!chained.isEmpty()) {
-        return earlier(group, TrueEvent::plainlyPrecedes);
-      }
-    }
-    return withTags;
-  }
-
-  private static List<BitSet> earlier(
-      List<Move> group, BiPredicate<TrueEvent, TrueEvent> precedes) {
     List<BitSet> all = new ArrayList<>();
     for (Move move : group) {
       BitSet before = new BitSet();
       for (int i = 0; i < all.size(); i++) {
-        before.set(i, precedes.test(group.get(i).event, move.event));
+        TrueEvent other = group.get(i).event;
+        before.set(i, other.plainlyPrecedes(move.event) || other.isCoveredByTagOf(move.event));
       }
       all.add(before);
     }
