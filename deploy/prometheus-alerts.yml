@@ -68,3 +68,30 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A shard on {{ $labels.instance }} differs from its twin, which is a bug in Slicewatch."
+  # A destination pages for each violation, with its key. These only notice that there are some.
+  - name: slicewatch-verdicts
+    rules:
+      - alert: SlicewatchRuleViolated
+        expr: max by (job, rule) (increase(slicewatch_verdicts_total{kind="violation"}[10m])) > 0
+        for: 0m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Rule {{ $labels.rule }} was violated in the last 10 minutes. See 'slicewatch alerts'."
+      - alert: SlicewatchRuleSuspected
+        expr: max by (job, rule) (increase(slicewatch_verdicts_total{kind="suspect"}[10m])) > 0
+        for: 0m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Rule {{ $labels.rule }} has failures that a gap or a race keeps from being proved."
+      - alert: SlicewatchRuleInDoubt
+        expr: max by (job, rule) (increase(slicewatch_verdicts_total{kind=~"doubt|mass_loss"}[10m])) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Gaps have kept touching rule {{ $labels.rule }} for 30 minutes. See 'slicewatch gaps list'."
+      - alert: SlicewatchRulesBlind
+        expr: max by (job) (slicewatch_blind_rules) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "A silent source has been hiding violations for 15 minutes. 'slicewatch status' names it and the rules."

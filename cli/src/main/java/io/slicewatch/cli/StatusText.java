@@ -34,6 +34,9 @@ final class StatusText {
                 count(status.path("accepted")),
                 count(status.path("instances")),
                 millis(status.path("lag_ms"))));
+    list(
+        "Blind rules",
+        status.path("blindness").valueStream().map(StatusText::describeBlindness).toList());
     list("Waiting", status.path("waits").valueStream().map(StatusText::describeWait).toList());
     list("Warnings", status.path("warnings").valueStream().map(Terminal::text).toList());
     table(
@@ -71,6 +74,12 @@ final class StatusText {
     return styled("bold,yellow", "partly blind")
         + ": it accepts events, but a silent source can hide violations of "
         + text(blind);
+  }
+
+  private static String describeBlindness(JsonNode blind) {
+    return "%s is blind until %s (silent for %s)"
+        .formatted(
+            text(blind.path("rule")), text(blind.path("until")), millis(blind.path("silent_ms")));
   }
 
   static String describeWait(JsonNode wait) {

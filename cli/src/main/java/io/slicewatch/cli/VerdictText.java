@@ -79,10 +79,16 @@ final class VerdictText {
     return out.toString();
   }
 
-  /** A line for each entry of the evidence. */
+  /** A line for each entry of the evidence, and one wherever their states show a missing step. */
   static String evidence(JsonNode entries) {
     TextTable table = new TextTable();
+    String reached = "";
     for (JsonNode entry : entries) {
+      String from = entry.path("from").asString("");
+      if (!reached.isEmpty() && !from.isEmpty() && !reached.equals(from)) {
+        table.add("...", "steps left out", Terminal.safe(reached + " -> " + from), "");
+      }
+      reached = entry.path("to").asString("");
       String what;
       if (entry.has("deadline")) {
         String expected =

@@ -1,24 +1,17 @@
 package io.slicewatch.cli;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static io.slicewatch.cli.Chromium.shoot;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.verdicts;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.microsoft.playwright.Browser;
-import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
-import com.microsoft.playwright.Playwright;
-import com.microsoft.playwright.assertions.PlaywrightAssertions;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
@@ -44,27 +37,14 @@ class ConsoleTest {
 
   @Test
   void showsAlertsRulesInstancesAndHealth() throws IOException {
-    Optional<Path> chromium =
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
-            .map(folder -> Path.of(folder, "chromium"))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(chromium.isPresent(), "needs chromium on the PATH");
-    Playwright.CreateOptions installedBrowser =
-        new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1"));
-    try (ScratchCluster scratch = new ScratchCluster(3, LocalCluster.freePorts(3));
-        Playwright playwright = Playwright.create(installedBrowser);
-        Browser browser =
-            playwright
-                .chromium()
-                .launch(new BrowserType.LaunchOptions().setExecutablePath(chromium.get()))) {
+    try (Chromium chromium = new Chromium();
+        ScratchCluster scratch = new ScratchCluster(3, LocalCluster.freePorts(3))) {
       String node = scratch.cluster().endpoints().getFirst();
       String rules =
           Files.readString(Path.of("../examples/tallyfin.rules"))
               + "event typo(id: key) rule idle per id { state start { on typo fail \"x\" } }";
       new ClusterClient(List.of(node), null).applyRules(Map.of("test.rules", rules), false, false);
-      PlaywrightAssertions.setDefaultAssertionTimeout(60_000);
-      Page page = browser.newPage(new Browser.NewPageOptions().setViewportSize(1280, 860));
+      Page page = chromium.newPage(1280, 860);
       List<String> faults = new ArrayList<>();
       page.onPageError(faults::add);
       page.onRequest(request ->
@@ -104,7 +84,7 @@ class ConsoleTest {
 
   private static void checkRulesAndLookUp(Page page) {
     page.locator("nav").getByText("Rules").click();
-    assertThat(page.locator("tr:has-text('never matched') a")).hasText("idle");
+    assertThat(page.locator("tr:has-text('no match since its shards started') a")).hasText("idle");
     shoot(page, "rules");
     page.getByText("no_hold_on_closed_account").click();
     page.getByText("Look up a key").click();
@@ -151,10 +131,5 @@ class ConsoleTest {
     assertThat(page.locator("#pulse")).hasText("This node is not answering");
     page.unrouteAll();
     assertThat(page.locator("#pulse")).not().hasText("This node is not answering");
-  }
-
-  private static void shoot(Page page, String name) {
-    page.screenshot(
-        new Page.ScreenshotOptions().setPath(Path.of("target", "console", name + ".png")));
   }
 }

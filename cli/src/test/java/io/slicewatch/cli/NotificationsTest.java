@@ -105,6 +105,14 @@ class NotificationsTest {
       restarted.destroyForcibly().waitFor();
     }
     JsonNode alert = inbox.letters.getFirst().json().path("alerts").get(0);
+    String id = alert.path("labels").path("id").asString();
+    URI link = URI.create(alert.path("generatorURL").asString());
+    assertThat(link.getFragment()).matches("/alert\\?from=\\d+&id=" + id);
+    assertThat(
+            new Described(link.getAuthority())
+                .get(link.getFragment().replace("/alert", "/v1/verdicts").replace("&id=" + id, ""))
+                .body())
+        .contains(id);
     assertThat(alert.path("status").asString()).isEqualTo("firing");
     assertThat(alert.path("labels").path("alertname").asString()).isEqualTo("no_refund");
     assertThat(alert.path("annotations").path("binding").asString())

@@ -115,7 +115,8 @@ public final class Node {
         new NodeConfig(membership.clusterId(), self, membership.seeds(), entry.founding());
     runtime.spawn(Address.agent(self.id()), context -> new NodeAgent(context, config));
     ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
-    Couriers couriers = new Couriers(cluster);
+    Couriers couriers =
+        new Couriers(cluster, (guard == null ? "http://" : "https://") + self.endpoint());
     Consumer<ClusterMap> follow =
         newer -> {
           map = newer;

@@ -10,7 +10,7 @@ import io.slicewatch.server.http.HttpFailure;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds out whether an ID is a gap's. Nothing lists closed gaps, and those of dropped events exist
+ * Finds out whether an ID is a gap's. No lane knows closed gaps, and those of dropped events exist
  * only in shards. But an operator can have had an ID only from a source or from a verdict.
  */
 final class GapSearch {

@@ -25,9 +25,11 @@ final class MetricRoutes {
   private static final double NS = 1e9;
 
   private final ClusterAccess cluster;
+  private final VerdictCounts verdicts;
 
   MetricRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
+    this.verdicts = new VerdictCounts(cluster);
   }
 
   List<Route> routes() {
@@ -43,7 +45,23 @@ final class MetricRoutes {
     addLogs(out, survey.logs());
     addShards(out, survey.shards().values());
     addRules(out, survey);
+    addVerdictsAndDoubt(out, survey);
     return out.answer();
+  }
+
+  private void addVerdictsAndDoubt(MetricFamilies out, Survey survey) {
+    RulesInForce rules = RulesInForce.of(survey.view());
+    out.counter(
+        "verdicts",
+        "Stored verdicts. Each node that holds the verdict log counts them all, so take the max.",
+        verdicts.read(survey, rules));
+    List<SourceView> sources = SourceView.of(survey.lanes().values(), rules);
+    Samples blind = Samples.of(BlindRule.of(sources, rules).size());
+    out.gauge(
+        "blind_rules", "Rules that a silent source of this node's lanes leaves blind.", blind);
+    long open =
+        sources.stream().filter(SourceView::hasOpenGap).map(SourceView::gap).distinct().count();
+    out.gauge("gaps_open", "Open gaps of this node's lanes.", Samples.of((double) open));
   }
 
   private static void addCluster(MetricFamilies out, Survey survey) {

@@ -12,22 +12,25 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Lists sources, retires the dead ones, and dismisses gaps. */
+/** Lists sources, retires the dead ones, and lists and dismisses gaps. */
 final class SourceRoutes {
   record Retire(@Nullable Set<String> names, @Nullable Set<String> liveHosts) {}
 
   record Dismiss(@Nullable String gap, boolean all) {}
 
   private final ClusterAccess cluster;
+  private final GapList gaps;
 
   SourceRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
+    this.gaps = new GapList(cluster);
   }
 
   List<Route> routes() {
     return List.of(
         Route.read("/v1/sources", _ -> list()),
         Route.admin("/v1/sources/retire", call -> retire(call.json(Retire.class))),
+        Route.read("/v1/gaps", _ -> Answer.json(gaps.read())),
         Route.admin("/v1/gaps/dismiss", call -> dismiss(call.json(Dismiss.class))));
   }
 

@@ -31,6 +31,10 @@ record SourceView(
     @Nullable String gap,
     List<String> holdsUp) {
 
+  boolean hasOpenGap() {
+    return gap != null && !state.equals(Words.of(LaneStatus.State.DISMISSED));
+  }
+
   /** The sources that these lanes listed, the furthest behind first. */
   static List<SourceView> of(Collection<LaneStatus> lanes, RulesInForce rules) {
     List<SourceView> views = new ArrayList<>();

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether every lane accepts events
  * @param blindRules those that use the events of a source whose gap is open, and so report as
  *     suspects what that source could have averted
+ * @param blindness for each of those, until when
  * @param lagMs how far checking is behind the cluster's time, in the range that is furthest behind
  * @param instances live instances, counting one copy of each
  * @param instanceCopies the same over all copies, which take {@code instanceBytes}
@@ -39,6 +40,7 @@ record StatusReport(
     int node,
     boolean ready,
     List<String> blindRules,
+    List<BlindRule> blindness,
     @Nullable String time,
     @Nullable Integer leader,
     @Nullable Long lagMs,
@@ -104,18 +106,13 @@ record StatusReport(
     List<ShardStatus> once = survey.oneCopyOfEachRange();
     List<SourceView> sources = SourceView.of(survey.lanes().values(), rules);
     List<RuleView> ruleViews = RuleView.of(survey, rules);
+    List<BlindRule> blindness = BlindRule.of(sources, rules);
     return new StatusReport(
         Words.hex(map.settings().clusterId()),
         node,
         survey.view().notReady() == null && survey.lanes().size() == map.lanes().size(),
-        rules.using(
-            sources.stream()
-                .filter(source ->
-                    source.gap() != null
-                        && !source.state().equals(Words.of(LaneStatus.State.DISMISSED)))
-                .flatMap(source -> source.types().stream())
-                .distinct()
-                .toList()),
+        blindness.stream().map(BlindRule::rule).toList(),
+        blindness,
         Words.time(survey.nowNs()),
         controller == null || controller.leader() == ControllerStatus.NO_LEADER
             ? null

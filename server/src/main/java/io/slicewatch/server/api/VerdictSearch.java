@@ -29,6 +29,8 @@ import tools.jackson.databind.util.RawValue;
  */
 final class VerdictSearch {
   private static final Duration PATIENCE = Duration.ofMillis(300);
+  private static final List<String> KINDS =
+      List.of("violation", "inconclusive", "suspect", "withdrawal");
   private static final int MAX_LIMIT = 500;
   private static final int PAGE_BYTES = 512 << 10;
   private static final int WINDOW_BYTES = 1 << 20;
@@ -51,7 +53,7 @@ final class VerdictSearch {
   private final VerdictLog log;
   private final Call call;
   private final @Nullable String rule;
-  private final @Nullable String kind;
+  private final List<String> kinds;
   private final String text;
   private final int limit;
   private final List<Found> found = new ArrayList<>();
@@ -66,12 +68,14 @@ final class VerdictSearch {
     this.log = log;
     this.call = call;
     this.rule = call.parameter("rule");
-    this.kind = call.parameter("verdict");
+    String kind = call.parameter("verdict");
+    this.kinds = kind == null ? KINDS : List.of(kind.split(",", -1));
     this.text = lower(Objects.requireNonNullElse(call.parameter("text"), "").strip());
     this.limit = (int) Math.max(1, call.number("limit", 100, MAX_LIMIT));
     this.after = call.number("after", 0, Long.MAX_VALUE);
-    if (kind != null && !kind.matches("violation|inconclusive|suspect")) {
-      throw HttpFailure.badRequest("verdict must be violation, inconclusive or suspect");
+    if (!KINDS.containsAll(kinds)) {
+      throw HttpFailure.badRequest(
+          "verdict must be violation, inconclusive, suspect or withdrawal");
     }
     String position = call.parameter("before");
     if (position != null) {
@@ -165,12 +169,9 @@ final class VerdictSearch {
 
   private boolean isWanted(Verdict verdict) {
     return (rule == null || rule.equals(verdict.rule().name()))
-        && switch (kind) {
-          case null -> true;
-          case "violation" -> verdict.isViolation();
-          case "suspect" -> verdict.suspect();
-          default -> !verdict.isViolation();
-        };
+        && (kinds.contains(verdict.isViolation() ? "violation" : "inconclusive")
+            || (verdict.suspect() && kinds.contains("suspect"))
+            || (verdict.withdraws() != null && kinds.contains("withdrawal")));
   }
 
   private boolean hasText(Verdict verdict) {

@@ -79,7 +79,10 @@ final class Waits {
     }
     for (RuleView rule : views) {
       if (!rule.undeclaredTypes().isEmpty()) {
-        String never = rule.matches() == 0 && rule.instances() == 0 ? " has never matched:" : ":";
+        String never =
+            rule.matches() == 0 && rule.instances() == 0
+                ? " has no match since its shards started:"
+                : ":";
         warnings.add(
             "rule "
                 + rule.name()

@@ -31,6 +31,7 @@ public final class Console {
           "feed.js",
           "alert.js",
           "diagram.js",
+          "settled.js",
           "timeline.js",
           "rules.js",
           "lookup.js",

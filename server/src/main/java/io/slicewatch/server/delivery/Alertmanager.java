@@ -1,10 +1,13 @@
 package io.slicewatch.server.delivery;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.Answer;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -44,6 +47,9 @@ final class Alertmanager implements Receiver {
 
     long verdicts;
 
+    /** The page of the console that shows it. */
+    String page = "cluster";
+
     Alert(String id, long from) {
       this.id = id;
       this.from = from;
@@ -51,12 +57,14 @@ final class Alertmanager implements Receiver {
   }
 
   private final String cluster;
+  private final String console;
   private final Poster poster;
   private final Map<String, Alert> firing = new LinkedHashMap<>();
   private final Map<String, Alert> openGroups = new HashMap<>();
   private Map<String, Alert> troubles = Map.of();
 
-  Alertmanager(Destination destination, String cluster) {
+  Alertmanager(Destination destination, String cluster, String console) {
+    this.console = console;
     this.cluster = cluster;
     List<URI> urls =
         destination.urls().stream()
@@ -145,6 +153,7 @@ final class Alertmanager implements Receiver {
       alert.annotations.put(
           "summary", verdict.withdraws() == null ? summary : "Withdrawn: " + summary);
       describe(verdict, alert);
+      alert.page = "alert?from=" + notification.from() + "&id=" + verdict.id();
       alerts.add(alert);
     }
     if (group.count() > singles) {
@@ -209,6 +218,7 @@ final class Alertmanager implements Receiver {
     alert.labels.put("verdict", verdict.isViolation() ? "violation" : "inconclusive");
     alert.labels.put("owner", rule.owner());
     alert.labels.put("severity", rule.severity());
+    alert.page = "alerts?rule=" + URLEncoder.encode(rule.name(), UTF_8);
     alert.annotations.put("runbook_url", rule.runbook());
     return alert;
   }
@@ -240,9 +250,15 @@ final class Alertmanager implements Receiver {
     poster.post(Map.of(), Answer.JSON.writeValueAsBytes(body));
   }
 
-  private static Map<String, Object> json(Alert alert) {
+  private Map<String, Object> json(Alert alert) {
     return new TreeMap<>(
-        Map.of("labels", given(alert.labels), "annotations", given(alert.annotations)));
+        Map.of(
+            "labels",
+            given(alert.labels),
+            "annotations",
+            given(alert.annotations),
+            "generatorURL",
+            console + "/#/" + alert.page));
   }
 
   private static Map<String, String> given(Map<String, String> texts) {

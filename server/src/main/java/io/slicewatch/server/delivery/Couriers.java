@@ -17,9 +17,12 @@ import java.util.Map;
  */
 public final class Couriers {
   private final ClusterAccess cluster;
+  private final String console;
   private final Map<Destination, Thread> running = new HashMap<>();
 
-  public Couriers(ClusterAccess cluster) {
+  /** Alerts link to the console at this address, which has no path. */
+  public Couriers(ClusterAccess cluster, String console) {
+    this.console = console;
     this.cluster = cluster;
   }
 
@@ -53,7 +56,7 @@ public final class Couriers {
                       new Courier(
                           VerdictLog.of(cluster),
                           destination,
-                          () -> Receiver.of(destination, clusterId),
+                          () -> Receiver.of(destination, clusterId, console),
                           new TroubleWatch(cluster)::look)));
     }
   }

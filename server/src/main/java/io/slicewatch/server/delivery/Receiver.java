@@ -5,10 +5,11 @@ import java.util.List;
 
 /** Speaks one kind of destination's protocol. A call that throws has changed nothing here. */
 interface Receiver {
-  static Receiver of(Destination destination, String cluster) {
+  /** The console's address has no path. */
+  static Receiver of(Destination destination, String cluster, String console) {
     return switch (destination.kind()) {
       case WEBHOOK -> new Webhook(destination, cluster);
-      case ALERTMANAGER -> new Alertmanager(destination, cluster);
+      case ALERTMANAGER -> new Alertmanager(destination, cluster, console);
     };
   }
 

@@ -1,14 +1,16 @@
 // One verdict: its evidence beside its rule.
 
-import { get, verdicts } from './api.js';
+import { get, verdicts, watchStatus } from './api.js';
 import { diagram } from './diagram.js';
-import { card, chips, h, notice, pill, route, table, verdictPill } from './dom.js';
+import { card, chips, count, dateAndClock, h, notice, pill, route, table, update, verdictPill } from './dom.js';
+import { hasEnded, isSettled, supersedes } from './settled.js';
 import { timeline } from './timeline.js';
 
-const PAGES_SEARCHED = 20;
+const KEPT_STEPS = 'An instance keeps its first step, its last arrow and its last change of a variable. '
+  + 'Others may lie between them, and only the failing event keeps its values.';
 
-async function find(from, id) {
-  for (let cursor = from, pages = 0; pages < PAGES_SEARCHED; pages++) {
+async function find(from, id, signal) {
+  for (let cursor = from; !signal.aborted;) {
     const page = await verdicts({ from: cursor });
     const verdict = page.found.find((each) => each.id === id);
     if (verdict) return verdict;
@@ -18,16 +20,57 @@ async function find(from, id) {
   throw new Error('This verdict is not stored here. It may have expired.');
 }
 
-const GAP_COLUMNS = [
+/** Searches the log after a cursor for what supersedes a verdict, and gives that and the log's end. */
+async function findSuccessor(verdict, after, signal) {
+  const filter = verdict.suspect
+    ? { verdict: 'violation', text: Object.values(verdict.binding)[0] ?? '' }
+    : { verdict: 'withdrawal', text: verdict.id };
+  let before, end, successor;
+  do {
+    const step = await get('/v1/verdicts/search', { ...filter, rule: verdict.rule, after, ...(before && { before }) });
+    successor = step.found.find((row) => supersedes(row.verdict, verdict));
+    before = step.before;
+    end ??= step.end;
+  } while (before && !successor && !signal.aborted);
+  return { successor, end };
+}
+
+function gapEnd(gap, status) {
+  if (gap.until) return dateAndClock(gap.until);
+  if (gap.cause !== 'silent' || !status) return 'not known then';
+  return hasEnded(gap, status) ? 'has ended since' : 'still open';
+}
+
+const gapColumns = (status) => [
   ['Source', (gap) => h('bdi', {}, gap.source)],
   ['Cause', (gap) => gap.cause],
-  ['From', (gap) => gap.from ?? 'the start'],
-  ['Until', (gap) => gap.until ?? 'still open'],
+  ['From (UTC)', (gap) => (gap.from ? dateAndClock(gap.from) : 'the start')],
+  ['Until', (gap) => gapEnd(gap, status)],
   ['Gap', (gap) => h('code', {}, gap.id)],
 ];
 
+/** Says what kind of verdict this is, and what has become of it. */
+function standing(verdict, status, successor) {
+  const settled = status && isSettled(verdict, status);
+  const next = (text) => h('a', { href: route('alert', { from: successor.cursor, id: successor.verdict.id }) }, text);
+  return [
+    successor && (verdict.suspect
+      ? notice(['This suspect has been confirmed. ', next('See the violation')], 'bad')
+      : notice(['This violation has been withdrawn: a late event could have averted it. ', next('See the withdrawal')], 'info')),
+    verdict.suspect && !successor && notice('A suspect is not a proven violation. The rule failed on the accepted events, '
+      + 'but missing events or another order could have saved it.'),
+    verdict.withdraws && notice(['This takes back a violation. ',
+      h('a', { href: route('alerts', { text: verdict.withdraws }) }, 'See the violation')], 'info'),
+    verdict.lost_events && notice(`${count(verdict.lost_events)} events were lost. This stands for every key that they could have touched.`),
+    settled && notice('The gap that this waited for has ended.', 'info'),
+    verdict.reason && (settled ? notice(['At the time: ', verdict.reason]) : notice(verdict.reason, 'warn')),
+  ];
+}
+
 async function drawRule(verdict) {
-  const machine = await get('/v1/machine', { rule: verdict.rule }).catch(() => undefined);
+  const machine = await get('/v1/machine', { rule: verdict.rule }).catch((error) => {
+    if (error.passing) throw error;
+  });
   if (!machine) return notice('This rule is no longer in force.');
   const same = machine.version === verdict.version;
   return [
@@ -37,13 +80,16 @@ async function drawRule(verdict) {
   ];
 }
 
-export async function showAlert(page, query) {
-  const verdict = await find(query.get('from') ?? 0, query.get('id'));
+export async function showAlert(page, query, signal) {
+  const from = query.get('from') ?? 0;
+  const verdict = await find(from, query.get('id'), signal);
+  const readAt = performance.now();
+  const [kind, notices, gaps] = [h('span'), h('div'), h('div')];
   const keys = Object.entries(verdict.binding).map(([name, value]) => ['key', `${name}=${value}`]);
   const tone = verdict.verdict === 'violation' ? 'bad' : 'warn';
   page.append(
     h('div', { class: 'bar' },
-      verdictPill(verdict),
+      kind,
       h('h1', {}, h('bdi', {}, verdict.message || 'The cluster cannot be sure')),
       /^https?:\/\//.test(verdict.runbook) && h('a', { class: 'button', href: verdict.runbook, target: '_blank' }, 'Runbook'),
       keys.length > 0 && h('a', { class: 'button', href: route('lookup', [['rule', verdict.rule], ...keys]) }, 'Live instance')),
@@ -52,10 +98,31 @@ export async function showAlert(page, query) {
       h('span', {}, chips(verdict.binding)),
       verdict.owner && pill(verdict.owner), verdict.severity && pill(verdict.severity), verdict.shadow && pill('shadow'),
       h('span', { class: 'muted' }, verdict.time), h('code', { class: 'muted' }, verdict.id)),
-    verdict.withdraws ? h('p', {}, h('a', { href: route('alerts', { text: verdict.withdraws }) }, 'The violation that this withdraws')) : '',
-    verdict.reason ? notice(verdict.reason, 'warn') : '',
+    notices,
     h('div', { class: 'pair' },
-      card('What happened', verdict.evidence.length ? timeline(verdict.evidence, tone) : notice('No step is on record.')),
+      card('What happened', verdict.evidence.length
+        ? [timeline(verdict.evidence, tone), h('footer', {}, KEPT_STEPS)]
+        : notice('No step is on record.')),
       card('The path through the rule', await drawRule(verdict))),
-    verdict.gaps ? card('The gaps that it hangs on', table(GAP_COLUMNS, verdict.gaps)) : '');
+    gaps);
+
+  let status, successor;
+  let searchedTo = from;
+  let isSearching = false;
+  function draw() {
+    update(kind, verdictPill(verdict, Boolean(successor?.verdict.withdraws)));
+    update(notices, standing(verdict, status, successor));
+    update(gaps, verdict.gaps && card('The gaps that it hangs on', table(gapColumns(status), verdict.gaps)));
+  }
+  draw();
+  watchStatus(async (latest) => {
+    if (latest.askedAt > readAt) status = latest;
+    draw();
+    if (successor || isSearching || !(verdict.suspect || verdict.verdict === 'violation')) return;
+    isSearching = true;
+    // A search that fails is made again with the next status.
+    ({ successor, end: searchedTo } = await findSuccessor(verdict, searchedTo, signal).catch(() => ({ end: searchedTo })));
+    isSearching = false;
+    draw();
+  }, signal);
 }

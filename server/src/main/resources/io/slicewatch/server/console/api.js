@@ -24,29 +24,31 @@ function signIn(problem) {
 /** A node that hangs keeps its connections open, so only a time limit shows it. */
 const PATIENCE_MS = 4000;
 
+function notAnswering() {
+  throw Object.assign(new Error('This node is not answering'), { passing: true });
+}
+
 async function request(path, query, patienceMs = 3 * PATIENCE_MS) {
   for (;;) {
     const token = sessionStorage.getItem('token');
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const signal = AbortSignal.timeout(patienceMs);
-    const response = await fetch(`${path}?${new URLSearchParams(query)}`, { headers, signal }).catch(() => {
-      throw Object.assign(new Error('This node is not answering'), { passing: true });
-    });
+    const response = await fetch(`${path}?${new URLSearchParams(query)}`, { headers, signal }).catch(notAnswering);
     if (response.ok) return response;
-    const { error } = await response.json();
+    const { error } = await response.json().catch(() => ({ error: `The answer was HTTP ${response.status}` }));
     if (response.status !== 401 && !(token && response.status === 403)) {
-      throw Object.assign(new Error(error), { passing: [429, 503].includes(response.status) });
+      throw Object.assign(new Error(error), { passing: response.status === 429 || response.status >= 500 });
     }
     if (token === sessionStorage.getItem('token')) await signIn(token && error);
   }
 }
 
-export const get = async (path, query = {}, patienceMs) => (await request(path, query, patienceMs)).json();
+export const get = async (path, query = {}, patienceMs) => (await request(path, query, patienceMs)).json().catch(notAnswering);
 
 /** A page of verdicts, oldest first. */
 export async function verdicts(query) {
   const response = await request('/v1/verdicts', query);
-  const lines = (await response.text()).split('\n').filter(Boolean);
+  const lines = (await response.text().catch(notAnswering)).split('\n').filter(Boolean);
   return {
     found: lines.map((line) => JSON.parse(line)),
     next: Number(response.headers.get('Slicewatch-Next')),
@@ -70,7 +72,8 @@ export async function pollStatus(onFailure) {
   for (; ; await sleep(2000)) {
     if (document.hidden) continue;
     try {
-      const status = { ...(await get('/v1/status', {}, PATIENCE_MS)), readAt: performance.now() };
+      const askedAt = performance.now();
+      const status = { ...(await get('/v1/status', {}, PATIENCE_MS)), askedAt, readAt: performance.now() };
       status.rate = latest && Math.max(0, ((status.accepted - latest.accepted) * 1000) / (status.readAt - latest.readAt));
       latest = status;
       watchers.forEach((watcher) => watcher(status));

@@ -1,7 +1,8 @@
 // The list of verdicts, newest first. The node searches its log, so a filter finds every stored one.
 
 import { get, sleep, watchStatus } from './api.js';
-import { card, chips, count, dateAndClock, h, notice, pill, route, table, verdictPill } from './dom.js';
+import { card, chips, count, dateAndClock, h, notice, pill, route, table, update, verdictPill } from './dom.js';
+import { isSettled } from './settled.js';
 
 const SHOWN = 200;
 const POLL_MS = 700;
@@ -9,9 +10,12 @@ const TYPING_MS = 250;
 
 const link = ({ cursor, verdict }) => route('alert', { from: cursor, id: verdict.id });
 
-const COLUMNS = [
+const columns = (withdrawn, status) => [
   ['Time (UTC)', ({ verdict }) => dateAndClock(verdict.time)],
-  ['Verdict', ({ verdict }) => [verdictPill(verdict), verdict.shadow && pill('shadow')]],
+  ['Verdict', ({ verdict, readAt }) => [
+    verdictPill(verdict, withdrawn.has(verdict.id)),
+    status?.askedAt > readAt && isSettled(verdict, status) && pill('gap ended'),
+    verdict.shadow && pill('shadow')]],
   ['Rule', (row) => h('a', { href: link(row) }, row.verdict.rule)],
   ['Keys', ({ verdict }) => chips(verdict.binding)],
   ['Message', ({ verdict }) => h('bdi', {}, verdict.message || verdict.reason)],
@@ -23,6 +27,7 @@ class Matches {
   wanted = SHOWN;
   before;
   end;
+  status;
 
   constructor(filter) {
     this.filter = filter;
@@ -32,8 +37,11 @@ class Matches {
     return this.end === undefined || (this.before !== undefined && this.rows.length < this.wanted);
   }
 
-  search(range) {
-    return get('/v1/verdicts/search', { ...this.filter, limit: SHOWN, ...range });
+  /** Violations come with their withdrawals, or a withdrawn one would seem to stand. */
+  async search(range) {
+    const kinds = this.filter.verdict === 'violation' && { verdict: 'violation,withdrawal' };
+    const step = await get('/v1/verdicts/search', { ...this.filter, ...kinds, limit: SHOWN, ...range });
+    return { ...step, found: step.found.map((row) => ({ ...row, readAt: performance.now() })) };
   }
 
   /** Searches one step further back. */
@@ -72,21 +80,32 @@ class Matches {
 
 function draw(list, matches) {
   const { rows, wanted, before, isSearching } = matches;
-  const open = (row) => ({ class: 'link', click: () => (location.hash = link(row)) });
+  const withdrawn = new Set(rows.map((row) => row.verdict.withdraws));
+  const open = (row) => ({
+    class: 'link',
+    'data-key': row.verdict.id,
+    click: () => {
+      if (getSelection().isCollapsed) location.hash = link(row);
+    },
+  });
   const older = () => {
     matches.wanted += SHOWN;
     draw(list, matches);
   };
   const none = Object.keys(matches.filter).length ? 'No stored verdict matches.' : 'No verdicts here.';
-  list.replaceChildren(
-    rows.length ? table(COLUMNS, rows.slice(0, wanted), open) : notice(isSearching ? 'Searching…' : `${none} New ones appear as they come.`),
+  update(list,
+    rows.length ? table(columns(withdrawn, matches.status), rows.slice(0, wanted), open) : notice(isSearching ? 'Searching…' : `${none} New ones appear as they come.`),
     rows.length ? h('footer', {},
       `The newest ${count(Math.min(rows.length, wanted))}${isSearching ? ', and searching on…' : ''}`,
-      !isSearching && (before !== undefined || rows.length > wanted) && h('button', { click: older }, 'Older')) : '');
+      (before !== undefined || rows.length > wanted) && h('button', { click: older }, 'Older')) : '');
 }
 
 async function follow(matches, list, trouble, isLive, signal) {
   draw(list, matches);
+  watchStatus((status) => {
+    matches.status = status;
+    draw(list, matches);
+  }, signal);
   for (let polledAt = performance.now(); !signal.aborted; await sleep(matches.isSearching ? 0 : 100)) {
     try {
       let changed = matches.isSearching;
@@ -102,7 +121,7 @@ async function follow(matches, list, trouble, isLive, signal) {
       if (changed) draw(list, matches);
     } catch (error) {
       if (signal.aborted) return;
-      trouble.replaceChildren(notice(`This list may be out of date: ${error.message}`, 'bad'));
+      update(trouble, notice(`This list may be out of date: ${error.message}`, 'bad'));
       await sleep(1000);
     }
   }
@@ -112,14 +131,15 @@ export function showFeed(page, query, signal) {
   let searching = new AbortController();
   let typing;
   const list = h('div', { class: 'verdicts' });
-  const trouble = h('div');
+  const trouble = h('div', { role: 'status' });
   const typed = () => {
     clearTimeout(typing);
     typing = setTimeout(search, TYPING_MS);
   };
   const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Key, message, owner or ID', input: typed });
   const kind = h('select', { 'aria-label': 'Verdict', change: search },
-    new Option('All verdicts', ''), new Option('Violations', 'violation'), new Option('Suspects', 'suspect'), new Option('Inconclusive', 'inconclusive'));
+    new Option('All verdicts', ''), new Option('Violations', 'violation'), new Option('Suspects', 'suspect'),
+    new Option('Withdrawals', 'withdrawal'), new Option('Inconclusive', 'inconclusive'));
   const rules = h('select', { 'aria-label': 'Rule', change: search });
   const live = h('input', { type: 'checkbox', checked: '' });
   page.append(h('div', { class: 'bar' }, h('h1', {}, 'Alerts'), text, rules, kind, h('label', {}, live, 'Live')), trouble, card('', list));

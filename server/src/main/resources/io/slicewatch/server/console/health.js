@@ -1,7 +1,7 @@
 // The cluster: what it waits for, and its nodes, lanes, shards and hot keys.
 
 import { watchStatus } from './api.js';
-import { bytes, card, chips, count, duration, h, meter, pill, table } from './dom.js';
+import { bytes, card, chips, count, duration, h, meter, pill, route, table, update } from './dom.js';
 
 const SHOWN = 200;
 
@@ -48,6 +48,12 @@ const HOT_KEYS = [
   ['Events a second', (hot) => count(hot.events_per_second), true],
 ];
 
+const BLIND_RULES = [
+  ['Rule', (blind) => h('a', { href: route('alerts', { rule: blind.rule, verdict: 'suspect' }) }, blind.rule)],
+  ['Blind until', (blind) => h('bdi', {}, blind.until)],
+  ['Silent for', (blind) => duration(blind.silent_ms), true],
+];
+
 const tile = (label, value) => h('div', { class: 'card tile' }, h('span', { class: 'muted' }, label), h('b', {}, value));
 
 function wait({ reason, rules = [], command }) {
@@ -61,18 +67,19 @@ function listed(title, columns, rows) {
 }
 
 export function showHealth(page, query, signal) {
-  watchStatus((status) => page.replaceChildren(h('div', {},
+  watchStatus((status) => update(page, h('div', {},
     h('div', { class: 'bar' }, h('h1', {}, 'Cluster'), h('code', { class: 'muted' }, status.cluster)),
     h('div', { class: 'tiles' },
       tile('Events a second', count(status.rate)), tile('Live instances', count(status.instances)),
       tile('Sources', count(status.open_sources)), tile('Lag', duration(status.lag_ms)),
       tile('Nodes up', `${status.nodes.filter((node) => node.up).length} of ${status.nodes.length}`)),
-    status.blind_rules.length > 0 && card('Blind rules', h('p', { class: 'notice bad' },
-      `A silent source can hide violations of ${status.blind_rules.join(', ')}. They show as suspects meanwhile.`)),
+    status.blind_rules.length > 0 && card('Blind rules',
+      h('p', { class: 'notice bad' }, 'A silent source can hide violations of these rules. They show as suspects meanwhile.'),
+      table(BLIND_RULES, status.blindness.slice(0, SHOWN))),
     status.waits.length > 0 && card('Waiting for', status.waits.map(wait)),
     status.warnings.length > 0 && card('Warnings', status.warnings.map((reason) => wait({ reason }))),
     listed('Nodes', nodeColumns(status.leader), status.nodes),
-    h('div', { class: 'pair' },
+    h('div', { class: 'pair', 'data-key': 'pair' },
       h('div', {},
         listed('Lanes', LANES, status.lanes),
         status.hot_keys.length > 0 && listed('Hot keys', HOT_KEYS, status.hot_keys),

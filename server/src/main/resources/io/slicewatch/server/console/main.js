@@ -27,7 +27,7 @@ async function navigate() {
   const page = document.createElement('div');
   document.querySelector('main').replaceChildren(page);
   for (const link of document.querySelectorAll('nav a')) {
-    link.classList.toggle('current', link.hash.startsWith(`#/${name}`));
+    link.ariaCurrent = link.hash.startsWith(`#/${name}`) ? 'page' : null;
   }
   const { signal } = leaving;
   try {

@@ -2,16 +2,19 @@
 
 import { get, watchStatus } from './api.js';
 import { diagram } from './diagram.js';
-import { card, chips, count, duration, h, notice, pill, route, table } from './dom.js';
+import { card, chips, count, duration, h, notice, pill, route, table, update } from './dom.js';
 
 const SHOWN = 300;
 
 const counted = (counts) =>
   chips(Object.fromEntries(Object.entries(counts).filter(([, n]) => n > 0).map(([name, n]) => [name, count(n)])));
 
+const withBlindness = (rule, status) => ({ ...rule, isBlind: status.blind_rules.includes(rule.name) });
+
 function flags(rule) {
   return [
-    rule.matches === 0 && rule.instances === 0 && pill('never matched', 'warn'),
+    rule.isBlind && pill('blind', 'bad'),
+    rule.matches === 0 && rule.instances === 0 && pill('no match since its shards started', 'warn'),
     rule.undeclared_types.length > 0 && pill(`no source declares ${rule.undeclared_types.join(', ')}`, 'warn'),
     rule.shadow && pill('shadow'),
   ].filter(Boolean);
@@ -28,18 +31,24 @@ const COLUMNS = [
 export function showRules(page, query, signal) {
   let rules = [];
   const list = h('div');
-  const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Name', input: draw });
+  const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Name', input: filter });
+  text.value = query.get('text') ?? '';
   page.append(h('div', { class: 'bar' }, h('h1', {}, 'Rules'), text), card('', list));
+
+  function filter() {
+    history.replaceState(null, '', route('rules', text.value ? { text: text.value } : {}));
+    draw();
+  }
 
   function draw() {
     const found = rules.filter((rule) => rule.name.toLowerCase().includes(text.value.trim().toLowerCase()));
     found.sort((a, b) => flags(b).length - flags(a).length);
-    list.replaceChildren(
-      rules.length ? table(COLUMNS, found.slice(0, SHOWN)) : notice('No rules yet. Load some with "slicewatch rules apply".'),
+    update(list,
+      rules.length ? table(COLUMNS, found.slice(0, SHOWN), (rule) => ({ 'data-key': rule.name })) : notice('No rules yet. Load some with "slicewatch rules apply".'),
       h('footer', {}, `${count(Math.min(found.length, SHOWN))} of ${count(rules.length)}`));
   }
   watchStatus((status) => {
-    rules = status.rules;
+    rules = status.rules.map((rule) => withBlindness(rule, status));
     draw();
   }, signal);
 }
@@ -56,6 +65,6 @@ export async function showRule(page, query, signal) {
     h('div', { class: 'pair' }, card('Text', h('pre', { class: 'scroll' }, machine.text)), card('States', diagram(machine))));
   watchStatus((status) => {
     const rule = status.rules.find((each) => each.name === machine.name);
-    if (rule) facts.replaceChildren(`${count(rule.instances)} instances`, ...counted(rule.instances_by_state), ...flags(rule));
+    if (rule) update(facts, `${count(rule.instances)} instances`, counted(rule.instances_by_state), flags(withBlindness(rule, status)));
   }, signal);
 }

@@ -202,7 +202,8 @@ class CourierTest implements VerdictLog {
             .formatted(kind, receiver.getAddress().getPort(), more);
     Destination to = Answer.JSON.readValue(stored, Destination.class);
     couriers.add(
-        Thread.startVirtualThread(new Courier(this, to, () -> Receiver.of(to, "c"), () -> null)));
+        Thread.startVirtualThread(
+            new Courier(this, to, () -> Receiver.of(to, "c", "http://127.0.0.1"), () -> null)));
   }
 
   /** The topics of the next notifications, each of which must hold one verdict. */

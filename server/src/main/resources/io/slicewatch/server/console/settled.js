@@ -1,0 +1,23 @@
+// What has become of a verdict since it was stored. The verdict itself never changes.
+
+/** A lane lists at most this many sources in the status. */
+const SOURCES_A_LANE = 200;
+
+/** Whether a gap that was open is known to have ended. The status must be newer than the verdict. */
+export function hasEnded(gap, status) {
+  return status.ready && status.sources.length < SOURCES_A_LANE
+    && !status.sources.some((source) => source.gap === gap.id && source.state !== 'dismissed');
+}
+
+/** Whether the verdict waited for silent sources, and none of their gaps is still open. */
+export function isSettled(verdict, status) {
+  const open = (verdict.gaps ?? []).filter((gap) => !gap.until && gap.cause === 'silent');
+  return open.length > 0 && open.every((gap) => hasEnded(gap, status));
+}
+
+/** Whether the later verdict withdraws this violation, or is the violation that this suspect turned out to be. */
+export function supersedes(later, verdict) {
+  return later.withdraws === verdict.id
+    || (verdict.suspect && later.verdict === 'violation' && later.rule === verdict.rule && later.time === verdict.time
+      && JSON.stringify(later.binding) === JSON.stringify(verdict.binding));
+}
