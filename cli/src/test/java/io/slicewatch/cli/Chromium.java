@@ -36,8 +36,9 @@ final class Chromium implements AutoCloseable {
     PlaywrightAssertions.setDefaultAssertionTimeout(60_000);
   }
 
+  /** It takes any certificate, since a secured cluster signs its own. */
   Page newPage(int width, int height) {
-    return browser.newPage(new Browser.NewPageOptions().setViewportSize(width, height));
+    return browser.newPage(new Browser.NewPageOptions().setViewportSize(width, height).setIgnoreHTTPSErrors(true));
   }
 
   /** Saves a screenshot under {@code target/console}. */

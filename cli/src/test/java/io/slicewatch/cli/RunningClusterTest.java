@@ -312,6 +312,8 @@ class RunningClusterTest {
     Processes.run(
             new ProcessBuilder("promtool", "check", "rules", "../deploy/prometheus-alerts.yml"), "")
         .outIfOk();
+    String cases = "src/test/resources/prometheus-alerts-test.yml";
+    Processes.run(new ProcessBuilder("promtool", "test", "rules", cases), "").outIfOk();
   }
 
   private void assertAuditedExactly(String counter) {

@@ -1,11 +1,13 @@
 package io.slicewatch.cli;
 
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.microsoft.playwright.Page;
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.Delivery;
 import io.slicewatch.emitter.Emitter;
@@ -41,6 +43,38 @@ class SecuredClusterTest {
   @AfterEach
   void stop() {
     nodes.forEach(node -> node.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void theConsoleSaysWhatIsWrongWithAToken() throws IOException {
+    try (Chromium chromium = new Chromium()) {
+      slicewatch("credentials", "create", folder.toString()).outIfOk();
+      startNode(0, "--init");
+      startNode(1, "--join=" + cluster);
+      eventually(() -> clientOf(Role.READ).isReady(cluster), ready -> ready);
+      Page page = chromium.newPage(390, 844);
+      page.navigate("https://" + cluster);
+
+      signIn(page, "nonsense");
+      assertThat(page.locator("[role=alert]")).containsText("not this cluster's");
+      signIn(page, tokenLineOf(Role.EMIT));
+      assertThat(page.locator("[role=alert]")).containsText("needs a token for read");
+      signIn(page, tokenLineOf(Role.READ));
+      assertThat(page.getByText("No verdicts here")).isVisible();
+    }
+  }
+
+  private static void signIn(Page page, String token) {
+    assertThat(page.getByLabel("Token")).isFocused();
+    page.keyboard().type(token);
+    page.keyboard().press("Enter");
+  }
+
+  private String tokenLineOf(Role role) throws IOException {
+    return Files.readAllLines(fileOf(role)).stream()
+        .filter(line -> line.startsWith("token="))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

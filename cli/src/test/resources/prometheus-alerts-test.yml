@@ -1,0 +1,19 @@
+# For "promtool test rules". Node a fails after 5 minutes, and node b counts on.
+rule_files: [../../../../deploy/prometheus-alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'slicewatch_verdicts_total{job="s", instance="a", rule="r", kind="violation"}', values: "0x5"}
+      - {series: 'slicewatch_verdicts_total{job="s", instance="b", rule="r", kind="violation"}', values: "0x6 1x60"}
+      - {series: 'slicewatch_verdicts_total{job="s", instance="b", rule="r", kind="suspect"}', values: "0x20 1x40"}
+      - {series: 'slicewatch_verdicts_total{job="s", instance="b", rule="r", kind="doubt"}', values: "0+1x60"}
+      - {series: 'slicewatch_blind_rules{job="s", instance="b"}', values: "0x9 2x50"}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname) (ALERTS{alertname=~"SlicewatchRule.*", alertstate="firing"})', eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="SlicewatchRuleViolated"}', value: 1}]}
+      - {expr: *firing, eval_time: 22m, exp_samples: [{labels: '{alertname="SlicewatchRuleSuspected"}', value: 1}]}
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="SlicewatchRulesBlind"}', value: 1}
+          - {labels: '{alertname="SlicewatchRuleInDoubt"}', value: 1}
