@@ -38,7 +38,8 @@ final class Chromium implements AutoCloseable {
 
   /** It takes any certificate, since a secured cluster signs its own. */
   Page newPage(int width, int height) {
-    return browser.newPage(new Browser.NewPageOptions().setViewportSize(width, height).setIgnoreHTTPSErrors(true));
+    return browser.newPage(
+        new Browser.NewPageOptions().setViewportSize(width, height).setIgnoreHTTPSErrors(true));
   }
 
   /** Saves a screenshot under {@code target/console}. */

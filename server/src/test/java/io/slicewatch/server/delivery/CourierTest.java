@@ -87,7 +87,8 @@ class CourierTest implements VerdictLog {
     JsonNode suspects = bodies.take();
     JsonNode withdrawal = bodies.take();
 
-    assertThat(fired.propertyNames()).containsExactlyInAnyOrder("labels", "annotations", "generatorURL");
+    assertThat(fired.propertyNames())
+        .containsExactlyInAnyOrder("labels", "annotations", "generatorURL");
     assertThat(suspects).hasSize(1);
     assertThat(suspects.at("/0/labels/alertname").asString()).isEqualTo("SlicewatchSuspects");
     assertThat(suspects.at("/0/annotations/count").asString()).isEqualTo("3");
