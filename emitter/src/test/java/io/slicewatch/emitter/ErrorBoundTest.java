@@ -152,6 +152,19 @@ class ErrorBoundTest {
   }
 
   @Test
+  void aTagThatIsTheTimeOfItsOwnSourcesLastEventProvesNothingAboutOthers() {
+    Emitter emitter = host.connect(SOURCE);
+    host.run(1000);
+    long aheadNs = emitter.clusterTimeNs() + 500 * MS;
+    emit(host, emitter, aheadNs);
+    emit(host, emitter, aheadNs + 1);
+    host.run(2000);
+
+    assertThat(checked(host)).extracting(Taken::timeNs).containsExactly(aheadNs + 1, aheadNs + 2);
+    assertThat(checked(host)).extracting(Taken::tagNs).containsExactly(aheadNs, CausalTag.NONE);
+  }
+
+  @Test
   void ownTimesHaveTheBoundThatWasStatedAndPromisesAllowForIt() {
     Emitter emitter = host.connect(Holds.source().ownTimes(Duration.ofNanos(1 << 20)));
     long baseNs = emitter.clusterTimeNs() - 100 * MS;

@@ -37,6 +37,7 @@ final class Outbox {
   private final RingReader.Cursor next;
   private final BlockWriter block = new BlockWriter();
   private long sentSequence;
+  private long writtenNs;
   private long acknowledgedEvents;
   private long acknowledgedDrops;
   private long reportedBlindDrops;
@@ -161,7 +162,11 @@ final class Outbox {
     int type = next.schemaIndex();
     int kind = next.kind();
     block.bound(next.earlyNs(), next.lateNs());
-    block.cause(next.liftNs(), kind <= Records.LOST ? next.causeNs() : Tags.NONE);
+    // One tag lifts several sources to one time, so the time of this source's own last event would
+    // pass for proof about theirs.
+    boolean namesCause = kind <= Records.LOST && next.causeNs() != writtenNs;
+    block.cause(next.liftNs(), namesCause ? next.causeNs() : Tags.NONE);
+    writtenNs = timeNs;
     if (kind == Records.BLIND) {
       return block.unknown(
           target, at, type, next.causeNs(), timeNs, next.blindDrops(), DropReason.OVERFLOW);
