@@ -203,3 +203,14 @@ future to make clocks matter. Tags from the future found most of the faults belo
 - After some seeds failed, it stopped asking for chains of proofs, and excused any large group near a deadline. A review found both looser than the rules' meaning, and they were undone.
 - Its limit on bounds left out that a timer's bound is rounded up and counts both ways, that a restart adds to it, and that it is fixed only when the event is sent.
 - It measured an overload's usual load while random rules were still gathering looping timers, so the usual load later outgrew the cluster.
+
+### What still fails
+
+At `039fcdd` and the commits just before it, 496 of the 500 seeds from 9,000 pass, and 596 of the 600 from 8,000 passed at `2a320a9`. The failures that are not fixed:
+
+| Seeds | What happens |
+|---|---|
+| 9049, 9179 | One step is published both as a violation and as a race's suspect. The cause is not known. An earlier case came from how a twin's turns cut time into stretches |
+| 9368, 8541 | A failure that occurs in every order is only a suspect |
+| 9111, 8211 | An emitter reports a gap for a wrong clock, although no monotonic clock stopped |
+| 8253 | A source with its own times never finishes closing, after a node that it was trying to reach is lost for good between two outages |
