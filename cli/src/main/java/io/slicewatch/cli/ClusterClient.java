@@ -94,6 +94,12 @@ final class ClusterClient {
     this.leastPatience = leastPatience;
   }
 
+  private ClusterClient(ClusterClient first) {
+    this.endpoints = first.endpoints;
+    this.login = first.login;
+    this.leastPatience = first.leastPatience;
+  }
+
   /** A client for a joining node, which signs its own token, and waits for the others to start. */
   static ClusterClient ofNode(List<String> endpoints, @Nullable ClusterKey key) throws IOException {
     Login login =
@@ -103,11 +109,13 @@ final class ClusterClient {
     return new ClusterClient(endpoints, login, Duration.ofMinutes(1));
   }
 
-  /** A client that chooses its node apart from this one, and starts at the next. */
-  synchronized ClusterClient forAnotherCaller() {
-    ClusterClient other = new ClusterClient(endpoints, login, leastPatience);
-    other.current = current;
-    current = (current + 1) % endpoints.size();
+  /**
+   * A client that knows the same nodes and chooses among them by itself. It starts so many nodes on
+   * from this one's.
+   */
+  ClusterClient forAnotherCaller(int nodesOn) {
+    ClusterClient other = new ClusterClient(this);
+    other.current = (current + nodesOn) % endpoints.size();
     return other;
   }
 

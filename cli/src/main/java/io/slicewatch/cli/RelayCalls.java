@@ -4,7 +4,6 @@ import io.slicewatch.feeds.Nodes;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -21,12 +20,15 @@ final class RelayCalls implements Nodes {
     this.client = client;
   }
 
-  /** Each relay gets a client of its own, which starts at the node after the last one's. */
-  static Supplier<Nodes> of(ClusterOption cluster) {
-    // Every relay keeps a connection, and Java would close all but five after each call.
+  static Nodes of(ClusterOption cluster) {
+    // Every log keeps a connection, and Java would close all but five after each call.
     System.setProperty("http.maxConnections", "10000");
-    ClusterClient first = cluster.client();
-    return () -> new RelayCalls(first.forAnotherCaller());
+    return new RelayCalls(cluster.client());
+  }
+
+  @Override
+  public Nodes forLog(int nodesOn) {
+    return new RelayCalls(client.forAnotherCaller(nodesOn));
   }
 
   @Override

@@ -130,7 +130,7 @@ class ClientsTest {
   void aBatchIsTakenOnlyAtTheClustersPosition() throws IOException {
     ClusterOption option = new ClusterOption();
     option.cluster = cluster.endpoints().getFirst();
-    Nodes nodes = RelayCalls.of(option).get();
+    Nodes nodes = RelayCalls.of(option);
     long soonNs = nodes.time().timeNs() + 900_000_000;
     assertThat(nodes.relay(ringing(-1, soonNs, "asks")).position()).isEqualTo(-1);
     assertThat(nodes.relay(ringing(7, soonNs, "first")).position()).isEqualTo(8);
@@ -183,10 +183,11 @@ class ClientsTest {
             },
             Thread::startVirtualThread);
     awaitMoreVerdicts();
-    Children.kill(cluster.processes().get(primaryOf("payments")));
-    awaitMoreVerdicts();
+    int primary = primaryOf("payments");
     Children.kill(agent);
-    startAgent();
+    startAgent("--cluster=" + cluster.endpoints().get(primary));
+    awaitMoreVerdicts();
+    Children.kill(cluster.processes().get(primary));
     awaitMoreVerdicts();
     enough.set(true);
     List<String> expected = new ArrayList<>(ordering.join());
@@ -233,8 +234,10 @@ class ClientsTest {
         .isEqualTo(204);
   }
 
-  private static void startAgent() throws IOException {
-    agent = children.start(onThisHost(Processes.command("agent")));
+  private static void startAgent(String... options) throws IOException {
+    ProcessBuilder command = Processes.command("agent");
+    command.command().addAll(List.of(options));
+    agent = children.start(onThisHost(command));
     children.awaitOutput(agent, "serving");
   }
 

@@ -214,6 +214,7 @@ class KafkaTest {
       Process first = relay("loans", "lend,give_back");
       assertThat(brief(eventually(() -> verdictsOf("loans"), all -> !all.isEmpty())))
           .containsExactly("inconclusive ");
+      eventually(() -> stateOf("loans-0"), "on_time"::equals);
       first.destroy();
       first.onExit().join();
 
@@ -237,6 +238,18 @@ class KafkaTest {
     Processes.Ended ended = Processes.run(command("absent", "lend"), "");
     assertThat(ended.status()).isEqualTo(2);
     assertThat(ended.err()).contains("Kafka has no topic 'absent'");
+  }
+
+  private static String stateOf(String source) {
+    return client
+        .call("GET", "/v1/sources", null)
+        .path("sources")
+        .valueStream()
+        .filter(row -> row.path("name").asString().equals(source))
+        .findFirst()
+        .orElseThrow()
+        .path("state")
+        .asString();
   }
 
   private static Process relay(String topic, String types) throws IOException {

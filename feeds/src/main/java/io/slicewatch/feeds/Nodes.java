@@ -8,6 +8,12 @@ import java.io.IOException;
  * if no node has answered for a while, and anything else if the cluster refuses it for good.
  */
 public interface Nodes {
+  /**
+   * Gives a caller of its own, for one log. It starts so many nodes on from the one that answers
+   * here, and knows of every node that this does.
+   */
+  Nodes forLog(int nodesOn);
+
   RelayBatch.Receipt relay(RelayBatch batch) throws IOException;
 
   RelayBatch.Time time() throws IOException;

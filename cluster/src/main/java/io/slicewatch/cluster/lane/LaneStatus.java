@@ -118,6 +118,8 @@ public record LaneStatus(
     if (watch.isHeldBack(source)) {
       return State.HELD_BACK;
     }
-    return source.promiseNs < frontier.commonNs() ? State.OVERDUE : State.ON_TIME;
+    return source.promiseNs + source.usualLagNs < frontier.commonNs()
+        ? State.OVERDUE
+        : State.ON_TIME;
   }
 }

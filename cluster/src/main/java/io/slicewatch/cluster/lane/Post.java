@@ -52,10 +52,12 @@ public record Post(
    * the position that it starts at as its first sequence number. See {@link Relays}.
    *
    * @param next the position after the post
+   * @param delayNs how long after their times its events reach the log
    * @param isOneSource whether the events without a source are in one emitter's order
    * @param undeclared the names of types that were left out, so that a later rule knows their past
    */
-  public record Relay(long next, boolean isOneSource, List<Loss> losses, Set<String> undeclared) {}
+  public record Relay(
+      long next, long delayNs, boolean isOneSource, List<Loss> losses, Set<String> undeclared) {}
 
   /**
    * A stretch of a relayed log whose events will never be known.

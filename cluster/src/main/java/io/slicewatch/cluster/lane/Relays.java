@@ -63,6 +63,7 @@ final class Relays {
 
     long promisedNs = known == null ? 0 : known.promiseNs;
     Source source = posts.open(post.schemas(), log, known, nowNs);
+    source.usualLagNs = relay.delayNs() + Protocol.PERIOD_NS;
     relay.losses().forEach(loss -> record(loss, source, promisedNs, nowNs));
     if (draft.state().firstUseNs().size() < Protocol.MAX_EVENT_TYPES) {
       relay.undeclared().forEach(type -> intake.noteUse(type, Math.min(promisedNs + 1, nowNs)));

@@ -33,6 +33,9 @@ final class Source {
   boolean awaitsReconnect;
   int connections;
 
+  /** How far its promises stay behind when all is well. Rules wait all the same. */
+  long usualLagNs;
+
   /** The error bound that its protocol cannot state, and that the lane therefore assumes. */
   long unstatedErrorNs;
 

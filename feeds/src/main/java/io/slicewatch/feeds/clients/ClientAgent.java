@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,7 @@ public final class ClientAgent {
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
   private final Path folder;
-  private final Supplier<Nodes> nodes;
+  private final Nodes nodes;
   private final Consumer<String> out;
   private final Set<Path> relayed = ConcurrentHashMap.newKeySet();
   private final RareWarning trouble = new RareWarning(LOG);
@@ -47,7 +46,7 @@ public final class ClientAgent {
    * @param spoolDirectory null for the emitters' default
    * @param out is told of each source that it closes
    */
-  public ClientAgent(@Nullable Path spoolDirectory, Supplier<Nodes> nodes, Consumer<String> out)
+  public ClientAgent(@Nullable Path spoolDirectory, Nodes nodes, Consumer<String> out)
       throws IOException {
     this.nodes = nodes;
     this.out = out;
@@ -68,7 +67,7 @@ public final class ClientAgent {
 
   /** Runs until it is interrupted. */
   public void run() throws InterruptedException {
-    ClusterTimes times = ClusterTimes.start(nodes.get());
+    ClusterTimes times = ClusterTimes.start(nodes);
     serve(times);
     LOG.info("serving the Python and Node emitters in {}", folder);
     while (true) {
@@ -109,7 +108,7 @@ public final class ClientAgent {
     try {
       try {
         ClientRelay relay =
-            new ClientRelay(new ClientFolder(client), new Relay(nodes.get()), times);
+            new ClientRelay(new ClientFolder(client), new Relay(nodes.forLog(0)), times);
         out.accept("closed \"" + relay.run() + "\"");
       } catch (IOException | RuntimeException e) {
         trouble.warn("cannot relay " + client + ", and will try again: " + e);

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
@@ -79,7 +78,7 @@ public final class KafkaRelay {
     }
   }
 
-  private final Supplier<Nodes> nodes;
+  private final Nodes nodes;
   private final Consumer<String> out;
   private final Brokers brokers;
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -93,7 +92,7 @@ public final class KafkaRelay {
 
   private KafkaRelay(
       KafkaSettings settings,
-      Supplier<Nodes> nodes,
+      Nodes nodes,
       Consumer<String> out,
       Brokers brokers,
       KafkaConsumer<byte[], byte[]> consumer)
@@ -102,7 +101,7 @@ public final class KafkaRelay {
     this.out = out;
     this.brokers = brokers;
     this.consumer = consumer;
-    this.times = ClusterTimes.start(nodes.get());
+    this.times = ClusterTimes.start(nodes);
     this.starts = new Starts(settings, brokers, times);
   }
 
@@ -113,10 +112,7 @@ public final class KafkaRelay {
    * @throws KafkaProblem if it cannot go on
    */
   public static void run(
-      KafkaSettings settings,
-      Supplier<Nodes> nodes,
-      Consumer<String> out,
-      CompletableFuture<?> stop)
+      KafkaSettings settings, Nodes nodes, Consumer<String> out, CompletableFuture<?> stop)
       throws InterruptedException {
     Map<String, Object> reading = consumerSettings(settings);
     try (Brokers brokers = new Brokers(settings.client());
@@ -209,7 +205,7 @@ public final class KafkaRelay {
     consumer.pause(Set.of(id));
     // Without some position, a poll would fail.
     consumer.seek(id, 0);
-    Relay relay = new Relay(nodes.get());
+    Relay relay = new Relay(nodes.forLog(assigned.size()));
     assigned.put(
         id,
         new Assigned(

@@ -6,16 +6,20 @@ import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.runtime.NodeRuntime;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** How a route asks the cluster's actors. Its calls block, and fail with a 503. */
@@ -23,6 +27,7 @@ public final class ClusterAccess {
   private static final Duration AGENT_PATIENCE = Duration.ofSeconds(Request.PATIENCE_SECONDS + 2);
   private static final Duration VIEW_PATIENCE = Duration.ofSeconds(5);
   private static final Duration PRIMARY_PATIENCE = Duration.ofSeconds(8);
+  private static final int MAX_NODES_NAMED = 8;
   private static final long FIRST_RESEND_NS = 300_000_000;
   private static final Duration MAP_CHECK = Duration.ofMillis(50);
 
@@ -76,6 +81,20 @@ public final class ClusterAccess {
       throw HttpFailure.unavailable("the cluster needs a second node");
     }
     return map;
+  }
+
+  /** Names the cluster and some of its nodes in an answer, so that the client can turn to those. */
+  Answer withNodes(Answer answer) {
+    ClusterMap map = map();
+    String nodes =
+        map.members().stream()
+            .filter(Member::available)
+            .limit(MAX_NODES_NAMED)
+            .map(Member::endpoint)
+            .collect(Collectors.joining(","));
+    return answer
+        .with("Slicewatch-Cluster", HexFormat.of().toHexDigits(map.settings().clusterId()))
+        .with("Slicewatch-Nodes", nodes);
   }
 
   /** Has the controller carry out a request. */

@@ -41,7 +41,7 @@ final class RelayRoutes {
 
   private Answer time() {
     ClusterClock clock = requireNonNull(cluster.readyView().services()).clock();
-    return Answer.json(new RelayBatch.Time(clock.nowNs(), clock.errorNs()));
+    return cluster.withNodes(Answer.json(new RelayBatch.Time(clock.nowNs(), clock.errorNs())));
   }
 
   private Answer relay(Call call) {

@@ -189,7 +189,7 @@ final class RelayedEvents {
         parts,
         Arrays.copyOf(decoder.events().bytes(), valuesEnd),
         null,
-        new Post.Relay(header.next(), log.layout() == null, losses, undeclared));
+        new Post.Relay(header.next(), log.delayNs(), log.layout() == null, losses, undeclared));
   }
 
   private Post.Part part(String source, Post.OwnTimes times, List<Post.Line> lines) {

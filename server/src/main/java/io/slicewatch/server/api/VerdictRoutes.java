@@ -2,8 +2,6 @@ package io.slicewatch.server.api;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
@@ -11,10 +9,8 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +29,6 @@ final class VerdictRoutes {
 
   private static final long MAX_WAIT_MS = 30_000;
   private static final long MAX_HOLD_NS = 500_000_000;
-  private static final int MAX_NODES_NAMED = 8;
 
   /**
    * A follower that keeps up gets at most one answer in this time, since each costs more than its
@@ -63,9 +58,9 @@ final class VerdictRoutes {
   /** A refusal names the other nodes too, since a reader may know only this one. */
   private Answer pageOrRefusal(Call call) {
     try {
-      return withCluster(page(call));
+      return cluster.withNodes(page(call));
     } catch (HttpFailure refusal) {
-      return withCluster(refusal.answer());
+      return cluster.withNodes(refusal.answer());
     }
   }
 
@@ -133,18 +128,5 @@ final class VerdictRoutes {
         return page;
       }
     }
-  }
-
-  private Answer withCluster(Answer answer) {
-    ClusterMap map = cluster.map();
-    String nodes =
-        map.members().stream()
-            .filter(Member::available)
-            .limit(MAX_NODES_NAMED)
-            .map(Member::endpoint)
-            .collect(Collectors.joining(","));
-    return answer
-        .with("Slicewatch-Cluster", HexFormat.of().toHexDigits(map.settings().clusterId()))
-        .with("Slicewatch-Nodes", nodes);
   }
 }
