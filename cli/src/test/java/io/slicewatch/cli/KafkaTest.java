@@ -145,8 +145,9 @@ class KafkaTest {
 
   private static void tick(KafkaProducer<String, String> producer, int n) {
     for (int counter = 0; counter < COUNTERS; counter++) {
-      String tick = "{'event':'tick','source':'clock','counter':'c%d','n':%d}";
-      send(producer, "pay", counter, tick.formatted(counter, n));
+      String tick =
+          "{'event':'tick','source':'clock','counter':'c%d','n':%d}".formatted(counter, n);
+      send(producer, "pay", counter, tick);
     }
   }
 
