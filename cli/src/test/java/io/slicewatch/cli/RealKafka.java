@@ -14,29 +14,29 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** One Kafka broker on loopback, in a process of its own. */
 final class RealKafka {
-  private static final String SETTINGS =
-      """
-      process.roles=broker,controller
-      node.id=0
-      controller.quorum.voters=0@127.0.0.1:%2$d
-      listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
-      controller.listener.names=CONTROLLER
-      log.dirs=%3$s
-      group.initial.rebalance.delay.ms=0
-      offsets.topic.num.partitions=1
-      offsets.topic.replication.factor=1
-      transaction.state.log.num.partitions=1
-      transaction.state.log.replication.factor=1
-      transaction.state.log.min.isr=1
-      """;
-
   private final String address;
 
   /** Starts it on two ports. Its clients wait until it is up. */
   RealKafka(Children children, Path folder, int port) throws IOException {
     address = "127.0.0.1:" + port;
     Path file = folder.resolve("broker.properties");
-    Files.writeString(file, SETTINGS.formatted(port, port + 1, folder.resolve("broker")));
+    String settings =
+        """
+        process.roles=broker,controller
+        node.id=0
+        controller.quorum.voters=0@127.0.0.1:%2$d
+        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+        controller.listener.names=CONTROLLER
+        log.dirs=%3$s
+        group.initial.rebalance.delay.ms=0
+        offsets.topic.num.partitions=1
+        offsets.topic.replication.factor=1
+        transaction.state.log.num.partitions=1
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        """
+            .formatted(port, port + 1, folder.resolve("broker"));
+    Files.writeString(file, settings);
     String id = "--cluster-id=" + Uuid.randomUuid();
     Processes.run(java("kafka.tools.StorageTool", "format", id, "-c", file.toString()), "")
         .outIfOk();
