@@ -67,7 +67,7 @@ class ClientsTest {
     children = new Children(folder);
     cluster = LocalCluster.start(folder.resolve("data"), 3, LocalCluster.freePorts(3));
     client = new ClusterClient(cluster.endpoints(), null);
-    String shop = Files.readString(SHOP.resolve("shop.rules"));
+    String shop = Files.readString(SHOP.resolve("steps.rules"));
     client.applyRules(Map.of("loans", LOANS, "shop", shop), false, false);
     Files.createSymbolicLink(folder.resolve("slicewatch"), ROOT.resolve("clients/node"));
     startAgent();

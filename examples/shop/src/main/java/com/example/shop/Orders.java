@@ -12,19 +12,19 @@ public final class Orders {
 
   private Orders() {}
 
-  /** Takes its own port, the warehouse's and that of payments. */
+  /** Takes its own port, the warehouse's, and that of payments unless orders are to skip it. */
   public static void main(String[] args) throws IOException {
     Emitter emitter = Emitter.builder("orders").declare(ORDERED, WITHDRAWN).connect();
     Causality causality = new Causality(emitter);
     Service service = new Service(causality, Integer.parseInt(args[0]));
     String warehouse = "http://127.0.0.1:" + args[1];
-    String payments = "http://127.0.0.1:" + args[2];
+    String nextStep = args.length > 2 ? "http://127.0.0.1:" + args[2] + "/pay/" : warehouse + "/pack/";
 
     service.on(
         "/order/",
         order -> {
           causality.event(ORDERED).set("order", order).emit();
-          return service.call(payments + "/pay/" + order);
+          return service.call(nextStep + order);
         });
     service.on(
         "/withdraw/",
