@@ -245,6 +245,9 @@ public final class RowEngine implements Engine {
       return false;
     }
     if (timeNs >= removedNs && removedNs != Timer.NEVER) {
+      if (!Arrays.stream(run.tables).allMatch(timers::releaseGuests)) {
+        return false;
+      }
       for (Table table : run.tables) {
         table.clear();
       }

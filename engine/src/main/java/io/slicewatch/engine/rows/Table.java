@@ -9,6 +9,7 @@ import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,11 @@ final class Table {
         store.guests.add(asGuest);
       }
     }
+  }
+
+  boolean holdsGuests() {
+    return guests != null
+        && Arrays.stream(guests.all).anyMatch(guest -> !guest.isGone && guest.count > 0);
   }
 
   boolean mayHaveGuestsIn(RowPage page) {
@@ -287,14 +293,13 @@ final class Table {
     }
   }
 
-  /** Frees everything. The table is not used again. */
+  /** Frees everything. The table must hold no guest's instance, and is not used again. */
   void clear() {
     if (asGuest != null) {
       asGuest.leave();
     }
     for (Guest guest : guests == null ? new Guest[0] : guests.all) {
       if (!guest.isGone) {
-        guest.forEach(guest::release);
         guest.leave();
       }
     }

@@ -39,6 +39,31 @@ final class Timers {
     return true;
   }
 
+  /**
+   * Ends the rows of a rule that has been removed until none holds a guest's instance, or returns
+   * false if the rule is to stop first.
+   */
+  boolean releaseGuests(Table table) {
+    IntStack refs = new IntStack();
+    for (RowPage page; table.holdsGuests() && (page = table.shelves.oldest()) != null; ) {
+      if (interruptions.isDue(table.run)) {
+        return false;
+      }
+      store.prefetch.fetchPage(page, store.pages.address(page.id));
+      table.forEachRow(page, refs::push);
+      table.run.stepsInTurn += refs.size();
+      while (refs.size() > 0) {
+        int ref = refs.pop();
+        long address = store.address(ref);
+        table.loadKeys(address, keys);
+        table.readHead(address, row);
+        table.remove(ref, address, keys, row);
+      }
+      spiller.relieve();
+    }
+    return true;
+  }
+
   /** Gives rows, and so timers, to a guest's due instances, unless the rule is to stop first. */
   private boolean releaseDue(Guest guest, long untilNs) {
     RuleRun run = guest.table.run;

@@ -110,6 +110,28 @@ class SharedRowsTest {
   }
 
   @Test
+  void removingAHostReleasesItsGuestsInTurnsAndWithinTheMemoryBudget() {
+    List<AppliedRules> history = new ArrayList<>();
+    history.add(AppliedRules.always(RuleSet.compile(SETTLED + WITHIN)));
+    try (Rig rig = rig(Program.of(history, 0)).exhaustMemory()) {
+      hold(rig, 0, 0, 100_000);
+      long digest = rig.engine.digest(1);
+      edit(history, SETTLED.substring(0, SETTLED.indexOf("rule")) + WITHIN, SECOND, rig);
+      rig.engine.startTurn(1000, _ -> true);
+      rig.advance(SECOND);
+
+      assertThat(guests(rig)).isBetween(98_000L, 99_500L);
+      while (rig.engine.isInterrupted(0)) {
+        rig.engine.startTurn(1000, _ -> true);
+        rig.engine.resume(0);
+        assertThat(rig.engine.bytes()).isLessThan(6 << 20);
+      }
+      assertThat(rig.engine.rows()).isEqualTo(100_000);
+      assertThat(rig.engine.digest(1)).isEqualTo(digest);
+    }
+  }
+
+  @Test
   void aGuestThatAlwaysOutlivesItsHostStopsJoining() {
     try (Rig rig = new Rig(SETTLED + WITHIN.replace("on capture -> done", ""))) {
       hold(rig, 0, 0, 5000);
