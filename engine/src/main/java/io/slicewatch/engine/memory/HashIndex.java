@@ -24,9 +24,6 @@ public final class HashIndex {
   private static final int REBUILT_AT = Buckets.SLOTS * 3 / 5;
   private static final int SHRINK_AT = Buckets.SLOTS * 3 / 8;
 
-  /** Tells this index from others, for a caller that remembers the hashes that it looked up. */
-  public final int salt = System.identityHashCode(this);
-
   private final Slabs slabs;
   private IndexBlocks blocks;
 

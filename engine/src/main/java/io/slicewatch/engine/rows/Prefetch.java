@@ -89,14 +89,15 @@ final class Prefetch {
       Table table = plan.table;
       if (table != null) {
         int hash = (int) cells[Matches.cell(match) + BoundKeys.HASH];
-        addUnlessRecent(table.index, hash, table.layout.shape);
+        addUnlessRecent(table.index, hash, table.layout.shape, 2 * Matches.plan(match));
         if (table.asGuest != null && table.asGuest.count > 0) {
           add(table.asGuest.host.index, hash, table.asGuest.host.layout.shape);
         }
       }
       for (Plan.Lookup lookup = plan.lookups; lookup != null; lookup = lookup.next()) {
         int hash = (int) cells[Matches.record(match) + lookup.cell() + BoundKeys.HASH];
-        addUnlessRecent(lookup.index(), hash, lookup.layout().shape & lookup.shapeMask());
+        int shape = lookup.layout().shape & lookup.shapeMask();
+        addUnlessRecent(lookup.index(), hash, shape, 2 * Matches.plan(match) + 1);
       }
     }
     fetchLookups();
@@ -128,9 +129,13 @@ final class Prefetch {
     touched += sum;
   }
 
-  /** Busy keys are often half of all look-ups, and what they need is in the cache already. */
-  private void addUnlessRecent(HashIndex index, int hash, int shape) {
-    int mark = hash + shape + index.salt;
+  /**
+   * Busy keys are often half of all look-ups, and what they need is in the cache already.
+   *
+   * @param asker tells apart the look-ups of one hash in different indexes
+   */
+  private void addUnlessRecent(HashIndex index, int hash, int shape, int asker) {
+    int mark = (hash ^ shape) + asker;
     int difference = recent[mark & (RECENT - 1)] ^ mark;
     recent[mark & (RECENT - 1)] = mark;
     int before = lookupCount;
