@@ -93,3 +93,32 @@ In `ErrorBoundTest`, with a round trip of 0.1 ms, the two bounds add up to under
 - **An adopter trusted its own readings for a dead process's events**, though the host might have been suspended in between. The
   spool now keeps the dead process's last lower bound.
 - **A leader that was cut off went on claiming no error** until it resigned, while its successor drifted away from it.
+
+## Not fixed: the only running clock has stopped
+
+Seeds 7472 and 7081 at `137abd7` give a false violation. A timer spans a node's suspension, of 5,371 and 867 ms, and is still running
+when it should have ended. Cluster time has lost the suspension for good.
+
+A stopped clock is put right only by the probes of nodes whose clocks ran on. In both seeds all the other nodes had restarted, and a node
+that has no time yet claims nothing in its probes. Tracing the votes showed two ways to the same end:
+
+| Seed | Who leads | What happens |
+|---|---|---|
+| 7472 | The restarted node | `ClockElection.result` takes any `RUNNING` vote first. It chose one with an error of 5,382 ms over a `CONFIRMED` one with 20 ms, which was right and lay inside that error |
+| 7081 | The suspended node | Its clock is set, so `ClockKeeper.count` holds no election. A restarted node's `REMEMBERED` vote was right, and was ignored |
+
+The stopped node did notice that its wall clock had gained, and its error covered the truth. But `ClockKeeper.keep` halves a leader's error
+every second, on the ground that the others come over to its clock. They did, so all agreed on the wrong time.
+
+It is not peculiar to two nodes. In a `ControlRig`, run 5 s, suspend one node, kill the others or cut their power, run 5 s, resume and boot
+them, and run 30 s. With two nodes or three, time is then 4.997 s behind, with a stated error of 0.25 ms or less. If the others stay up, it is
+within 8 ms.
+
+None of these has been tried:
+
+| Option | What it leaves open |
+|---|---|
+| Prefer a `CONFIRMED` vote that lies within a `RUNNING` vote's error | It does nothing for 7081, which has no election |
+| Let restarted nodes' votes push a leader forward, as probes do | The leader must hear them before it hands out its time. A `REMEMBERED` vote is only a wall clock, so wall clocks that are all set ahead would pass for a suspension, and a step forward cannot be undone |
+| Step a node's clock when its wall clock and its machine's uptime have both gained as much on it | It needs no other node and should cover both seeds, so try it first. It must not count a stop again that a reading has already made good, and it misses a paused virtual machine whose uptime stops too |
+| Report a gap of all types when a leader gives up an error that no running clock has checked | It covers the rest, but needs a way for the controller to put a gap in the lanes |

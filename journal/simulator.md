@@ -211,6 +211,7 @@ At `039fcdd` and the commits just before it, 496 of the 500 seeds from 9,000 pas
 | Seeds | What happens |
 |---|---|
 | 9049, 9179 | One step is published both as a violation and as a race's suspect. The cause is not known. An earlier case came from how a twin's turns cut time into stretches |
+| 7472, 7081 (at `137abd7`) | A false violation, since cluster time loses a suspension during which all other nodes restarted. See [cluster-time.md](cluster-time.md) |
 | 9368, 8541 | A failure that occurs in every order is only a suspect |
 | 9111, 8211 | An emitter reports a gap for a wrong clock, although no monotonic clock stopped |
 | 8253 | A source with its own times never finishes closing, after a node that it was trying to reach is lost for good between two outages |
