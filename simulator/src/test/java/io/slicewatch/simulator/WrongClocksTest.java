@@ -31,6 +31,9 @@ class WrongClocksTest {
       event lease(id: key, ends_ms: int)
 
       rule settled per id { expect order followed by settle within 25s }
+      event lock(id: key)
+      event open(id: key)
+      rule locked per id { expect no open after lock }
       rule renewed per id {
         var due: int = 0
         state start { on lease set due = ends_ms * 1ms -> held }
@@ -126,6 +129,17 @@ class WrongClocksTest {
     ControllerStatus status =
         (ControllerStatus) new Operator(cluster).await(new Request.GetStatus()).orElseThrow();
     assertThat(status.waits()).singleElement().asString().contains("599 s ahead of");
+  }
+
+  @Test
+  void anUntaggedEventFollowsTheCauseOfTheOneBeforeIt() {
+    Application locks = connect("lock");
+    Application opens = connect("open");
+    emit(locks, "lock", "a");
+    opens.emit("open", Map.of("id", "a"), locks.tag());
+    emit(opens, "open", "a");
+    run(3);
+    assertThat(subscriber.verdicts()).extracting(Verdict::isViolation).containsExactly(true, true);
   }
 
   private Application connect(String type) {

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * function of the entry alone, so every copy gets the same.
  */
 final class EntryRouter implements LaneRecords {
+  /** An older tag is seldom needed to settle a race, and would only take bytes. */
+  private static final long INHERITED_TAG_NS = 40_000_000;
+
   private static final int MAX_DECLARATIONS = 1 << 16;
 
   /** What the routers of one feed share. */
@@ -99,8 +102,14 @@ final class EntryRouter implements LaneRecords {
       LaneSource source, long firstSequence, int count, byte[] bytes, int offset, int length) {
     Declarations declarations = declarations(source);
     cursor.reset(declarations.layouts, bytes, offset, length);
+    long lastTagNs = Tags.NONE;
     for (long sequence = firstSequence; cursor.next(); sequence++) {
-      router.setTiming(cursor.earlyNs(), cursor.lateNs(), cursor.tagNs());
+      // An event follows its source's earlier ones, and so their causes too.
+      boolean inherits =
+          cursor.tagNs() == Tags.NONE
+              && cursor.timeNs() - cursor.earlyNs() - lastTagNs < INHERITED_TAG_NS;
+      lastTagNs = inherits ? lastTagNs : cursor.tagNs();
+      router.setTiming(cursor.earlyNs(), cursor.lateNs(), lastTagNs);
       route(
           declarations.plans[cursor.schemaIndex()],
           cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,
