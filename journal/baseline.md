@@ -40,3 +40,27 @@ Three pairs side by side on a busy host agreed: 3.6 to 3.7 against 4.0 to 4.3. T
 The newer runs had cut inside an account when they split by rows, which steps its running total twice. That looked like the cause, but the choice of cut
 had not changed, and `47752a4` cost 3.6 with such a cut. `8ca8a34` cost 3.4. Both are single runs, and then the host's speed halved and ended the search. So
 the next places to look are after `8ca8a34`: the balancer's new moves, the link that small batches take, and gathered writes.
+
+## 0.1.0 against the baseline
+
+Commit `234df6a`, alternately on an idle host, with three nodes: `bench --rate 1000000 --sources 10000 --warmup 20 --seconds 70`, seeds 231 to 233.
+
+| | CPU-s per million | Alert p99 | Bytes an instance | `check`, 10M events |
+|---|---|---|---|---|
+| Baseline | 7.9, 8.5, 13.5 | 606, 916, 4,682 ms | 72, 72, 74 | 10.2, 12.1, 13.0 s |
+| 0.1.0 | 6.0, 5.8, 6.3 | 806, 809, 830 ms | 73, 76, 73 | 6.3, 6.2, 7.7 s |
+
+The host was short of CPU in the third pair. Alerts are about 0.2 s later because a lane with over 200 sources asks them for half as many frames.
+
+## What error bounds cost
+
+`bench --rate 1000000 --sources 10000`, alternately with 0.1.0 (`594584f`) on an idle host, three runs each, in CPU-s per million:
+
+| Commit | What it adds | 0.1.0 | That commit |
+|---|---|---|---|
+| `1c1d80d` | Error bounds, races and the other fixes of wrong answers | 5.9, 5.9, 5.7 | 7.4, 7.1, 7.0 |
+| `33a8d1e` | Races found without a table of all keys | 7.1, 6.2, 5.9 | 7.0, 7.0, 7.0 |
+| `69f2b38` | Shared rows, and an index of one cache line | 6.8, 5.5, 5.5 | 6.4, 6.1, 6.3 |
+
+The runs differ in length, so compare only within a row. By thread, in the second row's quiet pairs, the shards' took 4,700 ns an event against
+3,900, and the lanes' 750 against 680. Nothing else grew. Keys are now hashed three times: by the feed, for races and by the rows.
