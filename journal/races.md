@@ -78,6 +78,11 @@ Seventeen scenarios passed at the first run. All of these came from the random t
   replayed. Suspects now all give one reason.
 - **Events that commute can still move a deadline**, if their bounds differ: the first starts the timer, or the last
   restarts it. We had dismissed that as second order, and the simulator found it twice in 250 seeds.
+- **Events that commute can lie on either side of a deadline.** Of two releases, the later in the trace had been lifted by 0.3 s
+  and truly met a deadline that the earlier one missed. Taking them in the trace's order fired the timer in every scenario.
+- **A tag puts its giver's next event and its bearer on the same nanosecond.** An unsigned tag from the bearer then passed for a
+  proof about the giver. A source that has yet to learn the time cannot sign, so it now lifts by 2 to 257 ns, by its incarnation.
+  A source that is too far ahead to sign still has the fault: seed 701372 of the simulator.
 - **A time in a variable has an error.** A sliding window was broken by an event that a tag had lifted by 0.8 s.
 - **A child dropped its doubt** while its parent's timer could still fire either side of the child's next event.
 - **Unknown variables and timers that re-arm** multiplied scenarios without end, until such timers lost their exact times.

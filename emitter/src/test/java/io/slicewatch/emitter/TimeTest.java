@@ -47,6 +47,21 @@ class TimeTest {
   }
 
   @Test
+  void aGuessedTagIsItsEventsTimeAndNotOneThatTagsGiveOtherSources() {
+    Emitter emitter = host.start(Holds.source());
+    long received = host.trueTimeNs() + 200 * MS;
+    hold(emitter, "a").after(received).emit();
+    long first = emitter.tag();
+    hold(emitter, "b").emit();
+    long second = emitter.tag();
+
+    // Whoever else gave or got one of these tags may have an event 1 ns after it.
+    assertThat(first).isBetween(received + 2, received + 1000);
+    assertThat(second).isBetween(first + 2, first + 1000);
+    assertThat(times()).containsExactly(first, second);
+  }
+
+  @Test
   void aTagADayAheadIsAGapAndMovesNoClock() {
     Emitter emitter = host.connect(Holds.source());
     long nowNs = emitter.clusterTimeNs();

@@ -35,6 +35,12 @@ public final class SourceClock {
   private final boolean ownTimes;
   private final long incarnation;
 
+  /**
+   * How far past a tag a guess is lifted. A guessed tag is unsigned, so it passes for a proof about
+   * any event with exactly its time, and other sources put their events 1 ns after the same tags.
+   */
+  private final long guessLiftNs;
+
   /** The greatest stamp that the clock alone does not account for. */
   private final AtomicLong aheadNs = new AtomicLong();
 
@@ -42,6 +48,7 @@ public final class SourceClock {
   private final AtomicLong taggedNs = new AtomicLong();
 
   private final AtomicLong guessedNs = new AtomicLong();
+  private final AtomicLong guessedTagNs = new AtomicLong();
   private final AtomicLong ownPromiseNs = new AtomicLong();
   private volatile boolean provisional;
   private volatile boolean gaveGuessedTag;
@@ -55,6 +62,7 @@ public final class SourceClock {
     this.time = time;
     this.ownTimes = source.ownTimes();
     this.incarnation = source.incarnation();
+    this.guessLiftNs = 2 + (incarnation & 0xFF);
     this.provisional = !time.isKnown();
   }
 
@@ -89,7 +97,7 @@ public final class SourceClock {
       raise(guessedNs, Math.max(ownNs, causeNs + 1));
       return Math.min(ownNs, Records.MAX_ORIGIN_NS);
     }
-    long leastNs = Math.max(wallNs, causeNs + 1);
+    long leastNs = Math.max(wallNs, Math.max(causeNs, guessedTagNs.get()) + guessLiftNs);
     long seenNs = guessedNs.get();
     while (!guessedNs.compareAndSet(seenNs, Math.max(leastNs, seenNs + 1))) {
       seenNs = guessedNs.get();
@@ -117,7 +125,9 @@ public final class SourceClock {
   public long tag() {
     if (provisional) {
       gaveGuessedTag = true;
-      return guessedNs.get();
+      long tag = guessedNs.get();
+      raise(guessedTagNs, tag);
+      return tag;
     } else if (ownTimes) {
       return aheadNs.get();
     }

@@ -296,17 +296,20 @@ final class SliceReplay {
           .filter(other -> steps.commutation.timerFamily(other) == family)
           .forEach(rivals::set);
     }
+    long missedNs = lastMissedDeadlineNs(event);
     List<SliceEvent> followers = new ArrayList<>(List.of(event));
     int last = index;
     for (int i = index + 1;
-        !rivals.isEmpty() && i < writers.size() && floorsNs[i] < event.span().lastNs();
+        i < writers.size()
+            && floorsNs[i] < event.span().lastNs()
+            && (!rivals.isEmpty() || floorsNs[i] <= missedNs);
         i++) {
       SliceEvent later = writers.get(i);
       if (followers.stream().anyMatch(follower -> follower.precedes(later))) {
         if (followers.stream().noneMatch(known -> known.incarnation() == later.incarnation())) {
           followers.add(later);
         }
-      } else if (rivals.get(later.trigger())) {
+      } else if (rivals.get(later.trigger()) || later.span().firstNs() <= missedNs) {
         last = i;
         if (last - next >= Orders.MOST_EVENTS) {
           break;
@@ -314,6 +317,24 @@ final class SliceReplay {
       }
     }
     return last;
+  }
+
+  /**
+   * The latest that a running timer can fire, of those that are sure to fire before an event. A
+   * later writer that may have come by then races with the event even if the two commute, since
+   * taking the event first would fire the timer.
+   */
+  private long lastMissedDeadlineNs(SliceEvent event) {
+    long missedNs = Long.MIN_VALUE;
+    for (Scenario scenario : scenarios()) {
+      for (InstanceState instance : scenario.instances()) {
+        long dueNs = instance.due().lastNs();
+        if (dueNs < event.span().firstNs()) {
+          missedNs = Math.max(missedNs, dueNs);
+        }
+      }
+    }
+    return missedNs;
   }
 
   /** The triggers whose order with this one matters. Only the next writer's state is known. */

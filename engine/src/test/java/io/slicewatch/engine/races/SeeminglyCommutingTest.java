@@ -18,6 +18,13 @@ import org.junit.jupiter.api.Test;
 final class SeeminglyCommutingTest {
   private static final int MILLISECOND = 1_000_000;
   private static final int EVENTS_IN_AN_ENTRY = 3;
+  private static final String REFUND_IN_TIME =
+      """
+      rule refunded per account {
+        state start { on spend -> open }
+        state open  { on refund -> done  after 300ms fail "late" -> done }
+      }
+      """;
 
   private final List<Stamped> events = new ArrayList<>();
 
@@ -72,6 +79,24 @@ final class SeeminglyCommutingTest {
         """;
 
     assertThat(violations(rule)).isEmpty();
+  }
+
+  @Test
+  void aLiftedEventMayHaveMetADeadlineThatAnEarlierOneOfItsTypeMissed() {
+    emit(0, 1, "a", "spend");
+    emit(400, 1, "a", "refund");
+    emit(580, 310, "b", "refund");
+
+    assertThat(violations(REFUND_IN_TIME)).isEmpty();
+  }
+
+  @Test
+  void aDeadlineThatALiftedEventMissedTooIsAViolation() {
+    emit(0, 1, "a", "spend");
+    emit(400, 1, "a", "refund");
+    emit(580, 250, "b", "refund");
+
+    assertThat(violations(REFUND_IN_TIME)).containsExactly("late");
   }
 
   private void emit(long millis, int earlyMillis, String source, String type) {
