@@ -156,7 +156,7 @@ final class Orders {
     return settled.list();
   }
 
-  private static boolean isSure(Span due, long dueByNs, long beforeNs) {
+  static boolean isSure(Span due, long dueByNs, long beforeNs) {
     return due.firstNs() <= dueByNs && due.lastNs() < beforeNs;
   }
 

@@ -5,10 +5,12 @@ import io.slicewatch.engine.races.Orders.Stage;
 import io.slicewatch.engine.races.RacedBinding.Doubt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,9 @@ final class SliceReplay {
   private long undecidedNs = Long.MAX_VALUE;
   private boolean hasRaced;
   private boolean isPastObservers;
+
+  /** Whether the doubt has gone past the stretch, where a new child may yet have to copy it. */
+  private boolean isPastChildren;
 
   /** Plays a binding from what was kept, given its events after the cut. */
   SliceReplay(ScenarioSteps steps, RacedBinding start, List<SliceEvent> events, Stretch stretch) {
@@ -142,6 +147,7 @@ final class SliceReplay {
   private void keep() {
     if (unjudged.isEmpty()
         && !isPastObservers
+        && !isPastChildren
         && lastStepNs <= stretch.untilNs
         && latestNs < observers.floorNs()) {
       long floorNs = Math.min(floorsNs[next], observers.floorNs());
@@ -155,7 +161,32 @@ final class SliceReplay {
   private void settle() {
     long floorNs = floorsNs[next];
     isPastObservers |= !unjudged.isEmpty() && floorNs > observers.floorNs();
-    doubt = settled(isPastObservers ? floorNs : Math.min(floorNs, observers.floorNs()));
+    long beforeNs = isPastObservers ? floorNs : Math.min(floorNs, observers.floorNs());
+    isPastChildren = isPastChildren || (isParent() && changesAfterStretch(beforeNs));
+    doubt = settled(beforeNs);
+  }
+
+  private boolean isParent() {
+    return trace.top() < steps.rule.levels().length - 1;
+  }
+
+  /** Whether settling the doubt up to a time does more than settling it to the stretch's end. */
+  private boolean changesAfterStretch(long beforeNs) {
+    Doubt atEnd = beforeNs > stretch.untilNs ? settled(stretch.untilNs + 1) : null;
+    return atEnd != null
+        && ((atEnd.leastUntilNs() > stretch.untilNs && atEnd.leastUntilNs() < beforeNs)
+            || timers(atEnd.scenarios()).anyMatch(due -> Orders.isSure(due, dueByNs(), beforeNs)));
+  }
+
+  private static Stream<Span> timers(List<Scenario> scenarios) {
+    return scenarios.stream()
+        .flatMap(scenario -> Arrays.stream(scenario.instances()))
+        .map(InstanceState::due);
+  }
+
+  /** A scenario's timer that may be due by this time comes before the trace's next. */
+  private long dueByNs() {
+    return Math.max(latestNs, Times.plus(trace.earliestTimerNs(), -1));
   }
 
   /** The doubt once the timers have fired that come before the trace's next, and before a time. */
@@ -163,11 +194,16 @@ final class SliceReplay {
     if (doubt == null) {
       return null;
     }
-    long timerNs = trace.earliestTimerNs();
-    long dueByNs = Math.max(latestNs, Times.plus(timerNs, -1));
+    List<Scenario> fired = orders.fire(doubt.scenarios(), dueByNs(), floorNs);
+    // Forgetting a failure lets scenarios merge. That waits for the timers that may have fired by
+    // then, or else it would matter whether the horizon was far enough for them to fire first.
+    long timerNs =
+        timers(fired)
+            .mapToLong(Span::firstNs)
+            .filter(firstNs -> firstNs != Long.MIN_VALUE)
+            .reduce(trace.earliestTimerNs(), Math::min);
     long unjudgedNs = unjudged.stream().mapToLong(f -> f.span.firstNs()).min().orElse(floorNs);
     long neededNs = Math.min(Math.min(floorNs, timerNs), unjudgedNs);
-    List<Scenario> fired = orders.fire(doubt.scenarios(), dueByNs, floorNs);
     Doubt rest =
         doubt.with(ScenarioSet.distinct(fired.stream().map(s -> s.forgetting(neededNs)).toList()));
     return unjudged.isEmpty() && floorNs > rest.leastUntilNs() && rest.agreesWith(trace, 0)
