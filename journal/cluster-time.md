@@ -93,6 +93,11 @@ In `ErrorBoundTest`, with a round trip of 0.1 ms, the two bounds add up to under
 - **An adopter trusted its own readings for a dead process's events**, though the host might have been suspended in between. The
   spool now keeps the dead process's last lower bound.
 - **A leader that was cut off went on claiming no error** until it resigned, while its successor drifted away from it.
+- **A leader took a slow network for a disagreement.** After a power cut, votes that had been 26 ms on the way were 13 ms off, and the
+  leader kept its own exact vote only within 10 ms of theirs. Time came back 12 ms ahead, and a timer that spanned the cut fell due before
+  the event that stopped it (seed 9400567). We first blamed drift, and then a change to tags, because reverting that made the seed pass.
+  Comparing stamps with true times showed a step at the cut. The margin now includes half the vote's trip. Any error that an election
+  does leave is still forgotten by the timers that span it.
 
 ## Not fixed: the only running clock has stopped
 

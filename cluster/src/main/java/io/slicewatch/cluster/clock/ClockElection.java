@@ -119,11 +119,13 @@ final class ClockElection {
   }
 
   /**
-   * This node's own vote did not cross the network, so it is the most exact of those that agree.
+   * This node's own vote did not cross the network, so it is the most exact of those that agree. A
+   * slow network may have shifted the chosen one by half its trip, which is no disagreement.
    */
   private Result mostExactOf(Counted chosen) {
     Counted own = votes.get(self);
-    return own != null && Math.abs(own.offsetNs() - chosen.offsetNs()) < PROMPT_NS
+    long halfTripNs = chosen.result().errorNs() - chosen.vote().errorNs();
+    return own != null && Math.abs(own.offsetNs() - chosen.offsetNs()) < PROMPT_NS + halfTripNs
         ? own.result()
         : chosen.result();
   }
