@@ -14,6 +14,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -63,7 +66,16 @@ class StrictReceiversTest {
   void aReceiverWithASizeLimitOrADislikeGetsAllTheRest() throws IOException {
     up();
     inbox.judge = letter -> letter.body().length() > 100 << 10 ? 413 : 204;
-    other.judge = letter -> letter.body().contains("order-77\"") ? 422 : 204;
+    // Only 100 verdicts are spelt out, in the shards' order, so the dislike falls on one that is.
+    AtomicReference<String> disliked = new AtomicReference<>("no order yet");
+    other.judge =
+        letter -> {
+          Matcher order = Pattern.compile("order-\\d+\"").matcher(letter.body());
+          if (order.find()) {
+            disliked.compareAndSet("no order yet", order.group());
+          }
+          return letter.body().contains(disliked.get()) ? 422 : 204;
+        };
     add("small", "--webhook", inbox.url());
     add("picky", "--webhook", other.url());
 
@@ -73,8 +85,9 @@ class StrictReceiversTest {
 
     eventually(() -> inbox.got("later-0") && other.got("later-0"), both -> both);
     eventually(() -> other.count("violations"), count -> count == 150);
-    String refused = Processes.verdicts(client, "order-77\"").getFirst().path("id").asString();
+    String refused = Processes.verdicts(client, disliked.get()).getFirst().path("id").asString();
     eventually(() -> other.got("\"topic\":\"undelivered\"") && other.got(refused), told -> told);
+    assertThat(other.count("violations")).isEqualTo(150);
     assertThat(slicewatch("destinations", "list", "--cluster", node).outIfOk()).contains(refused);
     assertThat(client.status().path("warnings").toString())
         .contains("picky has missed verdicts")
