@@ -93,4 +93,4 @@ Seventeen scenarios passed at the first run. All of these came from the random t
 races in two places, each of which sees the other's result and not its alternatives. One replay for both would remove them.
 
 In 12,000 seeds of the property test, whose traces race far more than any real one, two gave a binding one violation more
-than it truly had, and two gave a suspect from one engine where another gave a violation.
+than it truly had, and two gave a suspect from one engine where another gave a violation. That count predates the last few fixes.
