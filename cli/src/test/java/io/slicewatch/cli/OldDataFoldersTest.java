@@ -21,6 +21,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -58,12 +59,8 @@ class OldDataFoldersTest {
   @ParameterizedTest
   @MethodSource("archives")
   void keepsItsRulesVerdictsInstancesAndSequenceNumbers(Path archive) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-      copy(zip.getPath("/"), folder);
-    }
-    JsonNode stored = JsonMapper.shared().readTree(folder.resolve("verdict.json"));
-
-    try (LocalCluster cluster = LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES))) {
+    try (LocalCluster cluster = open(archive)) {
+      JsonNode stored = JsonMapper.shared().readTree(folder.resolve("verdict.json"));
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       assertThat(deposit(client, 2, "0.25", "in the log").path("repeated").asInt()).isEqualTo(1);
       audit(client, 3);
@@ -84,9 +81,6 @@ class OldDataFoldersTest {
    */
   @Test
   void oneLineRulesOfTheFirstReleaseKeepTheirInstancesAndVersions() throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/stored-rules/0.1.0.zip"))) {
-      copy(zip.getPath("/"), folder);
-    }
     String holds =
         """
         event hold(hold: key) event capture(hold: key) event release(hold: key)
@@ -94,7 +88,7 @@ class OldDataFoldersTest {
         rule few per hold { expect capture at most 2 times else fail "reworded" }
         """;
 
-    try (LocalCluster cluster = LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES))) {
+    try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0.zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       JsonNode applied = client.applyRules(Map.of("holds.rules", holds), false, false);
       post(client, 0, Map.of("event", "enter", "door", "d1"));
@@ -120,27 +114,34 @@ class OldDataFoldersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0-forms", "baf7057"})
+  void everyOneLineFormKeepsItsInstances(String version) throws IOException {
+    try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
+      new StoredForms(new ClusterClient(cluster.endpoints(), null), isFirstRelease(version)).check();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "baf7057")
+  void keepsItsRacesDoubtsEditsAndReceipts(String version) throws Exception {
+    try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
+      List<String> endpoints = cluster.endpoints();
+      new StoredDoubts(new ClusterClient(endpoints, null), endpoints.getFirst()).check();
+    }
+  }
+
   @Test
   @EnabledIfSystemProperty(named = "writeFolder", matches = ".+")
-  void writeThisVersionsFolder() throws IOException {
-    List<String> founding = List.of("--lanes=1", "--shards=1", "--keep-verdicts=36500d");
+  void writeThisVersionsFolder() throws Exception {
+    List<String> founding =
+        List.of("--lanes=1", "--shards=1", "--keep-verdicts=36500d", "--source-wait=3s");
     try (LocalCluster cluster =
         new LocalCluster(
             new LocalCluster.Plan(
                 folder, NODES, LocalCluster.freePorts(NODES), 1L << 30, null, founding))) {
       cluster.start();
-      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
-      client.applyRules(Map.of("balance.rules", RULES), false, false);
-      deposit(client, 0, "12.50", "in a checkpoint");
-      audit(client, 1);
-      JsonNode verdict =
-          eventually(() -> verdicts(client, "balance"), found -> !found.isEmpty()).getFirst();
-      Files.writeString(folder.resolve("verdict.json"), verdict + "\n");
-      Instant applied = Instant.now();
-      eventually(
-          () -> List.of(0, 1).stream().allMatch(node -> hasCheckpointSince(node, applied)),
-          written -> written);
-      deposit(client, 2, "0.25", "in the log");
+      fill(cluster.endpoints().getFirst(), isFirstRelease(System.getProperty("writeFolder")));
     }
     Files.createDirectories(ARCHIVES);
     Path archive = ARCHIVES.resolve(System.getProperty("writeFolder") + ".zip");
@@ -148,6 +149,46 @@ class OldDataFoldersTest {
     try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
       copy(folder, zip.getPath("/"));
     }
+  }
+
+  private void fill(String endpoint, boolean isFirstRelease) throws Exception {
+    ClusterClient client = new ClusterClient(List.of(endpoint), null);
+    StoredForms forms = new StoredForms(client, isFirstRelease);
+    StoredDoubts doubts = new StoredDoubts(client, endpoint);
+    String more = forms.rules() + StoredDoubts.RULES + "event padding(filler: text)";
+    client.applyRules(Map.of("balance.rules", RULES, "more.rules", more), false, false);
+    deposit(client, 0, "12.50", "in a checkpoint");
+    audit(client, 1);
+    JsonNode verdict =
+        eventually(() -> verdicts(client, "balance"), found -> !found.isEmpty()).getFirst();
+    Files.writeString(folder.resolve("verdict.json"), verdict + "\n");
+    forms.write();
+    if (!isFirstRelease) {
+      doubts.write();
+    }
+    // After two checkpoints the lane has been trimmed, and its head has the receipts.
+    for (int round = 0; round < 2; round++) {
+      Instant since = Instant.now();
+      Map<String, String> padding = Map.of("event", "padding", "filler", "x".repeat(50_000));
+      eventually(
+          () -> client.call("POST", "/v1/events?on_arrival=true", padding),
+          _ -> hasCheckpointSince(0, since) && hasCheckpointSince(1, since));
+    }
+    deposit(client, 2, "0.25", "in the log");
+    if (!isFirstRelease) {
+      doubts.writeTail();
+    }
+  }
+
+  private static boolean isFirstRelease(String version) {
+    return version.startsWith("0.1.0");
+  }
+
+  private LocalCluster open(Path archive) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+      copy(zip.getPath("/"), folder);
+    }
+    return LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES));
   }
 
   private boolean hasCheckpointSince(int node, Instant time) {
