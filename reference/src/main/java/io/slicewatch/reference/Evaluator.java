@@ -36,7 +36,7 @@ record Evaluator(Map<String, Object> fields, List<Object> variables, long timeNs
             exact.over.divide(exact.under, round.places(), round.rounding().mode());
         yield fit(rounded, round.type(), false);
       }
-      case Expr.During _ ->
+      case Expr.During _, Expr.InForce _ ->
           throw new IllegalArgumentException("only written rules are interpreted");
       case Expr.Not not -> !holds(not.operand());
       case Expr.Binary binary -> binary(binary);

@@ -158,6 +158,7 @@ public final class RuleText {
         String places = round.type() == FieldType.INT ? "" : ", " + round.places();
         yield round.rounding().word() + "(" + expr(round.operand()) + places + ")";
       }
+      case Expr.InForce edit -> "(time >= " + edit.fromNs() + ")";
       case Expr.During during -> expr(during.part(), outer);
       case Expr.Negate negate -> "-" + expr(negate.operand(), NEGATE_PRECEDENCE);
       case Expr.Not not ->

@@ -59,6 +59,9 @@ final class Reckoner {
       case Expr.FieldRef field -> facts.fields.getOrDefault(field.name(), Value.any(field.type()));
       case Expr.VariableRef variable -> facts.variables[variable.index()];
       case Expr.Time _ -> timeNs;
+      case Expr.InForce edit ->
+          Value.between(
+              timeNs.low() >= edit.fromNs() ? 1 : 0, timeNs.high() >= edit.fromNs() ? 1 : 0);
       case Expr.Round round -> rounded(round, facts);
       case Expr.During during -> shown(during, facts);
       case Expr.Negate negate when negate.saturates() ->

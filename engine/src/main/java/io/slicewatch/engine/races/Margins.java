@@ -276,8 +276,8 @@ final class Margins {
     for (int i = 0; i < shift.length; i++) {
       frame.setNumber(i, frame.number(i) + shift[i]);
     }
-    frame.event(event.route().type(), event.bytes(), event.offset(), event.timeNs() + shiftNs);
-    return frame.step(lines);
+    frame.event(event.route().type(), event.bytes(), event.offset(), event.timeNs());
+    return frame.stepShifted(lines, shiftNs);
   }
 
   private boolean addsAsUsual(int index, InstanceState met) {

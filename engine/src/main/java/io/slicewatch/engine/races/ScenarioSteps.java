@@ -142,7 +142,7 @@ final class ScenarioSteps {
     InstanceState before = scenario.instances()[level];
     frame.timer(before.deadlineNs());
     Line[] lines = rule.timer(before.state()).lines();
-    for (Taken taken : take(before, lines, true, before.deadlineNs(), span)) {
+    for (Taken taken : take(before, lines, true, before.deadlineNs(), span, 0)) {
       outcomes.accept(after(scenario, level, taken.after, taken.line, span));
     }
   }
@@ -178,15 +178,15 @@ final class ScenarioSteps {
     }
     boolean knowsFields = !event.isLost() || commutation.isFieldless(event.trigger());
     Span span = event.timerStart();
-    load(event, 0);
-    List<Taken> taken = take(before, lines, knowsFields, event.timeNs(), span);
+    load(event);
+    List<Taken> taken = take(before, lines, knowsFields, event.timeNs(), span, 0);
     if (taken.size() > 1 || !commutation.isSteeredByTime(event.trigger())) {
       return taken;
     }
     List<Taken> all = new ArrayList<>(taken);
     for (int sign = -1; sign <= 1; sign += 2) {
-      load(event, sign * elapsedErrorNs(before, event));
-      Taken other = take(before, lines, knowsFields, event.timeNs(), span).getFirst();
+      long shiftNs = sign * elapsedErrorNs(before, event);
+      Taken other = take(before, lines, knowsFields, event.timeNs(), span, shiftNs).getFirst();
       if (all.stream().noneMatch(each -> Objects.equals(each.line, other.line))) {
         all.add(other);
       }
@@ -194,8 +194,8 @@ final class ScenarioSteps {
     return all;
   }
 
-  private void load(SliceEvent event, long shiftNs) {
-    long timeNs = event.timeNs() + shiftNs;
+  private void load(SliceEvent event) {
+    long timeNs = event.timeNs();
     if (event.isLost()) {
       // Only a message may read a field of this event below, and gets an empty one.
       frame.event(event.bytes(), 0, new long[event.route().type().usedCells()], 0, timeNs);
@@ -206,7 +206,7 @@ final class ScenarioSteps {
 
   /** Steps an instance with the event or timer that the frame has. */
   private List<Taken> take(
-      InstanceState before, Line[] lines, boolean knowsFields, long timeNs, Span span) {
+      InstanceState before, Line[] lines, boolean knowsFields, long timeNs, Span span, long shiftNs) {
     boolean knowsVariables = before.variables() != null;
     if (!knowsFields || (!knowsVariables && Arrays.stream(lines).anyMatch(this::testsVariables))) {
       List<Taken> all = new ArrayList<>();
@@ -221,7 +221,7 @@ final class ScenarioSteps {
       return all;
     }
     before.load(frame, declared);
-    Line line = frame.step(lines);
+    Line line = frame.stepShifted(lines, shiftNs);
     if (line == null) {
       return List.of(new Taken(frame.overflowed() ? InstanceState.FROZEN : before, null));
     }

@@ -1,5 +1,9 @@
 package io.slicewatch.engine.gaps;
 
+import org.junit.jupiter.api.Test;
+import java.util.Map;
+import io.slicewatch.engine.Tallyfin;
+import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Fleet;
@@ -116,6 +120,31 @@ class EditsUnderGapsTest {
           .isEqualTo(
               decidedBefore(nextEditNs, Fleet.plain(unaware).run(gaps.inputs(), given.endNs)));
     }
+  }
+
+  @Test
+  void aMessageKeepsItsValuesThoughALaterEditRemovesTheField() {
+    String rule = " rule r per k, j { expect never both lock and pay within 6s else fail %s }";
+    RuleSet before =
+        RuleSet.compile(
+            "event lock(k: key, card: text) event pay(k: key, j: key, card: text)"
+                + rule.formatted("f\"paid with {card}\""));
+    RuleSet after =
+        RuleSet.compile("event lock(k: key) event pay(k: key, j: key)" + rule.formatted("\"paid\""));
+    Program program =
+        Program.of(
+            List.of(AppliedRules.always(before), new AppliedRules(after, at(60), Set.of())), 0);
+    Gap gap = new Gap(1, "gone", List.of("lock"), at(0), Gap.Reason.DELAYED);
+    Tallyfin trace =
+        new Tallyfin(0)
+            .notice(new GapNotice.Stretch(at(0), gap, at(2)))
+            .event(31, "lock", Map.of("k", "k1", "card", ""))
+            .event(32, "pay", Map.of("k", "k1", "j", "j1", "card", "x"));
+
+    assertThat(Fleet.plain(program).run(trace.inputs(), at(100)))
+        .filteredOn(Verdict::isViolation)
+        .extracting(Verdict::message)
+        .containsExactly("paid with x");
   }
 
   private static List<String> decidedBefore(long timeNs, List<Verdict> verdicts) {

@@ -166,6 +166,17 @@ public sealed interface Expr {
     }
   }
 
+  /**
+   * Whether the step is at or after an edit of its rule. Unlike a guard on {@link Time} it has no
+   * error: the step's place in the trace decides which text judges it. No rule file has one.
+   */
+  record InForce(long fromNs) implements Expr {
+    @Override
+    public FieldType type() {
+      return FieldType.BOOL;
+    }
+  }
+
   /** The binary operators. */
   enum Operator {
     MULTIPLY("*"),

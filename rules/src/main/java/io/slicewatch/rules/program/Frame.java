@@ -36,6 +36,7 @@ public final class Frame {
   private final Text[] stagedTexts = newTexts();
   private long[] ownCells = {};
   private long timeNs;
+  private long shiftNs;
   private long deadlineNs;
   private String message = "";
 
@@ -74,6 +75,11 @@ public final class Frame {
 
   public long timeNs() {
     return timeNs;
+  }
+
+  /** The step's time in the trace, which decides the text of an edited rule. */
+  long stampedNs() {
+    return timeNs - shiftNs;
   }
 
   /** Gives every variable its initial value. */
@@ -140,6 +146,24 @@ public final class Frame {
     return overflowed ? null : line;
   }
 
+  /** Takes a step as if the clock had read so much more, under the text of its stamped time. */
+  public @Nullable Line stepShifted(Line[] lines, long byNs) {
+    shiftNs = byNs;
+    timeNs += byNs;
+    Line line = step(lines);
+    timeNs -= byNs;
+    shiftNs = 0;
+    return line;
+  }
+
+  /**
+   * Whether a line's guard holds, which means nothing if it {@linkplain #overflowed overflowed}.
+   */
+  public boolean holds(Line line) {
+    overflowed = false;
+    return line.guard == null || line.guard.number(this) != 0;
+  }
+
   private void take(Line line) {
     if (line.fails()) {
       message = line.fixedMessage() != null ? line.fixedMessage() : format(line);
@@ -190,7 +214,7 @@ public final class Frame {
   private String format(Line line) {
     StringBuilder out = new StringBuilder();
     for (int i = 0; i < line.messageParts.length; i++) {
-      if (!line.showsPart(i, timeNs)) {
+      if (!line.showsPart(i, stampedNs())) {
         continue;
       }
       Node part = line.messageParts[i];

@@ -49,6 +49,7 @@ public final class Line {
   private final boolean sets;
   private final @Nullable String fixedMessage;
   private boolean readsVariables;
+  private boolean readsFields;
 
   Line(Transition source, int state, int number, EventSchema event, Timer[] timers) {
     this.source = source;
@@ -90,6 +91,7 @@ public final class Line {
     source.forEachExpr(expr -> {
       readsVariables |= expr instanceof Expr.VariableRef;
       if (expr instanceof Expr.FieldRef field) {
+        readsFields = true;
         lastField = Math.max(lastField, event.indexOf(field.name()));
       }
     });
@@ -175,6 +177,6 @@ public final class Line {
 
   /** Whether the guard, a value or the message depends on the event's fields. */
   public boolean readsFields() {
-    return lastField >= 0;
+    return readsFields;
   }
 }

@@ -23,6 +23,7 @@ final class Node {
     CONSTANT,
     VARIABLE,
     TIME,
+    IN_FORCE,
     NUMBER_FIELD,
     KEY_FIELD,
     TEXT_FIELD,
@@ -82,6 +83,7 @@ final class Node {
       }
       case Expr.VariableRef variable -> new Node(Op.VARIABLE, type, variable.index());
       case Expr.Time _ -> new Node(Op.TIME, type, 0);
+      case Expr.InForce edit -> new Node(Op.IN_FORCE, type, edit.fromNs());
       case Expr.FieldRef field ->
           new Node(fieldOp(type), type, (long) EventType.FIELD_CELLS * event.indexOf(field.name()));
       case Expr.Not not -> {
@@ -193,6 +195,8 @@ final class Node {
   private long operateRarely(Frame frame) {
     if (op == Op.TIME) {
       return frame.timeNs();
+    } else if (op == Op.IN_FORCE) {
+      return frame.stampedNs() >= operand ? 1 : 0;
     } else if (rounded != null) {
       long[] inputs = new long[rounded.inputs.size()];
       for (int i = 0; i < inputs.length; i++) {

@@ -136,8 +136,7 @@ final class Splicer {
   }
 
   private static Expr isFrom(long timeNs) {
-    return new Expr.Binary(
-        Operator.GREATER_OR_EQUAL, new Expr.Time(), new Expr.IntLiteral(timeNs), FieldType.BOOL);
+    return new Expr.InForce(timeNs);
   }
 
   private static Expr and(Expr left, Expr right) {

@@ -1,0 +1,70 @@
+package io.slicewatch.engine.races;
+
+import static io.slicewatch.engine.RandomCase.START_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Tags;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Steps within their error bounds of an edit, which is at 1,000 ms. */
+final class EditsInRacesTest {
+  private static final int MS = 1_000_000;
+
+  private static Stamped attempt(long ms, String ip) {
+    TraceEvent event =
+        TraceEvent.of("attempt", "web", START_NS + ms * MS, Map.of("k", "k1", "ip", ip));
+    return new Stamped(event, MS, MS, Tags.NONE);
+  }
+
+  private static Program edited(String before, String after) {
+    return Program.of(
+        List.of(
+            AppliedRules.always(RuleSet.compile(before)),
+            new AppliedRules(RuleSet.compile(after), START_NS + 1000L * MS, Set.of())),
+        0);
+  }
+
+  private static List<Verdict> run(Program program, Stamped... events) {
+    return new RacingShards(program, List.of(events), START_NS + 30_000L * MS, 1000).whole()
+        .verdicts;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMessageMayGainOrLoseAFieldWhileAWindowFails(boolean gains) {
+    String rule = " rule tries per k { expect attempt at most 2 times in any 1m else fail %s }";
+    String plain = "event attempt(k: key)" + rule.formatted("\"too many\"");
+    String withIp = "event attempt(k: key, ip: text)" + rule.formatted("f\"from {ip}\"");
+
+    List<Verdict> verdicts =
+        run(
+            gains ? edited(plain, withIp) : edited(withIp, plain),
+            attempt(100, "a"),
+            attempt(200, "a"),
+            attempt(gains ? 997 : 1003, "a"));
+
+    assertThat(verdicts).extracting(Verdict::message).containsExactly("too many");
+  }
+
+  @Test
+  void aViolationJustBeforeAChangeIsTheSameInACopyThatHasHeardOfIt() {
+    String rule =
+        "event attempt(k: key, ip: text) rule r per k { expect attempt at most 1 distinct ip in any ";
+    Stamped[] events = {attempt(100, "a"), attempt(996, "b")};
+
+    List<Verdict> unaware = run(Program.of(RuleSet.compile(rule + "1m }")), events);
+
+    assertThat(unaware).singleElement().matches(Verdict::isViolation);
+    assertThat(run(edited(rule + "1m }", rule + "2m }"), events)).isEqualTo(unaware);
+  }
+}
