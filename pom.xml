@@ -18,6 +18,7 @@
   </licenses>
 
   <modules>
+    <module>testing</module>
     <module>wire</module>
     <module>emitter</module>
     <module>opentelemetry</module>
@@ -105,6 +106,12 @@
         <groupId>io.slicewatch</groupId>
         <artifactId>slicewatch-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.slicewatch</groupId>
+        <artifactId>slicewatch-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.netty</groupId>

@@ -32,5 +32,9 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

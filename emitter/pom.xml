@@ -20,5 +20,9 @@
       <groupId>io.slicewatch</groupId>
       <artifactId>slicewatch-wire</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

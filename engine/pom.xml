@@ -29,5 +29,9 @@
       <artifactId>slicewatch-reference</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -82,5 +82,9 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -33,5 +33,9 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>
