@@ -19,13 +19,12 @@ class ExpectedFailureTest {
   @Test
   void aFailureIsASkipThatNamesTheBug() throws NoSuchMethodException {
     Method method = Marked.class.getMethod("always");
-    assertThatThrownBy(
-            () ->
-                ExpectedFailure.expect(
-                    () -> {
-                      throw new AssertionError("wrong verdict");
-                    },
-                    method))
+    assertThatThrownBy(() ->
+            ExpectedFailure.expect(
+                () -> {
+                  throw new AssertionError("wrong verdict");
+                },
+                method))
         .isInstanceOf(TestAbortedException.class)
         .hasMessageContainingAll("X1", "wrong verdict");
   }
