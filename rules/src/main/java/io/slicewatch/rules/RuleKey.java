@@ -136,7 +136,8 @@ public final class RuleKey {
       case Expr.Negate _ -> hash.putString("negate");
       case Expr.Not _ -> hash.putString("not");
       case Expr.Round round -> hash.putString(round.rounding().word()).putInt(round.places());
-      case Expr.During _, Expr.InForce _ -> throw new IllegalArgumentException("only a written rule has a key");
+      case Expr.During _, Expr.InForce _ ->
+          throw new IllegalArgumentException("only a written rule has a key");
       case Expr.Binary binary -> hash.putString(binary.operator().symbol());
     }
   }

@@ -206,7 +206,12 @@ final class ScenarioSteps {
 
   /** Steps an instance with the event or timer that the frame has. */
   private List<Taken> take(
-      InstanceState before, Line[] lines, boolean knowsFields, long timeNs, Span span, long shiftNs) {
+      InstanceState before,
+      Line[] lines,
+      boolean knowsFields,
+      long timeNs,
+      Span span,
+      long shiftNs) {
     boolean knowsVariables = before.variables() != null;
     if (!knowsFields || (!knowsVariables && Arrays.stream(lines).anyMatch(this::testsVariables))) {
       List<Taken> all = new ArrayList<>();

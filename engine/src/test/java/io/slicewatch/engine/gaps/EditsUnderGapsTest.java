@@ -1,14 +1,12 @@
 package io.slicewatch.engine.gaps;
 
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import io.slicewatch.engine.Tallyfin;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
@@ -16,10 +14,12 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -130,7 +130,8 @@ class EditsUnderGapsTest {
             "event lock(k: key, card: text) event pay(k: key, j: key, card: text)"
                 + rule.formatted("f\"paid with {card}\""));
     RuleSet after =
-        RuleSet.compile("event lock(k: key) event pay(k: key, j: key)" + rule.formatted("\"paid\""));
+        RuleSet.compile(
+            "event lock(k: key) event pay(k: key, j: key)" + rule.formatted("\"paid\""));
     Program program =
         Program.of(
             List.of(AppliedRules.always(before), new AppliedRules(after, at(60), Set.of())), 0);

@@ -35,7 +35,8 @@ final class EditsInRacesTest {
   }
 
   private static List<Verdict> run(Program program, Stamped... events) {
-    return new RacingShards(program, List.of(events), START_NS + 30_000L * MS, 1000).whole()
+    return new RacingShards(program, List.of(events), START_NS + 30_000L * MS, 1000)
+        .whole()
         .verdicts;
   }
 
