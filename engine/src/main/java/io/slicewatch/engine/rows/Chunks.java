@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * HEAD   = seed, range, each rule's cut
  * GAPS   = a piece of: the length of what the gap hooks saved, that, and what races saved
  * DOUBTS = a piece of what the gap hooks keep by binding
- * ROWS   = { rule's index, rule's key, level, { a row as in RowCodec, its keys }, 0 }
+ * ROWS   = { rule's index, rule's key, level, widths, { a row as in RowCodec, its keys }, 0 }
  * END    = how many rows there were
  * </pre>
  */
@@ -23,7 +23,10 @@ final class Chunks {
   static final int GAPS = 3;
   static final int DOUBTS = 4;
 
-  static final int VERSION = 4;
+  static final int VERSION = 5;
+
+  /** The last version whose runs of rows do not state their widths. */
+  static final int WITHOUT_WIDTHS = 4;
 
   /** The version whose rows have no error grades, and whose doubts are those of gaps alone. */
   static final int WITHOUT_RACES = 3;
@@ -51,7 +54,7 @@ final class Chunks {
     }
     ByteReader in = new ByteReader(chunk, 0, length);
     int version = in.readByte();
-    if (version != VERSION && version != WITHOUT_RACES) {
+    if (version > VERSION || version < WITHOUT_RACES) {
       throw new IllegalArgumentException("a snapshot has the unknown format " + version);
     }
     return in;

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.ErrorGrade;
@@ -15,6 +16,7 @@ import java.util.Arrays;
  * so a snapshot does not depend on the layout of memory. One codec writes, or reads, one snapshot.
  *
  * <pre>
+ * widths = the bits of a state, and those of a trigger, once for a run of rows
  * row    = state and flags (never 0), each step that the flags name, [deadline], variables
  * step   = time less that of the step before; then source, trigger, state and error grade in
  *          one number, with as few bits for the trigger and the state as the rule needs
@@ -41,17 +43,37 @@ final class RowCodec {
   private int stateBits;
   private int triggerBits;
   private final int gradeBits;
+  private final int version;
 
   /** Makes a codec for snapshots of one version of {@link Chunks}. */
   RowCodec(Sources sources, int version) {
     this.gradeBits = version == Chunks.WITHOUT_RACES ? 0 : ErrorGrade.BITS;
     this.sources = sources;
+    this.version = version;
   }
 
-  /** Call before the rows of a rule. */
-  void startRule(RuleVersion rule) {
-    stateBits = Integer.SIZE - Integer.numberOfLeadingZeros(rule.stateCount() - 1);
-    triggerBits = Integer.SIZE - Integer.numberOfLeadingZeros(rule.rule().triggers().size() - 1);
+  /** Call before writing the rows of a rule. */
+  void writeWidths(ByteWriter out, RuleVersion rule) {
+    setWidths(rule.rule());
+    out.writeByte(stateBits);
+    out.writeByte(triggerBits);
+  }
+
+  /** Call before reading the rows of a rule. A later release may give the rule more states. */
+  void readWidths(ByteReader in, RuleVersion rule) {
+    Rule outline = rule.rule().outline();
+    if (version > Chunks.WITHOUT_WIDTHS) {
+      stateBits = in.readByte();
+      triggerBits = in.readByte();
+    } else {
+      // The release that had no races ran the outline of a one-line form.
+      setWidths(version == Chunks.WITHOUT_RACES && outline != null ? outline : rule.rule());
+    }
+  }
+
+  private void setWidths(Rule rule) {
+    stateBits = Integer.SIZE - Integer.numberOfLeadingZeros(rule.states().size() - 1);
+    triggerBits = Integer.SIZE - Integer.numberOfLeadingZeros(rule.triggers().size() - 1);
   }
 
   void write(ByteWriter out, RuleVersion rule, Row row, Frame frame) {

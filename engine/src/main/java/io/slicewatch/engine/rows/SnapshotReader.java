@@ -48,6 +48,14 @@ final class SnapshotReader implements Restore {
   @Override
   public void add(byte[] chunk) {
     engine.requireOpen();
+    try {
+      read(chunk);
+    } catch (IndexOutOfBoundsException | NegativeArraySizeException e) {
+      throw new IllegalArgumentException("a snapshot does not decode: " + e.getMessage(), e);
+    }
+  }
+
+  private void read(byte[] chunk) {
     ByteReader in = Chunks.open(chunk);
     int kind = in.readByte();
     int number = in.readCount();
@@ -114,7 +122,7 @@ final class SnapshotReader implements Restore {
       throw new IllegalArgumentException("a snapshot has rows of a rule that the program lacks");
     }
     Table table = engine.run(rule).tables[in.readCount()];
-    rowCodec.startRule(table.run.rule);
+    rowCodec.readWidths(in, table.run.rule);
     // A row at one position is in two snapshots only if their ranges overlap.
     boolean mayRepeat =
         ranges.size() > 1 && (overlapping || table.run.rule.layout().openBits(table.mask) != 0);

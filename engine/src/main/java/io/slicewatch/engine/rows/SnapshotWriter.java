@@ -175,10 +175,10 @@ final class SnapshotWriter implements Snapshot {
 
   private void startRun(Table table) {
     RuleVersion rule = table.run.rule;
-    codec.startRule(rule);
     out.writeVarint(rule.index());
     out.writeLong(rule.key());
     out.writeVarint(table.level);
+    codec.writeWidths(out, rule);
   }
 
   /** Breaks off the host's run, to write the guests in a page as rows of their own rules. */
