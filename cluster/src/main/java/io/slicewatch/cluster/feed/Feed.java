@@ -178,7 +178,11 @@ public final class Feed {
     int lanesHere = Math.ceilDiv(map.lanes().size(), map.members().size());
     long queueBytes = services.memoryBytes() / QUEUE_MEMORY_PARTS / Math.max(1, lanesHere);
     return subscribers.waiting(
-        map.inForce().number(), recent.endOffset(), queueBytes, context.monotonicNs());
+        map.inForce().number(),
+        map.log(lane).trimOffset(),
+        recent.endOffset(),
+        queueBytes,
+        context.monotonicNs());
   }
 
   private void catchUpAfter(long delayNs) {

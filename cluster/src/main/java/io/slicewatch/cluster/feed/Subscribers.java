@@ -73,11 +73,13 @@ final class Subscribers {
   /**
    * The subscribers that lack entries and have room for more, by their next offset.
    *
+   * @param trimOffset earlier entries may still be on disk, but the lane has forgotten sources that
+   *     they name. A copy that needs one learns from the map that it is too old
    * @param queueBytes bounds all the queues together. Half is for whoever needs it, and the other
    *     half is shared equally, so that one slow copy takes no other's room
    */
   NavigableMap<Long, List<Subscriber>> waiting(
-      int change, long endOffset, long queueBytes, long nowNs) {
+      int change, long trimOffset, long endOffset, long queueBytes, long nowNs) {
     long queued = 0;
     for (Subscriber each : all()) {
       queued += each.queuedBytes();
@@ -86,7 +88,8 @@ final class Subscribers {
         queued < queueBytes / 2 ? queueBytes : queueBytes / 2 / Math.max(1, byCopy.size());
     TreeMap<Long, List<Subscriber>> waiting = new TreeMap<>();
     for (Subscriber each : all()) {
-      if (each.nextOffset < endOffset
+      if (each.nextOffset >= trimOffset
+          && each.nextOffset < endOffset
           && each.change <= change
           && each.queuedBytes() <= roomBytes
           && nowNs - each.retryNs >= 0) {

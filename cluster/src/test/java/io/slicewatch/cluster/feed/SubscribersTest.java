@@ -24,7 +24,7 @@ class SubscribersTest {
   }
 
   private long mostUrgent() {
-    return subscribers.mostUrgent(subscribers.waiting(0, END, 1000, 0), END);
+    return subscribers.mostUrgent(subscribers.waiting(0, 0, END, 1000, 0), END);
   }
 
   @Test
@@ -43,6 +43,14 @@ class SubscribersTest {
   }
 
   @Test
+  void aSubscriberBelowTheTrimOffsetIsNotServed() {
+    subscribe(1, LOW, 99, 0);
+    subscribe(2, LOW, 100, 0);
+
+    assertThat(subscribers.waiting(0, 100, END, 1000, 0)).containsOnlyKeys(100L);
+  }
+
+  @Test
   void aCopyWithAFullWindowIsRoutedWithTheOthersUntilTheQueuesAreFull() {
     subscribe(1, LOW, 0, 0);
     subscribe(2, HIGH, 0, 0);
@@ -51,7 +59,7 @@ class SubscribersTest {
     long queueBytes = 100_000;
 
     long offset = 0;
-    for (; both.equals(subscribers.waiting(0, END, queueBytes, 0).get(offset)); offset++) {
+    for (; both.equals(subscribers.waiting(0, 0, END, queueBytes, 0).get(offset)); offset++) {
       slow.queue(new Subscriber.Span(offset, offset + 1, 0, null), new byte[744]);
       both.getLast().nextOffset++;
       Subscribers.send(both, END, 0);
@@ -59,7 +67,7 @@ class SubscribersTest {
 
     assertThat(slow.unsentOffset()).isOne();
     assertThat(slow.queuedBytes()).isEqualTo(queueBytes / 2);
-    assertThat(subscribers.waiting(0, END, queueBytes, 0).get(offset))
+    assertThat(subscribers.waiting(0, 0, END, queueBytes, 0).get(offset))
         .containsExactly(both.getLast());
   }
 
