@@ -118,7 +118,8 @@ class OldDataFoldersTest {
   @ValueSource(strings = {"0.1.0-forms", "baf7057"})
   void everyOneLineFormKeepsItsInstances(String version) throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
-      new StoredForms(new ClusterClient(cluster.endpoints(), null), isFirstRelease(version)).check();
+      new StoredForms(new ClusterClient(cluster.endpoints(), null), isFirstRelease(version))
+          .check();
     }
   }
 

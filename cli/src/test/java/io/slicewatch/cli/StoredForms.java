@@ -29,7 +29,8 @@ final class StoredForms {
       String name, String sentence, String stored, String state, String later, int failures) {
     String rule() {
       String keys = sentence.matches(".*\\b[A-C]\\b.*") ? "k, child" : "k";
-      return "rule %s per %s { expect %s }\n".formatted(name, keys, sentence.replace("T", "36500d"));
+      return "rule %s per %s { expect %s }\n"
+          .formatted(name, keys, sentence.replace("T", "36500d"));
     }
   }
 
@@ -38,7 +39,12 @@ final class StoredForms {
           new Form("followed", "a followed by b within T", "a", "waiting", "b", 0),
           new Form("settled", "a followed by b or c within T, never both", "ab", "after_b", "c", 1),
           new Form(
-              "settled_for", "a followed by b or c within T, never both for T", "ac", "after_c", "b", 1),
+              "settled_for",
+              "a followed by b or c within T, never both for T",
+              "ac",
+              "after_c",
+              "b",
+              1),
           new Form("apart", "never both a and b", "b", "after_b", "a", 1),
           new Form("apart_for", "never both a and b within T", "a", "after_a", "b", 1),
           new Form("apart_shared", "never both a or c and b or c", "b", "after_b", "a", 1),
@@ -75,9 +81,9 @@ final class StoredForms {
 
   String rules() {
     return """
-        event a(k: key, v: text) event b(k: key) event c(k: key)
-        event B(k: key, child: key) event C(k: key, child: key)
-        """
+    event a(k: key, v: text) event b(k: key) event c(k: key)
+    event B(k: key, child: key) event C(k: key, child: key)
+    """
         + forms.stream().map(Form::rule).collect(joining());
   }
 

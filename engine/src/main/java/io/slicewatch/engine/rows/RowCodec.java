@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
