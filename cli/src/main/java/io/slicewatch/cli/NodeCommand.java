@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.server.StoredState;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Member;
@@ -139,7 +140,7 @@ final class NodeCommand implements Callable<Integer> {
       } catch (IllegalArgumentException e) {
         throw CommandFailure.badInput(String.valueOf(e.getMessage()));
       }
-      node.start(entry(Membership.read(path), settings, key));
+      node.start(entry(Membership.read(path), StoredState.of(folder), settings, key));
       SpoolAgent.startInNode(
           settings.endpoint(),
           key == null ? null : Credentials.parse(key.clientFile(ClusterKey.newToken(Role.EMIT))));
@@ -198,7 +199,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private Node.Entry entry(
-      @Nullable Membership stored, NodeSettings settings, @Nullable ClusterKey key)
+      @Nullable Membership stored, StoredState state, NodeSettings settings, @Nullable ClusterKey key)
       throws IOException {
     LocalCluster.Place place = local == null ? null : LocalCluster.Place.parse(local);
     if (place != null && join == null) {
@@ -207,13 +208,12 @@ final class NodeCommand implements Callable<Integer> {
     if (stored != null) {
       return new Node.Entry(stored, null, false);
     }
-    if (join != null) {
-      return new Node.Entry(
-          join(ClusterOption.parse(join), settings.asMember(0, requireNonNull(data)), key),
+    if (join != null) { state.requireKnown(); return new Node.Entry( join(ClusterOption.parse(join), state.clusterId(), settings.asMember(0, requireNonNull(data)), key),
           null,
           false);
     }
-    long clusterId = new SecureRandom().nextLong();
+    state.requireEmpty();
+ long clusterId = new SecureRandom().nextLong();
     return new Node.Entry(
         new Membership(clusterId, 0, Map.of(0, settings.endpoint()), Set.of()),
         foundingOptions.founding(clusterId, List.of(settings.asMember(0, requireNonNull(data)))),
@@ -242,19 +242,12 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** Asks until the cluster answers, since its first node may still be starting. */
-  private static Membership join(List<String> cluster, Member self, @Nullable ClusterKey key)
+  private static Membership join(List<String> cluster, @Nullable Long expected, Member self, @Nullable ClusterKey key)
       throws IOException {
     ClusterClient client = ClusterClient.ofNode(cluster, key);
     Map<String, Object> request =
-        Map.of(
-            "endpoint",
-            self.endpoint(),
-            "machine",
-            self.machine(),
-            "cores",
-            self.cores(),
-            "memory_bytes",
-            self.memoryBytes());
+        new TreeMap<>(Map.of("endpoint", self.endpoint(), "machine", self.machine(), "cores", self.cores(), "memory_bytes", self.memoryBytes()));
+ if (expected != null) { request.put("cluster", HexFormat.of().toHexDigits(expected)); }
     JsonNode joined = client.call("POST", "/v1/nodes/join", request);
     Map<Integer, String> seeds = new TreeMap<>();
     joined

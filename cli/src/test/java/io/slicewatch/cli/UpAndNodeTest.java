@@ -118,6 +118,29 @@ class UpAndNodeTest {
     assertRefused(slicewatch("up", "--data", data, "--nodes", "1"), "two nodes");
   }
 
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void theFilesOfAnotherClusterNeitherJoinNorFoundNorStart() throws IOException {
+    int port = LocalCluster.freePorts(3);
+    Path old = folder.resolve("old");
+    Process oldUp = start("up", "--nodes", "2", "--data", old.toString(), "--port", "" + port);
+    assertThat(oldUp.inputReader().readLine()).startsWith("ready");
+    stop();
+    Path fresh = folder.resolve("new");
+    Process up = start("up", "--nodes", "2", "--data", fresh.toString(), "--port", "" + port);
+    assertThat(up.inputReader().readLine()).startsWith("ready");
+    String stray = old.resolve("node-1").toString();
+    String member = "127.0.0.1:" + port;
+    String strayPort = "--port=" + (port + 2);
+    Files.delete(Path.of(stray, "membership"));
+
+    assertRefused(slicewatch("node", "--data", stray, strayPort, "--join", member), "another cluster");
+    assertThat(new ClusterClient(List.of(member), null).status().path("nodes")).hasSize(2);
+    assertRefused(slicewatch("node", "--data", stray, strayPort, "--init"), "an earlier cluster");
+    Files.copy(fresh.resolve("node-1/membership"), Path.of(stray, "membership"));
+    assertRefused(slicewatch("node", "--data", stray, strayPort), "which is another");
+  }
+
   private static void assertRefused(Processes.Ended ended, String why) {
     assertThat(ended.status()).isEqualTo(CommandFailure.BAD_INPUT);
     assertThat(ended.err()).contains(why);

@@ -100,7 +100,8 @@ public final class Node {
   /** Records the settings and membership in the folder, and starts the agent and the services. */
   public void start(Entry entry) throws IOException {
     Membership membership = entry.membership();
-    settings.write(folder);
+    StoredState.of(folder).requireNoOtherThan(membership.clusterId());
+ settings.write(folder);
     membership.write(folder);
     if (guard != null) {
       guard.setRevoked(membership.revokedTokens());

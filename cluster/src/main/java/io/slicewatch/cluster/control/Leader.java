@@ -65,7 +65,7 @@ final class Leader {
     this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
     this.liveness = new Liveness(map, context.monotonicNs());
     this.upkeep = new Upkeep(self, liveness, checkpoints, history);
-    this.requests = new Requests(context, draft, liveness, history, changes, upkeep);
+    this.requests = new Requests(context, draft, liveness, checkpoints, history, changes, upkeep);
     LOG.info("node {} leads the controller, at map {}", self, map.version());
   }
 

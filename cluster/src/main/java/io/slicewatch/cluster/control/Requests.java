@@ -39,6 +39,7 @@ final class Requests {
   private final Context context;
   private final Draft draft;
   private final Liveness liveness;
+ private final Checkpoints checkpoints;
   private final LoadHistory history;
   private final Changes changes;
   private final Upkeep upkeep;
@@ -50,13 +51,12 @@ final class Requests {
   Requests(
       Context context,
       Draft draft,
-      Liveness liveness,
-      LoadHistory history,
+      Liveness liveness, Checkpoints checkpoints, LoadHistory history,
       Changes changes,
       Upkeep upkeep) {
     this.context = context;
     this.draft = draft;
-    this.liveness = liveness;
+    this.liveness = liveness; this.checkpoints = checkpoints;
     this.history = history;
     this.changes = changes;
     this.upkeep = upkeep;
@@ -238,7 +238,7 @@ final class Requests {
     return new ControllerStatus(
         context.self().node(),
         term,
-        Waits.of(map, changes.awaited(map), List.copyOf(history.lowDisks())),
+        Waits.of(map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven),
         List.copyOf(nodes.values()),
         upkeep.notes(),
         0);

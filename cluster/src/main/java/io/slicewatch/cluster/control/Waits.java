@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control;
 
+import java.util.stream.Stream;
+import java.util.function.LongPredicate;
 import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.control.balance.Range;
 import io.slicewatch.cluster.control.consensus.Impasse;
@@ -42,7 +44,10 @@ final class Waits {
             .collect(Collectors.joining("; ")));
   }
 
-  static List<Wait> of(ClusterMap map, List<Integer> lanesAwaited, List<Integer> lowDisks) {
+  /**
+   * @param proven whether a copy has caught up and synced a checkpoint since its node last started
+   */
+  static List<Wait> of(ClusterMap map, List<Integer> lanesAwaited, List<Integer> lowDisks, LongPredicate proven) {
     List<Wait> waits = new ArrayList<>();
     List<Integer> available =
         map.members().stream().filter(Member::available).map(Member::id).toList();
@@ -53,17 +58,19 @@ final class Waits {
       List<Integer> node = List.of(member.id());
       String name = "node " + member.id() + " (" + member.endpoint() + ")";
       if (member.draining()) {
-        waits.add(new Wait(node, name + " is draining", ""));
+        String down = member.up() ? "" : ", and is down. Bring it back if it has the last copy of anything";
+ waits.add(new Wait(node, name + " is draining" + down, ""));
       } else if (!member.up()) {
         String reason = name + " is down. Drain it if it is gone for good";
         waits.add(new Wait(node, reason, "slicewatch node drain " + member.id()));
       }
     }
-    addShards(map, waits);
+    addShards(map, waits); addUnproven(map, proven, waits);
     if (!lowDisks.isEmpty()) {
       waits.add(new Wait(lowDisks, "balancing waits for disk space on " + nodes(lowDisks), ""));
     }
-    long thin = map.logs().stream().filter(log -> lacksACopy(map, log)).count();
+    LogPlacement placement = new LogPlacement(map.members());
+ long thin = map.logs().stream().filter(log -> lacksACopy(map, placement, log)).count();
     if (thin > 0) {
       waits.add(new Wait(List.of(), thin + " logs have a part with fewer than two copies", ""));
     }
@@ -95,9 +102,26 @@ final class Waits {
     }
   }
 
-  private static boolean lacksACopy(ClusterMap map, LogChain log) {
+  /** A node that is back on an old or empty disk keeps its copies in the map, though it has none. */
+  private static void addUnproven(ClusterMap map, LongPredicate proven, List<Wait> waits) {
+    List<Integer> hosts =
+        Range.of(map).stream()
+            .filter(range -> range.runningCopies(map, proven) < 2)
+            .flatMap(range -> Stream.concat(range.copies().stream(), range.leaving().stream()))
+            .filter(copy -> copy.live() && map.isUp(copy.node()) && !proven.test(copy.id()))
+            .map(ShardCopy::node)
+            .distinct()
+            .sorted()
+            .toList();
+    if (!hosts.isEmpty()) {
+      waits.add(new Wait(hosts, "shards on " + nodes(hosts) + " are catching up", ""));
+    }
+  }
+
+  private static boolean lacksACopy(ClusterMap map, LogPlacement placement, LogChain log) {
     return log.segments().stream()
-        .anyMatch(segment -> segment.holders().stream().filter(map::isUp).count() < 2);
+        .map(segment -> segment.holders().stream().filter(map::isUp).toList())
+        .anyMatch(holders -> placement.pairAmong(holders).isEmpty());
   }
 
   static String nodes(List<Integer> ids) {

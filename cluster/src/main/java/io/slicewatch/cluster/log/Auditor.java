@@ -38,6 +38,9 @@ final class Auditor {
     long next = Long.MAX_VALUE;
     long end;
     boolean stuck;
+
+    /** Whether entries may be missing here, as they are not expected to be in a scrub. */
+    boolean inDoubt;
   }
 
   private final LogSite site;
@@ -73,6 +76,11 @@ final class Auditor {
     return ranges.values().stream().anyMatch(range -> range.stuck);
   }
 
+  /** Whether this node cannot yet say that it holds all that the map gives it. */
+  boolean isCatchingUp() {
+    return ranges.values().stream().anyMatch(range -> range.inDoubt);
+  }
+
   /** This process has taken part in the segment from its start, and so lacks nothing of it. */
   void wrote(long epoch) {
     covered.add(epoch);
@@ -84,8 +92,7 @@ final class Auditor {
     for (Segment segment : site.chain().segments()) {
       if (segment.involves(site.node())) {
         mine.add(segment.epoch());
-        if (!segment.equals(site.chain().open()) && covered.add(segment.epoch())) {
-          add(segment.epoch(), 0, Long.MAX_VALUE);
+        if (!segment.equals(site.chain().open()) && covered.add(segment.epoch())) { add(segment.epoch(), 0, Long.MAX_VALUE).inDoubt = true;
         }
       }
     }
@@ -97,7 +104,7 @@ final class Auditor {
   void unreadable(long epoch, long offset) {
     if (covered.contains(epoch) && offset >= site.chain().trimOffset()) {
       SegmentFiles files = site.folder().segment(epoch);
-      add(epoch, files.chunkStart(offset), files.chunkEnd(offset));
+      add(epoch, files.chunkStart(offset), files.chunkEnd(offset)).inDoubt = true;
     }
   }
 
@@ -124,7 +131,7 @@ final class Auditor {
     }
   }
 
-  private void add(long epoch, long from, long end) {
+  private Range add(long epoch, long from, long end) {
     Range range = ranges.computeIfAbsent(epoch, _ -> new Range());
     range.next = Math.min(range.next, from);
     boolean open = epoch == site.chain().open().epoch();
@@ -133,6 +140,7 @@ final class Auditor {
       running = true;
       site.context().schedule(0, this::step);
     }
+ return range;
   }
 
   private void step() {
@@ -161,8 +169,8 @@ final class Auditor {
         end,
         BLOCK_BYTES,
         entries -> {
-          if (entries.isEmpty()) {
-            reader.fetch(
+          if (entries.isEmpty()) { range.inDoubt = true;
+ reader.fetch(
                 segment,
                 offset,
                 end,

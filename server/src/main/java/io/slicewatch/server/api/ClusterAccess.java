@@ -44,7 +44,9 @@ public final class ClusterAccess {
     return runtime.node();
   }
 
-  public Reply.NodeView view() {
+  long clusterId() { return runtime.peers().clusterId(); }
+
+ public Reply.NodeView view() {
     Message view = await(ask(Address.agent(node()), new Request.GetView(), VIEW_PATIENCE));
     if (view == null) {
       throw HttpFailure.unavailable("this node is too busy to answer");

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the cluster's members, and ends the waits that only an operator can end. */
 final class NodeRoutes {
-  record Join(@Nullable String endpoint, @Nullable String machine, int cores, long memoryBytes) {}
+  record Join(@Nullable String endpoint, @Nullable String machine, int cores, long memoryBytes, @Nullable String cluster) {}
 
   record Joined(String cluster, int node, Map<Integer, String> seeds) {}
 
@@ -46,6 +46,10 @@ final class NodeRoutes {
         || join.cores() < 1
         || join.memoryBytes() < 1) {
       throw HttpFailure.badRequest("a node needs an endpoint as HOST:PORT, cores and memory_bytes");
+    }
+    if (join.cluster() != null && !join.cluster().equals(Words.hex(cluster.clusterId()))) {
+      throw HttpFailure.badRequest(
+          "the joining node's state folder holds files of another cluster. Move it away, and start again");
     }
     Request request =
         new Request.Join(

@@ -1,5 +1,12 @@
 package io.slicewatch.server.api;
 
+import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.TreeSet;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.log.LogStatus;
 import io.slicewatch.cluster.map.LogChain;
@@ -30,6 +37,7 @@ final class Waits {
   }
 
   private static final int MAX_SOURCES = 20;
+ private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
 
   private Waits() {}
 
@@ -40,6 +48,10 @@ final class Waits {
       waits.add(Wait.onNodes(notReady, List.of(), ""));
     }
     waits.addAll(ofControllerAndLogs(survey));
+    if (notReady == null) {
+      addSilent(waits, survey);
+    }
+    survey.map().shards().forEach(copy -> addShard(waits, copy, survey.shards().get(copy.id())));
     survey.map().lanes().forEach(lane -> addLane(waits, lane, survey.lanes().get(lane.id())));
     sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
     return waits.stream().distinct().toList();
@@ -53,8 +65,7 @@ final class Waits {
           .waits()
           .forEach(wait -> waits.add(Wait.onNodes(wait.reason(), wait.nodes(), wait.command())));
     }
-    survey.logs().forEach(log -> addLog(waits, log));
-    return waits;
+    survey.logs().forEach(log -> addLog(waits, log)); return waits.stream().distinct().toList();
   }
 
   /** What does not hold the cluster up, but that an operator should know. */
@@ -99,6 +110,38 @@ final class Waits {
     return warnings;
   }
 
+  /**
+   * The controller learns of a death only seconds later, and of a restart from the new process. So
+   * whoever holds a copy of something must answer for it.
+   */
+  private static void addSilent(List<Wait> waits, Survey survey) {
+    ClusterMap map = survey.map();
+    Set<Integer> silent = new TreeSet<>();
+    map.members().stream().map(Member::id).filter(node -> !survey.processes().containsKey(node)).forEach(silent::add);
+    map.shards().stream()
+        .filter(copy -> copy.live() && !copy.leaving() && !survey.shards().containsKey(copy.id()))
+        .forEach(copy -> silent.add(copy.node()));
+    Map<Integer, Set<Integer>> answered =
+        survey.logs().stream().collect(groupingBy(LogStatus::log, mapping(LogStatus::node, toSet())));
+    for (LogChain log : map.logs()) {
+      log.segments().stream()
+          .flatMap(segment -> segment.holders().stream())
+          .filter(node -> !answered.getOrDefault(log.id(), Set.of()).contains(node))
+          .forEach(silent::add);
+    }
+    silent.stream()
+        .filter(map::isUp)
+        .forEach(node -> waits.add(Wait.onNodes("node " + node + " is not answering", List.of(node), "")));
+  }
+
+  /** A copy that is not live yet is being made, and others cover its positions meanwhile. */
+  private static void addShard(List<Wait> waits, ShardCopy copy, @Nullable ShardStatus shard) {
+    if (shard != null && copy.live() && !WORKING_PHASES.contains(shard.phase())) {
+      String reason = "shard %d on node %d is %s".formatted(copy.id(), copy.node(), shard.phase());
+      waits.add(Wait.onNodes(reason, List.of(copy.node()), ""));
+    }
+  }
+
   private static void addLog(List<Wait> waits, LogStatus log) {
     String name = log.log() == LogChain.VERDICTS ? "the verdict log" : "lane " + log.log();
     if (log.role() == LogStatus.Role.WAITING) {
@@ -111,6 +154,12 @@ final class Waits {
       waits.add(
           Wait.onNodes(
               name + " has lost its newest entries on both of its disks", List.of(log.node()), ""));
+    } else if (log.role() == LogStatus.Role.FAILING_OVER) {
+      waits.add(Wait.onNodes(name + " is looking for two nodes to go on with", List.of(), ""));
+    }
+    if (log.catchingUp()) {
+      String reason = "node " + log.node() + " is checking and fetching its copies of the logs";
+      waits.add(Wait.onNodes(reason, List.of(log.node()), ""));
     }
     if (log.unreadable()) {
       waits.add(

@@ -31,7 +31,7 @@ public final class DataFolder implements AutoCloseable {
   public static final class Unusable extends IOException {
     private static final long serialVersionUID = 1;
 
-    Unusable(String message) {
+    public Unusable(String message) {
       super(message);
     }
   }
@@ -147,7 +147,8 @@ public final class DataFolder implements AutoCloseable {
     if (!known || !header.group(2).equals(checksum(text.substring(header.end())))) {
       throw new Unusable(
           file
-              + " is damaged. Delete it, and start the node with the --port that it had and --join");
+              + " is damaged. Delete it, and start the node with --join and all the other options"
+ + " that it had, such as --port, --host and --machine");
     }
     Map<String, String> values = new TreeMap<>();
     for (String line : text.substring(header.end()).lines().toList()) {

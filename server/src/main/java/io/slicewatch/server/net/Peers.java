@@ -102,7 +102,9 @@ public final class Peers implements AutoCloseable {
     pinned.putAll(byNode);
   }
 
-  public Counts counts() {
+  public long clusterId() { return clusterId; }
+
+ public Counts counts() {
     return new Counts(
         sentBytes.sum(), receivedBytes.sum(), droppedMessages.sum(), queuedBytes.get());
   }

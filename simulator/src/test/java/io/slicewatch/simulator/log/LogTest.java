@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.log;
 
+import io.slicewatch.cluster.log.LogMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.log.LogStatus.Role;
@@ -184,6 +185,25 @@ class LogTest {
       rig.run(4_000);
     }
     assertThat(rig.chain().nodes()).containsExactly(2, 3);
+    assertThat(ledger.readsBack(rig.world, 0)).isTrue();
+  }
+
+  @Test
+  void aNodeOnAnEmptyDiskSaysThatItIsCatchingUpUntilTheOtherCopyCanBeLost() {
+    Host wiped = rig.backup();
+    Host other = rig.primary();
+    rig.world.network().setFilter((_, to, message) -> to.node() == wiped.id() && message instanceof LogMessage.Fetched);
+    wiped.losePower();
+    wiped.disk().restore(FakeDisk.Image.EMPTY);
+    rig.boot(wiped);
+    rig.run(5_000);
+    assertThat(rig.status(wiped).catchingUp()).isTrue();
+    assertThat(rig.status(other).catchingUp()).isFalse();
+
+    rig.world.network().setFilter((_, _, _) -> false);
+    assertThat(rig.world.runUntil(() -> !rig.status(wiped).catchingUp(), Duration.ofSeconds(30))).isTrue();
+    other.losePower();
+    rig.run(3_000);
     assertThat(ledger.readsBack(rig.world, 0)).isTrue();
   }
 

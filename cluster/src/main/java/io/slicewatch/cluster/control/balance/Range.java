@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.balance;
 
+import java.util.function.LongPredicate;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.engine.PositionRange;
@@ -51,9 +52,14 @@ public record Range(PositionRange positions, List<ShardCopy> copies, List<ShardC
 
   /** The fewest live copies on nodes that are up that any one of its positions has. */
   public long runningCopies(ClusterMap map) {
+    return runningCopies(map, _ -> true);
+  }
+
+  /** The same, counting only the copies with some IDs. */
+  public long runningCopies(ClusterMap map, LongPredicate counted) {
     List<PositionRange> running =
         Stream.concat(copies.stream(), leaving.stream())
-            .filter(copy -> copy.live() && map.isUp(copy.node()))
+            .filter(copy -> copy.live() && map.isUp(copy.node()) && counted.test(copy.id()))
             .map(Range::positionsOf)
             .toList();
     // The count can fall only at the range's start, and just after the end of a copy.

@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
 public final class Consensus {
   public static final int NOBODY = -1;
 
+ /** Where on a node's disk the controller's files are. */
+ public static final String FOLDER = Ledger.FOLDER;
+
   private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
   private static final long PROBE_PERIOD_NS = Duration.ofMillis(200).toNanos();
   private static final long ELECTION_PATIENCE_NS = Duration.ofMillis(400).toNanos();
@@ -83,6 +86,12 @@ public final class Consensus {
 
   public static Address address(int node) {
     return new Address(node, Address.Kind.CONTROLLER, 0);
+  }
+
+  /** The cluster that wrote one of the controller's files, or null if the file does not say. */
+  public static @Nullable Long clusterOf(byte[] file) {
+    ClusterMap base = Ledger.baseIn(file);
+    return base == null ? null : base.settings().clusterId();
   }
 
   /**

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * because no process ever takes part in an election that began before it did.
  */
 final class Ledger {
-  private static final String FOLDER = "controller";
+  static final String FOLDER = "controller";
 
   /** The first record of a file has a base, and the others an entry. */
   record Stored(@Nullable PackedMap base, @Nullable Entry entry) {}
@@ -68,6 +68,13 @@ final class Ledger {
       truncateFrom(stored.entry.index());
       entries.add(stored.entry);
     }
+  }
+
+  /** The map that a file starts from, or null if that is torn or damaged. */
+  static @Nullable ClusterMap baseIn(byte[] file) {
+    List<Stored> records = StoredRecords.read(file, Stored.class);
+    PackedMap packed = records.isEmpty() ? null : records.getFirst().base;
+    return packed == null ? null : packed.unpack();
   }
 
   /** Null on an empty disk. */

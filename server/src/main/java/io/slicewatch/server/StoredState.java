@@ -1,0 +1,66 @@
+package io.slicewatch.server;
+
+import io.slicewatch.cluster.control.consensus.Consensus;
+import io.slicewatch.server.disk.DataFolder;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whose files a node's {@code state} folder holds. Those of another cluster would pass for this
+ * one's, since maps, logs and shards are numbered alike in all.
+ *
+ * @param clusterId null if there are no files, or none that says
+ */
+public record StoredState(Path path, boolean isEmpty, @Nullable Long clusterId) {
+  public static StoredState of(DataFolder folder) throws IOException {
+    Path state = folder.state();
+    List<Path> maps = filesUnder(state.resolve(Consensus.FOLDER), Long.MAX_VALUE);
+    for (Path file : maps) {
+      Long clusterId = Consensus.clusterOf(Files.readAllBytes(file));
+      if (clusterId != null) {
+        return new StoredState(state, false, clusterId);
+      }
+    }
+    return new StoredState(state, filesUnder(state, 1).isEmpty(), null);
+  }
+
+  private static List<Path> filesUnder(Path folder, long most) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      return files.filter(Files::isRegularFile).limit(most).toList();
+    }
+  }
+
+  /** Refuses files that are known to be another cluster's. */
+  public void requireNoOtherThan(long expected) throws DataFolder.Unusable {
+    if (clusterId != null && clusterId != expected) {
+      throw refusal("files of cluster " + HexFormat.of().toHexDigits(clusterId) + ", which is another");
+    }
+  }
+
+  /** Refuses any files, for a node that is about to found a cluster. */
+  public void requireEmpty() throws DataFolder.Unusable {
+    if (!isEmpty) {
+      throw refusal("files of an earlier cluster");
+    }
+  }
+
+  /** Refuses files of unknown origin, for a node that is about to join a cluster. */
+  public void requireKnown() throws DataFolder.Unusable {
+    if (!isEmpty && clusterId == null) {
+      throw refusal("files that do not say which cluster they are of");
+    }
+  }
+
+  private DataFolder.Unusable refusal(String what) {
+    return new DataFolder.Unusable(path + " holds " + what + ". Move it away, and start again");
+  }
+}
