@@ -1,10 +1,12 @@
 package io.slicewatch.engine.gaps;
 
+import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
@@ -12,10 +14,12 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -116,6 +120,32 @@ class EditsUnderGapsTest {
           .isEqualTo(
               decidedBefore(nextEditNs, Fleet.plain(unaware).run(gaps.inputs(), given.endNs)));
     }
+  }
+
+  @Test
+  void aMessageKeepsItsValuesThoughALaterEditRemovesTheField() {
+    String rule = " rule r per k, j { expect never both lock and pay within 6s else fail %s }";
+    RuleSet before =
+        RuleSet.compile(
+            "event lock(k: key, card: text) event pay(k: key, j: key, card: text)"
+                + rule.formatted("f\"paid with {card}\""));
+    RuleSet after =
+        RuleSet.compile(
+            "event lock(k: key) event pay(k: key, j: key)" + rule.formatted("\"paid\""));
+    Program program =
+        Program.of(
+            List.of(AppliedRules.always(before), new AppliedRules(after, at(60), Set.of())), 0);
+    Gap gap = new Gap(1, "gone", List.of("lock"), at(0), Gap.Reason.DELAYED);
+    Tallyfin trace =
+        new Tallyfin(0)
+            .notice(new GapNotice.Stretch(at(0), gap, at(2)))
+            .event(31, "lock", Map.of("k", "k1", "card", ""))
+            .event(32, "pay", Map.of("k", "k1", "j", "j1", "card", "x"));
+
+    assertThat(Fleet.plain(program).run(trace.inputs(), at(100)))
+        .filteredOn(Verdict::isViolation)
+        .extracting(Verdict::message)
+        .containsExactly("paid with x");
   }
 
   private static List<String> decidedBefore(long timeNs, List<Verdict> verdicts) {
