@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.server.StoredState;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Member;
@@ -9,6 +8,7 @@ import io.slicewatch.emitter.SpoolAgent;
 import io.slicewatch.server.Membership;
 import io.slicewatch.server.Node;
 import io.slicewatch.server.NodeSettings;
+import io.slicewatch.server.StoredState;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
@@ -199,7 +199,10 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private Node.Entry entry(
-      @Nullable Membership stored, StoredState state, NodeSettings settings, @Nullable ClusterKey key)
+      @Nullable Membership stored,
+      StoredState state,
+      NodeSettings settings,
+      @Nullable ClusterKey key)
       throws IOException {
     LocalCluster.Place place = local == null ? null : LocalCluster.Place.parse(local);
     if (place != null && join == null) {
@@ -208,12 +211,19 @@ final class NodeCommand implements Callable<Integer> {
     if (stored != null) {
       return new Node.Entry(stored, null, false);
     }
-    if (join != null) { state.requireKnown(); return new Node.Entry( join(ClusterOption.parse(join), state.clusterId(), settings.asMember(0, requireNonNull(data)), key),
+    if (join != null) {
+      state.requireKnown();
+      return new Node.Entry(
+          join(
+              ClusterOption.parse(join),
+              state.clusterId(),
+              settings.asMember(0, requireNonNull(data)),
+              key),
           null,
           false);
     }
     state.requireEmpty();
- long clusterId = new SecureRandom().nextLong();
+    long clusterId = new SecureRandom().nextLong();
     return new Node.Entry(
         new Membership(clusterId, 0, Map.of(0, settings.endpoint()), Set.of()),
         foundingOptions.founding(clusterId, List.of(settings.asMember(0, requireNonNull(data)))),
@@ -242,12 +252,24 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** Asks until the cluster answers, since its first node may still be starting. */
-  private static Membership join(List<String> cluster, @Nullable Long expected, Member self, @Nullable ClusterKey key)
+  private static Membership join(
+      List<String> cluster, @Nullable Long expected, Member self, @Nullable ClusterKey key)
       throws IOException {
     ClusterClient client = ClusterClient.ofNode(cluster, key);
     Map<String, Object> request =
-        new TreeMap<>(Map.of("endpoint", self.endpoint(), "machine", self.machine(), "cores", self.cores(), "memory_bytes", self.memoryBytes()));
- if (expected != null) { request.put("cluster", HexFormat.of().toHexDigits(expected)); }
+        new TreeMap<>(
+            Map.of(
+                "endpoint",
+                self.endpoint(),
+                "machine",
+                self.machine(),
+                "cores",
+                self.cores(),
+                "memory_bytes",
+                self.memoryBytes()));
+    if (expected != null) {
+      request.put("cluster", HexFormat.of().toHexDigits(expected));
+    }
     JsonNode joined = client.call("POST", "/v1/nodes/join", request);
     Map<Integer, String> seeds = new TreeMap<>();
     joined

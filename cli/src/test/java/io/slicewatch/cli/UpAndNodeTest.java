@@ -134,7 +134,8 @@ class UpAndNodeTest {
     String strayPort = "--port=" + (port + 2);
     Files.delete(Path.of(stray, "membership"));
 
-    assertRefused(slicewatch("node", "--data", stray, strayPort, "--join", member), "another cluster");
+    assertRefused(
+        slicewatch("node", "--data", stray, strayPort, "--join", member), "another cluster");
     assertThat(new ClusterClient(List.of(member), null).status().path("nodes")).hasSize(2);
     assertRefused(slicewatch("node", "--data", stray, strayPort, "--init"), "an earlier cluster");
     Files.copy(fresh.resolve("node-1/membership"), Path.of(stray, "membership"));

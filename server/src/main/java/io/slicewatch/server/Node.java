@@ -101,7 +101,7 @@ public final class Node {
   public void start(Entry entry) throws IOException {
     Membership membership = entry.membership();
     StoredState.of(folder).requireNoOtherThan(membership.clusterId());
- settings.write(folder);
+    settings.write(folder);
     membership.write(folder);
     if (guard != null) {
       guard.setRevoked(membership.revokedTokens());

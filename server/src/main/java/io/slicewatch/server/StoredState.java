@@ -42,7 +42,8 @@ public record StoredState(Path path, boolean isEmpty, @Nullable Long clusterId) 
   /** Refuses files that are known to be another cluster's. */
   public void requireNoOtherThan(long expected) throws DataFolder.Unusable {
     if (clusterId != null && clusterId != expected) {
-      throw refusal("files of cluster " + HexFormat.of().toHexDigits(clusterId) + ", which is another");
+      throw refusal(
+          "files of cluster " + HexFormat.of().toHexDigits(clusterId) + ", which is another");
     }
   }
 

@@ -39,7 +39,7 @@ final class Requests {
   private final Context context;
   private final Draft draft;
   private final Liveness liveness;
- private final Checkpoints checkpoints;
+  private final Checkpoints checkpoints;
   private final LoadHistory history;
   private final Changes changes;
   private final Upkeep upkeep;
@@ -51,12 +51,15 @@ final class Requests {
   Requests(
       Context context,
       Draft draft,
-      Liveness liveness, Checkpoints checkpoints, LoadHistory history,
+      Liveness liveness,
+      Checkpoints checkpoints,
+      LoadHistory history,
       Changes changes,
       Upkeep upkeep) {
     this.context = context;
     this.draft = draft;
-    this.liveness = liveness; this.checkpoints = checkpoints;
+    this.liveness = liveness;
+    this.checkpoints = checkpoints;
     this.history = history;
     this.changes = changes;
     this.upkeep = upkeep;

@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import java.util.stream.Stream;
-import java.util.function.LongPredicate;
 import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.control.balance.Range;
 import io.slicewatch.cluster.control.consensus.Impasse;
@@ -12,7 +10,9 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Says in words what the cluster is waiting for. */
 final class Waits {
@@ -47,7 +47,8 @@ final class Waits {
   /**
    * @param proven whether a copy has caught up and synced a checkpoint since its node last started
    */
-  static List<Wait> of(ClusterMap map, List<Integer> lanesAwaited, List<Integer> lowDisks, LongPredicate proven) {
+  static List<Wait> of(
+      ClusterMap map, List<Integer> lanesAwaited, List<Integer> lowDisks, LongPredicate proven) {
     List<Wait> waits = new ArrayList<>();
     List<Integer> available =
         map.members().stream().filter(Member::available).map(Member::id).toList();
@@ -58,19 +59,21 @@ final class Waits {
       List<Integer> node = List.of(member.id());
       String name = "node " + member.id() + " (" + member.endpoint() + ")";
       if (member.draining()) {
-        String down = member.up() ? "" : ", and is down. Bring it back if it has the last copy of anything";
- waits.add(new Wait(node, name + " is draining" + down, ""));
+        String down =
+            member.up() ? "" : ", and is down. Bring it back if it has the last copy of anything";
+        waits.add(new Wait(node, name + " is draining" + down, ""));
       } else if (!member.up()) {
         String reason = name + " is down. Drain it if it is gone for good";
         waits.add(new Wait(node, reason, "slicewatch node drain " + member.id()));
       }
     }
-    addShards(map, waits); addUnproven(map, proven, waits);
+    addShards(map, waits);
+    addUnproven(map, proven, waits);
     if (!lowDisks.isEmpty()) {
       waits.add(new Wait(lowDisks, "balancing waits for disk space on " + nodes(lowDisks), ""));
     }
     LogPlacement placement = new LogPlacement(map.members());
- long thin = map.logs().stream().filter(log -> lacksACopy(map, placement, log)).count();
+    long thin = map.logs().stream().filter(log -> lacksACopy(map, placement, log)).count();
     if (thin > 0) {
       waits.add(new Wait(List.of(), thin + " logs have a part with fewer than two copies", ""));
     }
@@ -102,7 +105,9 @@ final class Waits {
     }
   }
 
-  /** A node that is back on an old or empty disk keeps its copies in the map, though it has none. */
+  /**
+   * A node that is back on an old or empty disk keeps its copies in the map, though it has none.
+   */
   private static void addUnproven(ClusterMap map, LongPredicate proven, List<Wait> waits) {
     List<Integer> hosts =
         Range.of(map).stream()

@@ -92,7 +92,8 @@ final class Auditor {
     for (Segment segment : site.chain().segments()) {
       if (segment.involves(site.node())) {
         mine.add(segment.epoch());
-        if (!segment.equals(site.chain().open()) && covered.add(segment.epoch())) { add(segment.epoch(), 0, Long.MAX_VALUE).inDoubt = true;
+        if (!segment.equals(site.chain().open()) && covered.add(segment.epoch())) {
+          add(segment.epoch(), 0, Long.MAX_VALUE).inDoubt = true;
         }
       }
     }
@@ -140,7 +141,7 @@ final class Auditor {
       running = true;
       site.context().schedule(0, this::step);
     }
- return range;
+    return range;
   }
 
   private void step() {
@@ -169,8 +170,9 @@ final class Auditor {
         end,
         BLOCK_BYTES,
         entries -> {
-          if (entries.isEmpty()) { range.inDoubt = true;
- reader.fetch(
+          if (entries.isEmpty()) {
+            range.inDoubt = true;
+            reader.fetch(
                 segment,
                 offset,
                 end,

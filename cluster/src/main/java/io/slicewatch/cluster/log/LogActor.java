@@ -133,7 +133,8 @@ public final class LogActor implements Actor {
         committedEnd(),
         replica == null ? 0 : replica.tail().bytes(),
         site.folder().sizeBytes(),
-        auditor.repairedEntries(), auditor.isCatchingUp(),
+        auditor.repairedEntries(),
+        auditor.isCatchingUp(),
         auditor.isStuck() || (failover != null && failover.isStuck()));
   }
 

@@ -11,7 +11,8 @@ import io.slicewatch.cluster.runtime.Message;
  * @param committedEnd the offset after the last entry that this node knows to be committed
  * @param storedBytes the size of the log's files on this node
  * @param repairedEntries entries that were damaged or missing here, and came from another copy
- * @param catchingUp whether this node is still checking or fetching sealed entries that it should hold
+ * @param catchingUp whether this node is still checking or fetching sealed entries that it should
+ *     hold
  * @param unreadable whether this node needs entries that no copy can give now
  */
 public record LogStatus(
@@ -24,7 +25,8 @@ public record LogStatus(
     long uncommittedBytes,
     long storedBytes,
     long repairedEntries,
-    boolean catchingUp, boolean unreadable)
+    boolean catchingUp,
+    boolean unreadable)
     implements Message {
   /** Asks a log actor for its status. */
   public record Query() implements Message {}

@@ -44,9 +44,11 @@ public final class ClusterAccess {
     return runtime.node();
   }
 
-  long clusterId() { return runtime.peers().clusterId(); }
+  long clusterId() {
+    return runtime.peers().clusterId();
+  }
 
- public Reply.NodeView view() {
+  public Reply.NodeView view() {
     Message view = await(ask(Address.agent(node()), new Request.GetView(), VIEW_PATIENCE));
     if (view == null) {
       throw HttpFailure.unavailable("this node is too busy to answer");

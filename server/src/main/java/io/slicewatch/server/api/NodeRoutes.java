@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the cluster's members, and ends the waits that only an operator can end. */
 final class NodeRoutes {
-  record Join(@Nullable String endpoint, @Nullable String machine, int cores, long memoryBytes, @Nullable String cluster) {}
+  record Join(
+      @Nullable String endpoint,
+      @Nullable String machine,
+      int cores,
+      long memoryBytes,
+      @Nullable String cluster) {}
 
   record Joined(String cluster, int node, Map<Integer, String> seeds) {}
 

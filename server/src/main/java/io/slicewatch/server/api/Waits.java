@@ -1,21 +1,22 @@
 package io.slicewatch.server.api;
 
-import static java.util.stream.Collectors.toSet;
-import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.TreeSet;
-import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.ClusterMap;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.log.LogStatus;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Puts into words what the cluster is waiting for, and what looks wrong. */
@@ -37,7 +38,7 @@ final class Waits {
   }
 
   private static final int MAX_SOURCES = 20;
- private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
+  private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
 
   private Waits() {}
 
@@ -65,7 +66,8 @@ final class Waits {
           .waits()
           .forEach(wait -> waits.add(Wait.onNodes(wait.reason(), wait.nodes(), wait.command())));
     }
-    survey.logs().forEach(log -> addLog(waits, log)); return waits.stream().distinct().toList();
+    survey.logs().forEach(log -> addLog(waits, log));
+    return waits.stream().distinct().toList();
   }
 
   /** What does not hold the cluster up, but that an operator should know. */
@@ -117,12 +119,16 @@ final class Waits {
   private static void addSilent(List<Wait> waits, Survey survey) {
     ClusterMap map = survey.map();
     Set<Integer> silent = new TreeSet<>();
-    map.members().stream().map(Member::id).filter(node -> !survey.processes().containsKey(node)).forEach(silent::add);
+    map.members().stream()
+        .map(Member::id)
+        .filter(node -> !survey.processes().containsKey(node))
+        .forEach(silent::add);
     map.shards().stream()
         .filter(copy -> copy.live() && !copy.leaving() && !survey.shards().containsKey(copy.id()))
         .forEach(copy -> silent.add(copy.node()));
     Map<Integer, Set<Integer>> answered =
-        survey.logs().stream().collect(groupingBy(LogStatus::log, mapping(LogStatus::node, toSet())));
+        survey.logs().stream()
+            .collect(groupingBy(LogStatus::log, mapping(LogStatus::node, toSet())));
     for (LogChain log : map.logs()) {
       log.segments().stream()
           .flatMap(segment -> segment.holders().stream())
@@ -131,7 +137,8 @@ final class Waits {
     }
     silent.stream()
         .filter(map::isUp)
-        .forEach(node -> waits.add(Wait.onNodes("node " + node + " is not answering", List.of(node), "")));
+        .forEach(node ->
+            waits.add(Wait.onNodes("node " + node + " is not answering", List.of(node), "")));
   }
 
   /** A copy that is not live yet is being made, and others cover its positions meanwhile. */

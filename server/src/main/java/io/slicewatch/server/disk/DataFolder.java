@@ -148,7 +148,7 @@ public final class DataFolder implements AutoCloseable {
       throw new Unusable(
           file
               + " is damaged. Delete it, and start the node with --join and all the other options"
- + " that it had, such as --port, --host and --machine");
+              + " that it had, such as --port, --host and --machine");
     }
     Map<String, String> values = new TreeMap<>();
     for (String line : text.substring(header.end()).lines().toList()) {

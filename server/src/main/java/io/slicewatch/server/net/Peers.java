@@ -102,9 +102,11 @@ public final class Peers implements AutoCloseable {
     pinned.putAll(byNode);
   }
 
-  public long clusterId() { return clusterId; }
+  public long clusterId() {
+    return clusterId;
+  }
 
- public Counts counts() {
+  public Counts counts() {
     return new Counts(
         sentBytes.sum(), receivedBytes.sum(), droppedMessages.sum(), queuedBytes.get());
   }

@@ -1,8 +1,8 @@
 package io.slicewatch.simulator.log;
 
-import io.slicewatch.cluster.log.LogMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.log.LogStatus.Role;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Settings;
@@ -192,7 +192,10 @@ class LogTest {
   void aNodeOnAnEmptyDiskSaysThatItIsCatchingUpUntilTheOtherCopyCanBeLost() {
     Host wiped = rig.backup();
     Host other = rig.primary();
-    rig.world.network().setFilter((_, to, message) -> to.node() == wiped.id() && message instanceof LogMessage.Fetched);
+    rig.world
+        .network()
+        .setFilter(
+            (_, to, message) -> to.node() == wiped.id() && message instanceof LogMessage.Fetched);
     wiped.losePower();
     wiped.disk().restore(FakeDisk.Image.EMPTY);
     rig.boot(wiped);
@@ -201,7 +204,8 @@ class LogTest {
     assertThat(rig.status(other).catchingUp()).isFalse();
 
     rig.world.network().setFilter((_, _, _) -> false);
-    assertThat(rig.world.runUntil(() -> !rig.status(wiped).catchingUp(), Duration.ofSeconds(30))).isTrue();
+    assertThat(rig.world.runUntil(() -> !rig.status(wiped).catchingUp(), Duration.ofSeconds(30)))
+        .isTrue();
     other.losePower();
     rig.run(3_000);
     assertThat(ledger.readsBack(rig.world, 0)).isTrue();

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.function.LongPredicate;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.engine.PositionRange;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 

@@ -36,8 +36,8 @@ import org.slf4j.LoggerFactory;
 public final class Consensus {
   public static final int NOBODY = -1;
 
- /** Where on a node's disk the controller's files are. */
- public static final String FOLDER = Ledger.FOLDER;
+  /** Where on a node's disk the controller's files are. */
+  public static final String FOLDER = Ledger.FOLDER;
 
   private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
   private static final long PROBE_PERIOD_NS = Duration.ofMillis(200).toNanos();
