@@ -87,6 +87,9 @@ public interface GapHooks {
   /** Takes in the result of {@link #snapshot}, once for each snapshot that is being merged. */
   void restore(byte[] saved);
 
+  /** Whether a rule's doubt rests on a gap that a twin may lack, so that digests may differ. */
+  boolean hasLocalGap(int rule);
+
   /** Returns a hash of what is held for a rule, or 0 if nothing is. */
   long digest(int rule);
 

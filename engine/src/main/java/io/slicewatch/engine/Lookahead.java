@@ -10,6 +10,9 @@ public interface Lookahead {
   /** Whether a stretch in which no time has an error needs no {@link #prepare}. */
   boolean isIdle();
 
+  /** The same for one rule, and a stretch from its cut up to a time. */
+  boolean isIdle(int rule, long untilNs);
+
   /**
    * Works out which failures of some rules depend on a race, and returns how far the rules may now
    * be taken. That is short of {@code stopNs} if events that are not shown could race with a step

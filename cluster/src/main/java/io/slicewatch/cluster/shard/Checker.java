@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.function.IntToLongFunction;
+import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
@@ -99,24 +101,24 @@ final class Checker {
     boolean merging = false;
     boolean scouts = false;
     boolean storms = false;
+    boolean isCrowded = false;
     boolean full = home.isBackedUp();
     if (home.storms.startTurn(full)) {
       boolean few = parts.rows() < FEW_ROWS;
       stormTurns.start();
       for (Engine engine : parts.engines()) {
-        intake
-            .inbox()
-            .advance(
-                new Watched(engine),
-                rule -> stopNs(engine, rule, frontiers, few),
-                frontiers::ofRule);
+        IntToLongFunction stopsNs = rule -> stopNs(engine, rule, frontiers, few);
+        isCrowded |=
+            intake.inbox().advance(new Watched(engine), stopsNs, frontiers::ofRule)
+                && parts.crowds(engine).isAnyInside();
       }
+      scouting.endIfOvertaken(parts);
       merging = parts.merge();
       scouts = !full && scouting.turn(parts, intake.inbox(), frontiers);
       storms = !full && stormTurns.resume(startNs);
       home.publisher.flush();
     }
-    boolean more = merging || scouts || storms;
+    boolean more = merging || scouts || storms || isCrowded;
     long progressNs = Long.MAX_VALUE;
     lagNs = 0;
     turnedAtEnd = intake.isAtEnd();
@@ -203,6 +205,11 @@ final class Checker {
     @Override
     public Lookahead lookahead() {
       return engine.races();
+    }
+
+    @Override
+    public Crowds crowds() {
+      return parts.crowds(engine);
     }
 
     @Override

@@ -29,6 +29,7 @@ final class Intake {
   /** Lanes take turns at being the slowest. Only one that stands still this long excuses a copy. */
   private static final long BLOCKED_NS = 2 * SECOND_NS;
 
+  private static final long LEAST_CROWD_BYTES = 16 << 20;
   private static final long MIN_WINDOW_BYTES = 4 << 10;
   private static final long MAX_WINDOW_BYTES = 16 << 20;
 
@@ -40,6 +41,7 @@ final class Intake {
   private Program program;
   private int change;
   private long shareBytes;
+  private long crowdBytes;
   private double windowSeconds;
   private long events;
   private long entryBytes;
@@ -73,6 +75,8 @@ final class Intake {
     }
     long copies = map.shards().stream().filter(each -> each.node() == home.copy.node()).count();
     shareBytes = home.services.memoryBytes() / MEMORY_PARTS / Math.max(1, copies);
+    crowdBytes = Math.max(LEAST_CROWD_BYTES, home.services.memoryBytes() / 8 / Math.max(2, copies));
+    inbox.limitCrowds(crowdBytes);
     if (lanes.values().stream().anyMatch(LaneInput::isUrgent)) {
       follow();
     }
@@ -132,6 +136,7 @@ final class Intake {
       inbox = newInbox();
     }
     long maxBytes = shareBytes + busyBytes();
+    inbox.limitCrowds(crowdBytes);
     inbox.release(cutNs, maxBytes);
     boolean crowded = inbox.memoryBytes() + inbox.spilledBytes() > maxBytes / 2;
     long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;

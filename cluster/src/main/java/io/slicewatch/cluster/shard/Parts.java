@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.engine.order.Crowds;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
@@ -22,6 +25,7 @@ final class Parts {
 
   private final Home home;
   private List<Engine> engines;
+  private final Map<Engine, Crowds> crowds = new IdentityHashMap<>();
   private @Nullable Pouring pouring;
 
   private static final class Pouring {
@@ -45,6 +49,15 @@ final class Parts {
 
   List<Engine> engines() {
     return engines;
+  }
+
+  Crowds crowds(Engine engine) {
+    return crowds.computeIfAbsent(engine, _ -> new Crowds());
+  }
+
+  /** Whether a rule's rows are beyond its cut, in a storm or in a crowded instant. */
+  boolean isBeyondCut(int rule) {
+    return engines.stream().anyMatch(e -> e.isInterrupted(rule) || crowds(e).isInside(rule));
   }
 
   boolean isWhole() {
@@ -116,6 +129,7 @@ final class Parts {
       pouring.restore.finish();
       engines.forEach(Engine::close);
       engines = List.of(pouring.whole);
+      crowds.clear();
       List<GapNotice> missed = pouring.missed;
       pouring = null;
       missed.forEach(this::foresee);

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.stream.IntStream;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Progress;
@@ -53,13 +54,24 @@ final class Scouting {
             .isPresent();
   }
 
+  /** Ends a scout whose rule has rows beyond the cut that it reads from. Call it in every turn. */
+  void endIfOvertaken(Parts parts) {
+    if (isOut()
+        && IntStream.range(0, home.program().rules().size())
+            .anyMatch(rule -> isOutFor(rule) && parts.isBeyondCut(rule))) {
+      close();
+    }
+  }
+
   /** Looks a little further ahead of the stalled rules, and tells whether there is more to do. */
   boolean turn(Parts parts, Inbox current, Frontiers frontiers) {
     long nowNs = home.context.monotonicNs();
     boolean isWorthIt = frontiers.commonNs() > home.services.clock().nowNs() - MAX_INPUT_AGE_NS;
-    boolean mayScout = isWorthIt && parts.isWhole() && (isOut() || duty.maySetOut(isChosen, nowNs));
-    // An overflow of verdicts has left such a rule's rows beyond the cut that the scout reads from.
-    mayScout = mayScout && parts.whole().interrupted().stream().noneMatch(this::isOutFor);
+    boolean mayScout =
+        isWorthIt
+            && parts.isWhole()
+            && (isOut()
+                || (!parts.crowds(parts.whole()).isAnyInside() && duty.maySetOut(isChosen, nowNs)));
     if (scout != null && !(mayScout && current.equals(inbox) && scout.serves(parts.whole()))) {
       close();
       current.setLatecomers(null);

@@ -91,7 +91,9 @@ final class StormTurns {
   /** Whether a rule should be given no more input for now. */
   boolean holds(int rule) {
     if (parts.isWhole()) {
-      return heldForSave.get(rule) || parts.whole().isInterrupted(rule);
+      Engine engine = parts.whole();
+      return engine.isInterrupted(rule)
+          || (heldForSave.get(rule) && !parts.crowds(engine).isInside(rule));
     }
     return parts.engines().stream().anyMatch(engine -> engine.isInterrupted(rule));
   }
@@ -103,7 +105,8 @@ final class StormTurns {
 
   /** Whether a whole state can be saved now. If not, it can be once the present storms are over. */
   boolean makeWayForSave() {
-    boolean isClear = parts.whole().interrupted().isEmpty();
+    Engine engine = parts.whole();
+    boolean isClear = engine.interrupted().isEmpty() && !parts.crowds(engine).isAnyInside();
     wantedUntilNs = isClear ? Long.MIN_VALUE : home.context.monotonicNs() + WANTED_NS;
     return isClear;
   }

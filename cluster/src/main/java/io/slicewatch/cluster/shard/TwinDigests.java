@@ -26,6 +26,7 @@ final class TwinDigests {
   private static final class Sum {
     final BitSet rules = new BitSet();
     long digest;
+    boolean mayDiffer;
   }
 
   private record Heard(long copy, Digest digest) {}
@@ -60,13 +61,16 @@ final class TwinDigests {
         // A copy that has loaded its state again passes the same times again.
         if (rules.get(rule.index()) && !sum.rules.get(rule.index())) {
           sum.rules.set(rule.index());
+          sum.mayDiffer |= engine.gaps().hasLocalGap(rule.index());
           sum.digest += engine.digest(rule.index()) * (2L * rule.index() + 1);
         }
       }
     }
     if (running > 0 && sum.rules.cardinality() == running) {
       partial.headMap(cutNs, true).clear();
-      completed(new Digest(cutNs, sum.digest));
+      if (!sum.mayDiffer) {
+        completed(new Digest(cutNs, sum.digest));
+      }
     }
     trim(partial);
   }

@@ -168,7 +168,7 @@ public final class Doubts implements GapHooks {
       lateNews.accept(new LateNews(rule.name(), Map.of(), LateNews.widened(stretch, 0, 0)));
     }
     if (tracker.open(stretch, rule.fromNs())
-        && engine.range().contains(0)
+        && (engine.range().contains(0) || stretch.gap().isLocal())
         && !hasHandedOver(rule, stretch)) {
       tracker.judge.gap(stretch, stretch.atNs());
     }
@@ -386,6 +386,16 @@ public final class Doubts implements GapHooks {
   public boolean holdsNothing(int rule) {
     Tracker tracker = find(rule);
     return tracker == null || tracker.holdsNothing();
+  }
+
+  @Override
+  public boolean hasLocalGap(int rule) {
+    Tracker tracker = find(rule);
+    Cause ever = new Cause(Cause.ALL_TYPES, Long.MIN_VALUE, Long.MAX_VALUE);
+    return tracker != null
+        && !tracker.holdsNothing()
+        && tracker.cases.timeline.blamedFor(ever, Integer.MAX_VALUE).stream()
+            .anyMatch(stretch -> stretch.gap().isLocal());
   }
 
   @Override

@@ -53,6 +53,10 @@ final class Explanations {
       return "this version of the rule took effect at %s, and has not seen any %s before that"
           .formatted(time(stretch.untilNs() + 1), types);
     }
+    if (gap.reason() == Gap.Reason.CROWDED) {
+      return "between %s and %s there were more events of %s than a node had the memory to check for races"
+          .formatted(time(gap.fromNs()), time(stretch.untilNs()), types);
+    }
     String who =
         gap.source().equals(Gap.SEVERAL_SOURCES)
             ? "more than one source"

@@ -37,7 +37,10 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
      */
     DELAYED("posted events without times while the cluster could not take them promptly"),
     CLOCK("stamped events with a clock that was wrong, or uncertain by over a second"),
-    VANISHED("had events acknowledged that its lane no longer has");
+    VANISHED("had events acknowledged that its lane no longer has"),
+
+    /** One engine's own: it applied accepted events without working out their races. */
+    CROWDED("sent more events in one moment than a node had the memory to check for races");
 
     private final String phrase;
 
@@ -49,6 +52,11 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     public String phrase() {
       return phrase;
     }
+  }
+
+  /** Whether an engine made this gap itself, so that other engines may not have it. */
+  public boolean isLocal() {
+    return reason == Reason.CROWDED;
   }
 
   /** An ID as operators see and type it: 16 hex digits. */

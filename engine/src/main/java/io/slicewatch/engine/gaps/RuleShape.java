@@ -176,7 +176,7 @@ final class RuleShape {
 
   /** Whether accepted events may have happened at any moment of a gap, in any order. */
   static boolean unsettlesOrder(Gap gap) {
-    return gap.reason() == Gap.Reason.DELAYED || gap.reason() == Gap.Reason.CLOCK;
+    return gap.reason() == Gap.Reason.DELAYED || gap.reason() == Gap.Reason.CLOCK || gap.isLocal();
   }
 
   boolean isWriter(int trigger) {

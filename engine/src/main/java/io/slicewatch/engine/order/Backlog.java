@@ -1,7 +1,7 @@
 package io.slicewatch.engine.order;
 
-import io.slicewatch.engine.Times;
-import io.slicewatch.wire.Protocol;
+import java.util.Objects;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,25 +27,29 @@ final class Backlog {
   static final class Page {
     final long minNs;
     final long maxNs;
-    final int events;
-    final int mostEarlyNs;
-    final int mostLateNs;
+    final Place first;
+    final Place last;
+    final Tally tally;
+    final int length;
     private final long handle;
-    private final int length;
     private final int checksum;
-    private @Nullable Batch loaded;
+    @Nullable Batch loaded;
     private boolean loading;
     private boolean freed;
 
-    private Page(Batch batch, long handle) {
+    private Page(Batch batch, Place first, Place last, long handle) {
       this.minNs = batch.minNs;
       this.maxNs = batch.maxNs;
-      this.events = batch.count;
-      this.mostEarlyNs = batch.mostEarlyNs;
-      this.mostLateNs = batch.mostLateNs;
+      this.first = first;
+      this.last = last;
+      this.tally = batch.tally();
       this.handle = handle;
       this.length = batch.bytes.length;
       this.checksum = checksum(batch.bytes);
+    }
+
+    Batch batch() {
+      return Objects.requireNonNull(loaded, "a page was read before it was loaded");
     }
   }
 
@@ -67,9 +71,11 @@ final class Backlog {
       writer.copy(sorted.events, sorted.event(rank));
       if (writer.sizeBytes() >= MOST_PAGE_BYTES || rank + 1 == Math.min(end, sorted.size())) {
         end = rank + 1 + pageEvents;
+        Place first = Place.of(sorted.events, sorted.event(rank + 1 - writer.count()));
+        Place last = Place.of(sorted.events, sorted.event(rank));
         byte[] page = writer.buildAll();
         writer.clear();
-        run.add(new Page(new Batch(page, null), spill.write(page)));
+        run.add(new Page(new Batch(page, null), first, last, spill.write(page)));
         sizeBytes += page.length;
       }
     }
@@ -79,41 +85,34 @@ final class Backlog {
   }
 
   /** Visits, for each run, its first pages with events in (afterNs, untilNs]: enough to count. */
-  void forFirstPages(long afterNs, long untilNs, int enoughEvents, Consumer<Page> visitor) {
+  void forFirstPages(
+      long afterNs, long untilNs, @Nullable BitSet types, int enoughEvents, Consumer<Page> visitor) {
     for (List<Page> run : runs) {
       long events = 0;
       for (int i = firstAfter(run, afterNs); i < run.size() && events < enoughEvents; i++) {
         if (run.get(i).minNs > untilNs) {
           break;
         }
-        visitor.accept(run.get(i));
-        events += run.get(i).events;
+        int wanted = run.get(i).tally.events(types);
+        if (wanted > 0) {
+          visitor.accept(run.get(i));
+          events += wanted;
+        }
       }
     }
   }
 
-  private List<Page> pages(long afterNs, long untilNs) {
+  /** The pages with events in (afterNs, untilNs], of some types or with null of any. */
+  List<Page> pages(long afterNs, long untilNs, @Nullable BitSet types) {
     List<Page> pages = new ArrayList<>();
-    forFirstPages(afterNs, untilNs, Integer.MAX_VALUE, pages::add);
+    forFirstPages(afterNs, untilNs, types, Integer.MAX_VALUE, pages::add);
     return pages;
   }
 
-  /** See {@link HeldEvents#bounds}. */
-  Bounds bounds(long afterNs, long untilNs) {
-    Bounds bounds = Bounds.NONE;
-    long widestNs = Protocol.MAX_ERROR_NS;
-    for (Page page : pages(Times.plus(afterNs, -widestNs), Times.plus(untilNs, widestNs))) {
-      if (page.maxNs + page.mostLateNs > afterNs && page.minNs - page.mostEarlyNs <= untilNs) {
-        bounds = bounds.union(new Bounds(page.mostEarlyNs, page.mostLateNs));
-      }
-    }
-    return bounds;
-  }
-
-  /** Starts to load the pages of a stretch, and tells whether all of them are in memory. */
-  boolean load(long afterNs, long untilNs) {
+  /** Starts to load some pages, and tells whether all of them are in memory. */
+  boolean load(List<Page> pages) {
     boolean ready = true;
-    for (Page page : pages(afterNs, untilNs)) {
+    for (Page page : pages) {
       if (page.loaded == null && !page.loading) {
         page.loading = true;
         spill.read(page.handle, page.length, bytes -> arrived(page, bytes));
@@ -135,19 +134,9 @@ final class Backlog {
     }
   }
 
-  /** Visits the pages of a stretch that has been loaded. */
-  void forLoaded(long afterNs, long untilNs, Consumer<Batch> visitor) {
-    for (Page page : pages(afterNs, untilNs)) {
-      if (page.loaded == null) {
-        throw new IllegalStateException("a page was read before it was loaded");
-      }
-      visitor.accept(page.loaded);
-    }
-  }
-
   /** Lets go of the loaded pages that end in a stretch. */
   void unload(long afterNs, long untilNs) {
-    for (Page page : pages(afterNs, untilNs)) {
+    for (Page page : pages(afterNs, untilNs, null)) {
       if (page.maxNs <= untilNs) {
         page.loaded = null;
       }

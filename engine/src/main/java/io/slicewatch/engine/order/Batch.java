@@ -58,6 +58,7 @@ final class Batch {
   private final Column late;
   private final int rowsAt;
   private final @Nullable SourceRefs refs;
+  private @Nullable Tally tally;
 
   /** Where the last window ended, which is nearly always where the next one starts. */
   private int lastEnd;
@@ -94,6 +95,27 @@ final class Batch {
 
   private long timeNs(int event) {
     return timesNs.get(event);
+  }
+
+  int type(int event) {
+    return (int) types.get(event);
+  }
+
+  int earlyNsAtMost(int event) {
+    return hasOddBounds(event) ? mostEarlyNs : PackedBounds.unpack((int) early.get(event));
+  }
+
+  int lateNsAtMost(int event) {
+    return hasOddBounds(event) ? mostLateNs : PackedBounds.unpack((int) late.get(event));
+  }
+
+  private boolean hasOddBounds(int event) {
+    return (flags.get(event) & ODD_BOUNDS) != 0;
+  }
+
+  Tally tally() {
+    tally = tally == null ? new Tally(this) : tally;
+    return tally;
   }
 
   /** The index of the first event after a time. */

@@ -1,9 +1,11 @@
 package io.slicewatch.engine.order;
 
+import java.util.function.Predicate;
+import java.util.Objects;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,6 @@ final class HeldEvents {
   private static final int BYTES_PER_RUN_EVENT = 512;
 
   private static final int LEAST_RUN_EVENTS = 1 << 14;
-
-  private record Ending(long maxNs, int events) {}
 
   private final List<Batch> batches = new ArrayList<>();
   private final @Nullable Backlog backlog;
@@ -41,92 +41,13 @@ final class HeldEvents {
     return (long) batch.bytes.length + BATCH_OVERHEAD_BYTES;
   }
 
-  /**
-   * Returns where a window that starts after {@code afterNs} should end to hold at least {@code
-   * events} events. Once that stretch is loaded, it may have to be {@linkplain #narrowed narrowed}.
-   */
-  long windowEndNs(long afterNs, long limitNs, int events) {
-    return events() <= events ? limitNs : endOfEnoughBatches(afterNs, limitNs, events);
-  }
-
-  /**
-   * Returns where a loaded stretch should end to hold at most twice {@code events} events. It holds
-   * more only if they are at one instant.
-   */
-  long narrowed(long afterNs, long untilNs, int events) {
-    if (events() <= events) {
-      return untilNs;
-    }
-    List<Batch> overlapping = new ArrayList<>(batches);
-    overlapping.removeIf(batch -> batch.maxNs <= afterNs || batch.minNs > untilNs);
-    if (backlog != null) {
-      backlog.forLoaded(afterNs, untilNs, overlapping::add);
-    }
-    long firstNs = untilNs;
-    for (Batch batch : overlapping) {
-      firstNs = Math.min(firstNs, Math.max(afterNs + 1, batch.minNs));
-    }
-    long endNs = untilNs;
-    // Batches that overlap much in time all end late, long after there are enough events.
-    while (endNs > firstNs && count(overlapping, afterNs, endNs) > 2L * events) {
-      endNs = firstNs + ((endNs - firstNs) >>> 1);
-    }
-    return endNs;
-  }
-
-  private static long count(List<Batch> some, long afterNs, long untilNs) {
-    return some.stream()
-        .mapToLong(batch -> batch.firstAfter(untilNs) - batch.firstAfter(afterNs))
-        .sum();
-  }
-
-  private long endOfEnoughBatches(long afterNs, long limitNs, int events) {
-    List<Ending> endings = new ArrayList<>();
-    for (Batch batch : batches) {
-      if (batch.maxNs > afterNs && batch.maxNs < limitNs) {
-        endings.add(new Ending(batch.maxNs, batch.count));
-      }
-    }
-    if (backlog != null) {
-      backlog.forFirstPages(
-          afterNs, limitNs, events, page -> endings.add(new Ending(page.maxNs, page.events)));
-    }
-    endings.sort(Comparator.comparingLong(Ending::maxNs));
-    long counted = 0;
-    for (Ending ending : endings) {
-      counted += ending.events;
-      if (counted >= events) {
-        return Math.min(ending.maxNs, limitNs);
-      }
-    }
-    return limitNs;
-  }
-
-  /** Starts to fetch a stretch from disk, and tells whether all of it is in memory. */
-  boolean load(long afterNs, long untilNs) {
-    return backlog == null || backlog.isEmpty() || backlog.load(afterNs, untilNs);
-  }
-
-  /** Returns the widest bounds among the events that may have happened in a stretch. */
-  Bounds bounds(long afterNs, long untilNs) {
-    int earlyNs = 0;
-    int lateNs = 0;
-    for (Batch batch : batches) {
-      if (batch.maxNs + batch.mostLateNs > afterNs && batch.minNs - batch.mostEarlyNs <= untilNs) {
-        earlyNs = Math.max(earlyNs, batch.mostEarlyNs);
-        lateNs = Math.max(lateNs, batch.mostLateNs);
-      }
-    }
-    Bounds bounds = new Bounds(earlyNs, lateNs);
-    return backlog == null ? bounds : bounds.union(backlog.bounds(afterNs, untilNs));
-  }
-
-  /** Visits the batches in memory, and those on disk of a stretch that has been loaded. */
-  void forEach(long afterNs, long untilNs, Consumer<Batch> visitor) {
-    batches.forEach(visitor);
-    if (backlog != null && !backlog.isEmpty()) {
-      backlog.forLoaded(afterNs, untilNs, visitor);
-    }
+  /** The events of some types, or with null of all. It is good until events come or go. */
+  HeldView view(@Nullable BitSet types) {
+    List<Batch> having =
+        types == null
+            ? batches
+            : batches.stream().filter(batch -> batch.tally().events(types) > 0).toList();
+    return new HeldView(having, backlog == null || backlog.isEmpty() ? null : backlog, types);
   }
 
   /** Lets go of what was loaded from disk and ends in a stretch. */
@@ -138,17 +59,17 @@ final class HeldEvents {
 
   /** Forgets the batches with nothing after a time. */
   void release(long untilNs) {
-    remove(untilNs);
+    remove(batch -> batch.maxNs <= untilNs);
     if (backlog != null) {
       backlog.release(untilNs);
     }
   }
 
-  private void remove(long untilNs) {
+  private void remove(Predicate<Batch> goes) {
     int kept = 0;
     for (int i = 0; i < batches.size(); i++) {
       Batch batch = batches.get(i);
-      if (batch.maxNs > untilNs) {
+      if (!goes.test(batch)) {
         batches.set(kept++, batch);
       } else {
         memoryBytes -= cost(batch);
@@ -174,22 +95,28 @@ final class HeldEvents {
       behindBytes += batch.maxNs <= leadNs ? cost(batch) : 0;
     }
     long untilNs = behindBytes >= memoryBytes / 4 ? leadNs : Long.MAX_VALUE;
-    long[] afterNs = afterNsByType.get();
+    spill(batch -> batch.maxNs <= untilNs, afterNsByType.get(), maxBytes, scratch);
+  }
+
+  /** Moves every batch that spans an instant to disk, where its events are in the trace's order. */
+  void spillInstant(long timeNs, long maxBytes, Window scratch) {
+    spill(batch -> batch.minNs <= timeNs && timeNs <= batch.maxNs, null, maxBytes, scratch);
+  }
+
+  private void spill(
+      Predicate<Batch> goes, long @Nullable [] afterNsByType, long maxBytes, Window scratch) {
     long runEvents = Math.max(LEAST_RUN_EVENTS, maxBytes / BYTES_PER_RUN_EVENT);
     List<Batch> going =
-        batches.stream()
-            .filter(batch -> batch.maxNs <= untilNs)
-            .sorted(Comparator.comparingLong(batch -> batch.minNs))
-            .toList();
+        batches.stream().filter(goes).sorted(Comparator.comparingLong(each -> each.minNs)).toList();
     for (int i = 0; i < going.size(); i++) {
-      scratch.pick(going.get(i), Long.MIN_VALUE, untilNs);
+      scratch.pick(going.get(i), Long.MIN_VALUE, Long.MAX_VALUE);
       if (i == going.size() - 1 || scratch.events.size() + going.get(i + 1).count > runEvents) {
-        scratch.sort(afterNs);
-        backlog.add(scratch);
+        scratch.sort(afterNsByType);
+        Objects.requireNonNull(backlog).add(scratch);
         scratch.clear();
       }
     }
-    remove(untilNs);
+    remove(goes);
   }
 
   /** How many events are held, or more than any window if some are on disk. */

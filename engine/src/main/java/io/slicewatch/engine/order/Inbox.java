@@ -1,5 +1,7 @@
 package io.slicewatch.engine.order;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
@@ -70,13 +72,38 @@ public final class Inbox {
 
   private static final int AHEAD_GROWTH = 8;
 
-  /** Rules with the same cut, stop and frontier. */
-  private record Cohort(long cutNs, long stopNs, long frontierNs) {
+  /** A window of large events may always take this much. */
+  private static final long LEAST_WINDOW_BYTES = 2 << 20;
+
+  /** The types that each have less than this part of a crowd are tried without the others. */
+  private static final int LIGHT_TYPE_PARTS = 16;
+
+  /** After this long in a crowd a rule looks whether it is out, so that its gap ends soon after. */
+  private static final long CROWD_STEP_NS = 20_000_000;
+
+  /** What an attempt at a window came to. */
+  private sealed interface Outcome {}
+
+  private enum Went implements Outcome {
+    /** Another attempt would get further. */
+    ON,
+    TO_A_STOP
+  }
+
+  /** No step is possible without more of a stretch than fits in memory. */
+  private record Crowded(long afterNs, long untilNs) implements Outcome {}
+
+  /** Rules with the same cut, stop and frontier, that have had as much of the next instant. */
+  private record Cohort(long cutNs, long stopNs, long frontierNs, @Nullable Place reached) {
     static final Comparator<Cohort> LEADERS_FIRST =
         Comparator.comparingLong(Cohort::cutNs)
             .thenComparingLong(Cohort::stopNs)
             .thenComparingLong(Cohort::frontierNs)
-            .reversed();
+            .reversed()
+            .thenComparing(
+                Cohort::reached,
+                Comparator.nullsFirst(
+                    Comparator.comparingInt(Place::source).thenComparingLong(Place::sequence)));
   }
 
   /** The batch at an offset has something at this time, and no earlier batch has anything later. */
@@ -95,6 +122,8 @@ public final class Inbox {
   private EventBlock around = new EventBlock(0);
   private Window window;
   private int windowEvents = MOST_WINDOW_EVENTS;
+  private long windowBytes = Long.MAX_VALUE;
+  private long crowdBytes = Long.MAX_VALUE;
   private Program program;
   private @Nullable Latecomers latecomers;
   private boolean noticesSorted = true;
@@ -116,6 +145,16 @@ public final class Inbox {
   /** Also shows each notice to a listener as it is added, whether or not a rule will get it. */
   public void onNotice(Consumer<GapNotice> listener) {
     arrivals = listener;
+  }
+
+  /**
+   * Sets the most memory that the events of one instant, or those within reach of a race, may take
+   * together. More is a {@linkplain Crowds crowd}. There is no limit at first, and one needs a
+   * spill.
+   */
+  public void limitCrowds(long bytes) {
+    crowdBytes = bytes;
+    windowBytes = Math.min(windowBytes, bytes);
   }
 
   /** Moves to the program for a longer history. What is held stays valid, as indexes only grow. */
@@ -204,98 +243,204 @@ public final class Inbox {
   }
 
   private boolean advance(TraceSink sink, Cohort cohort, BitSet rules) {
-    long cutNs = cohort.cutNs;
-    long loadedNs = held.windowEndNs(cutNs, cohort.stopNs, windowEvents);
-    if (!held.load(cutNs, loadedNs)) {
-      return false;
+    Crowds crowds = sink.crowds();
+    if (crowds != null && cohort.reached != null) {
+      return advanceInInstant(sink, crowds, cohort, rules);
     }
-    long untilNs = held.narrowed(cutNs, loadedNs, windowEvents);
+    Outcome outcome = tryWindow(sink, cohort, rules, held.view(null));
+    if (crowds == null || !(outcome instanceof Crowded crowded)) {
+      return outcome == Went.ON;
+    }
+    boolean more = false;
+    for (BitSet some : lightAndHeavy(rules, crowded)) {
+      Outcome alone = tryWindow(sink, cohort, some, held.view(typesOf(some)));
+      more |= alone instanceof Crowded ? advanceInCrowd(sink, crowds, cohort, some) : alone == Went.ON;
+    }
+    return more;
+  }
+
+  /** Parts the rules that use none of a crowd's main types from those that do. */
+  private List<BitSet> lightAndHeavy(BitSet rules, Crowded crowd) {
+    BitSet heavy = new BitSet();
+    for (int type : typesOf(rules).stream().toArray()) {
+      BitSet only = new BitSet();
+      only.set(type);
+      if (held.view(only).weight(crowd.afterNs, crowd.untilNs) > crowdBytes / LIGHT_TYPE_PARTS) {
+        Arrays.stream(program.type(type).routes()).forEach(r -> heavy.set(r.rule().index()));
+      }
+    }
+    heavy.and(rules);
+    BitSet light = (BitSet) rules.clone();
+    light.andNot(heavy);
+    return Stream.of(light, heavy).filter(some -> !some.isEmpty()).toList();
+  }
+
+  private BitSet typesOf(BitSet rules) {
+    BitSet types = new BitSet();
+    rules.stream()
+        .forEach(rule -> program.rule(rule).routes().forEach(r -> types.set(r.type().index())));
+    return types;
+  }
+
+  private Outcome tryWindow(TraceSink sink, Cohort cohort, BitSet rules, HeldView view) {
+    long cutNs = cohort.cutNs;
+    long loadedNs = view.windowEndNs(cutNs, cohort.stopNs, windowEvents, windowBytes);
+    if (view.outweighs(cutNs, loadedNs, crowdBytes)) {
+      return new Crowded(cutNs, loadedNs);
+    } else if (!view.load(cutNs, loadedNs)) {
+      return Went.TO_A_STOP;
+    }
+    long untilNs = view.narrowed(cutNs, loadedNs, windowEvents);
     if (untilNs < cohort.stopNs) {
-      held.load(untilNs, held.windowEndNs(untilNs, cohort.stopNs, windowEvents));
+      long nextNs = view.windowEndNs(untilNs, cohort.stopNs, windowEvents, windowBytes);
+      if (!view.outweighs(untilNs, nextNs, windowBytes)) {
+        view.load(untilNs, nextNs);
+      }
     }
     Lookahead lookahead = sink.lookahead();
     if (lookahead != null
-        && !(lookahead.isIdle() && held.bounds(cutNs, untilNs).equals(Bounds.NONE))) {
-      return advanceWithRaces(sink, lookahead, cohort, rules, untilNs);
+        && !(lookahead.isIdle() && view.bounds(cutNs, untilNs).equals(Bounds.NONE))) {
+      return tryWithRaces(sink, lookahead, cohort, rules, view, untilNs);
     }
-    held.forEach(cutNs, untilNs, batch -> window.pick(batch, cutNs, untilNs));
+    applyWindow(sink, rules, view, cutNs, untilNs);
+    return untilNs < cohort.stopNs ? Went.ON : Went.TO_A_STOP;
+  }
+
+  private void applyWindow(TraceSink sink, BitSet rules, HeldView view, long cutNs, long untilNs) {
+    view.pick(window, cutNs, untilNs, _ -> untilNs);
     sortWindow(rules, cutNs);
     apply(sink, rules, cutNs, untilNs);
     held.unload(cutNs, untilNs);
-    return untilNs < cohort.stopNs;
   }
 
   /** Shows a stretch and its surroundings to the lookahead, and applies as much as that allows. */
-  private boolean advanceWithRaces(
-      TraceSink sink, Lookahead lookahead, Cohort cohort, BitSet rules, long stopNs) {
+  private Outcome tryWithRaces(
+      TraceSink sink, Lookahead lookahead, Cohort cohort, BitSet rules, HeldView view, long stopNs) {
     long cutNs = cohort.cutNs;
-    long aheadNs = Math.max(LEAST_AHEAD_NS, held.bounds(stopNs, stopNs).spanNs());
+    long afterNs = view.lookBackNs(cutNs);
+    long aheadNs = Math.max(LEAST_AHEAD_NS, view.bounds(stopNs, stopNs).spanNs());
     for (; ; aheadNs *= AHEAD_GROWTH) {
-      long horizonNs = Math.min(cohort.frontierNs, Times.plus(stopNs, aheadNs));
-      if (!pickAround(rules, cutNs, horizonNs)) {
-        return false;
+      long wantedNs = Math.min(cohort.frontierNs, Times.plus(stopNs, aheadNs));
+      long horizonNs =
+          HeldView.lastTime(
+              cutNs, wantedNs, ns -> !view.outweighs(afterNs, view.lookOnNs(ns), crowdBytes));
+      long lastNs = view.lookOnNs(horizonNs);
+      if (horizonNs == cutNs) {
+        return new Crowded(afterNs, view.lookOnNs(wantedNs));
+      } else if (!view.load(afterNs, lastNs)) {
+        return Went.TO_A_STOP;
       }
-      if (around.capacity() < window.size()) {
-        around = new EventBlock(window.size() * 3 / 2);
-      }
-      window.fill(around, 0, window.size());
-      long untilNs = lookahead.prepare(around, rules, cutNs, stopNs, horizonNs);
-      if (untilNs > cutNs) {
-        apply(sink, rules, cutNs, untilNs);
-      }
-      lookahead.applied();
-      around.clear();
-      window.clear();
+      view.pick(
+          window, afterNs, lastNs, each -> Math.min(lastNs, Times.plus(horizonNs, each.mostEarlyNs)));
+      sortWindow(rules, afterNs);
+      long untilNs = prepareAndApply(sink, lookahead, rules, cutNs, stopNs, horizonNs);
       boolean awaitsInput = untilNs < stopNs && horizonNs == cohort.frontierNs;
       if (awaitsInput) {
         lookahead.await(rules, horizonNs);
       }
       if (awaitsInput || untilNs > cutNs) {
-        held.unload(Long.MIN_VALUE, lookBackNs(untilNs));
-        return !awaitsInput && untilNs < cohort.stopNs;
+        held.unload(Long.MIN_VALUE, view.lookBackNs(untilNs));
+        return !awaitsInput && untilNs < cohort.stopNs ? Went.ON : Went.TO_A_STOP;
+      } else if (horizonNs < wantedNs) {
+        return new Crowded(afterNs, view.lookOnNs(wantedNs));
       }
     }
   }
 
-  /** Sorts what {@link Lookahead#prepare} must see, unless some of it is still on disk. */
-  private boolean pickAround(BitSet rules, long cutNs, long horizonNs) {
-    long afterNs = lookBackNs(cutNs);
-    long untilNs = Times.plus(horizonNs, held.bounds(horizonNs, horizonNs).earlyNs());
-    if (!held.load(afterNs, untilNs)) {
-      return false;
+  /** Returns how far the lookahead, which is shown the sorted window, let the rules go. */
+  private long prepareAndApply(
+      TraceSink sink, Lookahead lookahead, BitSet rules, long cutNs, long stopNs, long horizonNs) {
+    if (around.capacity() < window.size()) {
+      around = new EventBlock(window.size() * 3 / 2);
     }
-    held.forEach(
-        afterNs,
-        untilNs,
-        batch -> window.pick(batch, afterNs, Times.plus(horizonNs, batch.mostEarlyNs)));
-    sortWindow(rules, afterNs);
-    return true;
+    window.fill(around, 0, window.size());
+    long untilNs = lookahead.prepare(around, rules, cutNs, Math.min(stopNs, horizonNs), horizonNs);
+    if (untilNs > cutNs) {
+      apply(sink, rules, cutNs, untilNs);
+    }
+    lookahead.applied();
+    around.clear();
+    window.clear();
+    return untilNs;
   }
 
-  /** Events up to the time that this returns race with none that is after a cut. */
+  /** Applies a window, or starts an instant, that no lookahead can be shown. */
+  private boolean advanceInCrowd(TraceSink sink, Crowds crowds, Cohort cohort, BitSet rules) {
+    HeldView view = held.view(typesOf(rules));
+    long cutNs = cohort.cutNs;
+    long stopNs = Math.min(cohort.stopNs, Times.plus(cutNs, CROWD_STEP_NS));
+    long untilNs = view.windowEndNs(cutNs, stopNs, windowEvents, windowBytes);
+    boolean isInstant = untilNs == cutNs + 1 && view.outweighs(cutNs, untilNs, windowBytes);
+    if (!isInstant && !view.load(cutNs, untilNs)) {
+      return false;
+    }
+    Lookahead lookahead = sink.lookahead();
+    BitSet unsure = new BitSet();
+    for (int rule : lookahead == null ? new int[0] : rules.stream().toArray()) {
+      BitSet only = new BitSet();
+      only.set(rule);
+      boolean isExact = held.view(typesOf(only)).bounds(cutNs, untilNs).equals(Bounds.NONE);
+      unsure.set(rule, !isExact || !Objects.requireNonNull(lookahead).isIdle(rule, untilNs));
+    }
+    long reachNs = view.bounds(cutNs, untilNs).spanNs();
+    crowds.doubt(sink, program, unsure, cutNs + 1, Times.plus(untilNs, reachNs));
+    if (isInstant) {
+      return advanceInInstant(sink, crowds, cohort, rules);
+    }
+    applyWindow(sink, rules, view, cutNs, untilNs);
+    return untilNs < cohort.stopNs;
+  }
+
+  /** Applies the next piece of the instant after the cut. */
+  private boolean advanceInInstant(TraceSink sink, Crowds crowds, Cohort cohort, BitSet rules) {
+    long timeNs = cohort.cutNs + 1;
+    held.spillInstant(timeNs, windowBytes, new Window(sources));
+    HeldView.Piece piece =
+        held.view(typesOf(rules)).piece(timeNs, cohort.reached, Place.order(sources), windowBytes);
+    if (!piece.pickIfLoaded(window)) {
+      return false;
+    }
+    window.sort(null);
+    List<GapNotice> due = sortedNotices().stream().filter(n -> n.atNs() == timeNs).toList();
+    due.stream()
+        .filter(notice -> cohort.reached == null && notice.precedesEvents())
+        .forEach(notice -> sink.apply(notice, rules));
+    applyEvents(sink, rules, 0, timeNs);
+    window.clear();
+    crowds.setReached(rules, piece.last());
+    if (piece.last() == null) {
+      due.stream().filter(n -> !n.precedesEvents()).forEach(notice -> sink.apply(notice, rules));
+      sink.advance(rules, timeNs);
+    }
+    return piece.last() != null || timeNs < cohort.stopNs;
+  }
+
   private long lookBackNs(long cutNs) {
-    long earliestNs = Times.plus(cutNs, -held.bounds(cutNs, cutNs).earlyNs());
-    return Times.plus(earliestNs, -held.bounds(earliestNs, cutNs).lateNs());
+    return held.view(null).lookBackNs(cutNs);
   }
 
   private Map<Cohort, BitSet> cohorts(
       TraceSink sink, IntToLongFunction stopNs, IntToLongFunction frontierNs) {
     Map<Cohort, BitSet> cohorts = new TreeMap<>(Cohort.LEADERS_FIRST);
     Lookahead lookahead = sink.lookahead();
+    Crowds crowds = sink.crowds();
     Cohort last = null;
     BitSet members = new BitSet();
     for (int rule = 0; rule < program.rules().size(); rule++) {
       long cutNs = sink.cutNs(rule);
       long limitNs = stopNs.applyAsLong(rule);
       long knownNs = frontierNs.applyAsLong(rule);
-      if (limitNs <= cutNs || (lookahead != null && lookahead.awaits(rule, knownNs))) {
+      Place reached = crowds == null ? null : crowds.reached(rule);
+      if (limitNs <= cutNs
+          || (reached == null && lookahead != null && lookahead.awaits(rule, knownNs))) {
         continue;
       }
       if (last == null
           || last.cutNs != cutNs
           || last.stopNs != limitNs
-          || last.frontierNs != knownNs) {
-        last = new Cohort(cutNs, limitNs, knownNs);
+          || last.frontierNs != knownNs
+          || !Objects.equals(last.reached, reached)) {
+        last = new Cohort(cutNs, limitNs, knownNs, reached);
         members = cohorts.computeIfAbsent(last, _ -> new BitSet());
       }
       members.set(rule);
@@ -311,14 +456,18 @@ public final class Inbox {
             : afterNsByType(rule -> rules.get(rule) ? afterNs : Long.MAX_VALUE));
   }
 
-  /** Applies a stretch of the sorted window. */
-  private void apply(TraceSink sink, BitSet rules, long cutNs, long untilNs) {
+  private List<GapNotice> sortedNotices() {
     if (!noticesSorted) {
       notices.sort(GapNotice.ORDER);
       noticesSorted = true;
     }
+    return notices;
+  }
+
+  /** Applies a stretch of the sorted window. */
+  private void apply(TraceSink sink, BitSet rules, long cutNs, long untilNs) {
     int rank = window.firstAfter(cutNs, 0);
-    for (GapNotice notice : notices) {
+    for (GapNotice notice : sortedNotices()) {
       if (notice.atNs() > cutNs && notice.atNs() <= untilNs) {
         rank = applyEvents(sink, rules, rank, notice.atNs() - (notice.precedesEvents() ? 1 : 0));
         sink.apply(notice, rules);
@@ -377,6 +526,7 @@ public final class Inbox {
     release(lookBackNs(leastNs));
     windowEvents =
         Math.clamp(maxBytes / WINDOW_BYTES_PER_EVENT, LEAST_WINDOW_EVENTS, MOST_WINDOW_EVENTS);
+    windowBytes = Math.min(crowdBytes, Math.max(LEAST_WINDOW_BYTES, maxBytes));
     if (window.events.capacity() > Math.max(KEPT_WINDOW_EVENTS, 2 * held.events())) {
       window = new Window(sources);
       block = new EventBlock(LEAST_BLOCK_EVENTS);
@@ -406,7 +556,7 @@ public final class Inbox {
 
   /** How long before its time any event that is held may have happened, of those around a time. */
   public int mostEarlyNs(long timeNs) {
-    return held.bounds(timeNs, timeNs).earlyNs();
+    return held.view(null).bounds(timeNs, timeNs).earlyNs();
   }
 
   /** Forgets all input, and frees what was spilled. */

@@ -14,7 +14,17 @@ import org.jspecify.annotations.Nullable;
 public interface TraceSink {
   /** The sink that is an engine. */
   static TraceSink of(Engine engine) {
+    return of(engine, null);
+  }
+
+  /** The same, for an inbox that {@linkplain Inbox#limitCrowds limits crowds}. */
+  static TraceSink of(Engine engine, @Nullable Crowds crowds) {
     return new TraceSink() {
+      @Override
+      public @Nullable Crowds crowds() {
+        return crowds;
+      }
+
       @Override
       public long cutNs(int rule) {
         return engine.cutNs(rule);
@@ -47,6 +57,11 @@ public interface TraceSink {
 
   /** What must see each stretch before the sink does, or null if races do not matter to it. */
   default @Nullable Lookahead lookahead() {
+    return null;
+  }
+
+  /** Where its rules are in crowds, or null if they may just stop in front of one. */
+  default @Nullable Crowds crowds() {
     return null;
   }
 

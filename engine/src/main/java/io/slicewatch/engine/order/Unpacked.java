@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import java.util.function.IntPredicate;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.wire.Tags;
@@ -59,6 +60,21 @@ final class Unpacked {
     early = Arrays.copyOf(early, capacity);
     late = Arrays.copyOf(late, capacity);
     batchByEvent = Arrays.copyOf(batchByEvent, capacity);
+  }
+
+  /** Drops those of the events from one on that a test does not want. */
+  void keep(int from, IntPredicate isWanted) {
+    long[][] columns = {timesNs, types, flags, sources, sequences, early, late, rows};
+    int kept = from;
+    for (int event = from; event < size; event++) {
+      if (isWanted.test(event)) {
+        for (long[] column : columns) {
+          column[kept] = column[event];
+        }
+        batchByEvent[kept++] = batchByEvent[event];
+      }
+    }
+    size = kept;
   }
 
   /** Adds their starts to the lengths of rows that follow each other, and returns their end. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import java.util.BitSet;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,15 @@ final class Window {
     if (batch.maxNs > afterNs && batch.minNs <= untilNs) {
       int to = batch.maxNs <= untilNs ? batch.count : batch.firstAfter(untilNs);
       batch.unpack(batch.firstAfter(afterNs), to, events);
+    }
+  }
+
+  /** Does the same for the events of some types, where null stands for all. */
+  void pick(Batch batch, long afterNs, long untilNs, @Nullable BitSet types) {
+    int from = events.size();
+    pick(batch, afterNs, untilNs);
+    if (types != null) {
+      events.keep(from, event -> types.get((int) events.types[event]));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -93,6 +94,28 @@ public final class Races implements Lookahead, VerdictSink {
   @Override
   public boolean isIdle() {
     return !hasSeenErrors;
+  }
+
+  @Override
+  public boolean isIdle(int rule, long untilNs) {
+    if (isIdle()) {
+      return true;
+    }
+    followProgram();
+    RuleRaces races = ofRule(rule);
+    long cutNs = engine.cutNs(rule);
+    tidy(races, cutNs);
+    AtomicBoolean mayRace =
+        new AtomicBoolean(
+            !races.isEmpty()
+                || races.storedTimes().isNeeded()
+                || races.commutation().isSteeredByTime());
+    engine.scanDue(
+        rule,
+        cutNs,
+        Times.plus(untilNs, Protocol.MAX_ERROR_NS),
+        due -> mayRace.compareAndSet(false, due.errorNs() > 0));
+    return !mayRace.get();
   }
 
   @Override

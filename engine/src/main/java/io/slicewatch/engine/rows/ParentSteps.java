@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import java.util.function.BooleanSupplier;
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
 import io.slicewatch.rules.program.Frame;
@@ -77,8 +78,7 @@ final class ParentSteps {
         return;
       }
       int end = Math.min(members.size(), next + interruptions.sliceRows());
-      visitMembers(table, next, end, step);
-      next = end;
+      next = visitMembers(table, next, end, step, () -> table.run.hasMetOverflow);
     }
     members.clear();
   }
@@ -102,7 +102,10 @@ final class ParentSteps {
           ref = kin.next(store.address(ref))) {
         addMember(ref);
       }
-      forEachMember(kin.table, ref -> stepMember(kin.table, ref, null));
+      Table table = kin.table;
+      IntConsumer step = ref -> stepMember(table, ref, null);
+      visitMembers(table, 0, members.size(), step, () -> table.run.hasMetOverflow);
+      members.clear();
     }
   }
 
@@ -194,18 +197,24 @@ final class ParentSteps {
   }
 
   private void forEachMember(Table table, IntConsumer action) {
-    visitMembers(table, 0, members.size(), action);
+    visitMembers(table, 0, members.size(), action, () -> false);
     members.clear();
   }
 
-  private void visitMembers(Table table, int from, int to, IntConsumer action) {
+  /** Returns where it stopped, which is after one member at least. */
+  private int visitMembers(
+      Table table, int from, int to, IntConsumer action, BooleanSupplier isEnough) {
     for (int i = from, fetched = from; i < to; i++) {
       if (i == fetched) {
         fetched = store.prefetch.fetchListed(table, members, i);
       }
       action.accept(members.get(i));
       spiller.relieve();
+      if (isEnough.getAsBoolean()) {
+        return i + 1;
+      }
     }
+    return to;
   }
 
   private static boolean treatAllAlike(Line[] lines) {

@@ -60,7 +60,13 @@ class InboxTest {
   private final class Recorder implements TraceSink {
     final long[] cutsNs = {Long.MIN_VALUE, Long.MIN_VALUE};
     final List<List<Object>> seen = List.of(new ArrayList<>(), new ArrayList<>());
+    final Crowds crowds = new Crowds();
     int passes;
+
+    @Override
+    public Crowds crowds() {
+      return crowds;
+    }
 
     @Override
     public long cutNs(int rule) {
@@ -255,6 +261,59 @@ class InboxTest {
     assertThat(recorder.seen.getFirst()).hasSizeBetween(1000, 4096);
     advance(0, 1_000_000, 1_000_000);
     assertThat(recorder.seen.getFirst()).hasSize(200_000);
+  }
+
+  @Test
+  void aCrowdedInstantIsTakenInPiecesInTheOrderOfTheTrace() {
+    Random random = new Random(1);
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 100_000; i++) {
+      events.add(event(random, i % 100 == 0 ? 1 : 0, i % 50 == 1 ? random.nextInt(40) : 20, i));
+    }
+    Collections.shuffle(events, random);
+    inbox.limitCrowds(1 << 20);
+    for (int i = 0; i < events.size(); i += 500) {
+      add(events.subList(i, i + 500));
+      inbox.release(recorder::cutNs, 200_000);
+    }
+    GapNotice opened = new GapNotice.Opened(20, new Gap(1, "a", List.of("a"), 20, Gap.Reason.SILENT));
+    GapNotice ended = new GapNotice.Ended(20, 1, 20, true);
+    add(List.of(), opened, ended);
+
+    List<Object> seen = recorder.seen.getFirst();
+    for (int calls = 0; recorder.cutNs(0) < 50 || recorder.cutNs(1) < 50; calls++) {
+      assertThat(calls).isLessThan(1000);
+      int before = seen.size();
+      inbox.advance(recorder, _ -> 50);
+      assertThat(seen.size() - before).isLessThan(10_000);
+      while (!spill.reads.isEmpty()) {
+        spill.reads.remove().run();
+      }
+    }
+
+    List<Object> between = seen.subList(seen.indexOf(opened) + 1, seen.indexOf(ended));
+    assertThat(between).hasSize((int) events.stream().filter(e -> e.rule == 0 && e.timeNs == 20).count());
+    recorder.seen.forEach(all -> all.removeIf(each -> each instanceof GapNotice));
+    assertSeenInOrder(events);
+    assertThat(recorder.crowds.isAnyInside()).isFalse();
+  }
+
+  @Test
+  void aWindowOfLargeEventsIsBoundedByItsBytes() {
+    byte[] key = Keys.pack("0");
+    byte[] large = Arrays.copyOf(key, 100_000);
+    names.put(0, "a", 7);
+    for (int timeNs = 1; timeNs <= 200; timeNs++) {
+      router.route(typeOf(0), 0, timeNs, 0, 0, 0, large, 0, large.length, -1);
+      add(List.of());
+      inbox.release(recorder::cutNs, 1 << 20);
+    }
+
+    inbox.advance(recorder, _ -> 1000);
+
+    assertThat(spill.reads).hasSizeBetween(1, 21);
+    advance(1 << 20, 1000, 1000);
+    assertThat(recorder.seen.getFirst()).hasSize(200);
   }
 
   @Test

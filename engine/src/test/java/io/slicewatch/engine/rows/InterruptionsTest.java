@@ -84,6 +84,16 @@ class InterruptionsTest {
     assertWhole();
   }
 
+  /** One verdict may have hundreds of kilobytes, so a slice of a thousand would fill a heap. */
+  @ParameterizedTest
+  @ValueSource(strings = {"close", "expire", "mark"})
+  void aSinkThatOverflowsStopsAStormAtOnce(String cause) {
+    rig.room = 10;
+    raiseStorm(cause, false);
+
+    assertThat(rig.verdicts).hasSizeBetween(10, cause.equals("mark") ? 100 : 12);
+  }
+
   private void raiseStorm(String cause, boolean mayStop) {
     for (int hold = 0; hold < HOLDS; hold++) {
       rig.emit(0, "hold", "account", "a", "hold", "h" + hold, "amount", 1L);

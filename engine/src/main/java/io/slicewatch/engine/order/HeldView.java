@@ -1,0 +1,272 @@
+package io.slicewatch.engine.order;
+
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.order.Backlog.Page;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The {@linkplain HeldEvents held events} of some types, from which it measures and picks windows. */
+final class HeldView {
+  /** What an event takes in the arrays of a window, of the engine and of the search for races. */
+  private static final int SORTED_EVENT_BYTES = 256;
+
+  private record Ending(long maxNs, int events) {}
+
+  private final List<Batch> batches;
+  private final @Nullable Backlog backlog;
+  private final @Nullable BitSet types;
+
+  HeldView(List<Batch> batches, @Nullable Backlog backlog, @Nullable BitSet types) {
+    this.batches = batches;
+    this.backlog = backlog;
+    this.types = types;
+  }
+
+  /** Returns the last time up to {@code untilNs} that passes a test which only later ones fail. */
+  static long lastTime(long passingNs, long untilNs, LongPredicate test) {
+    if (test.test(untilNs)) {
+      return untilNs;
+    }
+    long lowNs = passingNs;
+    for (long highNs = untilNs; lowNs + 1 < highNs; ) {
+      long middleNs = lowNs + ((highNs - lowNs) >>> 1);
+      if (test.test(middleNs)) {
+        lowNs = middleNs;
+      } else {
+        highNs = middleNs;
+      }
+    }
+    return lowNs;
+  }
+
+  private List<Page> pages(long afterNs, long untilNs) {
+    return backlog == null ? List.of() : backlog.pages(afterNs, untilNs, types);
+  }
+
+  private int events(Batch batch) {
+    return types == null ? batch.count : batch.tally().events(types);
+  }
+
+  private int events(Batch batch, long afterNs, long untilNs) {
+    if (batch.maxNs <= afterNs || batch.minNs > untilNs) {
+      return 0;
+    }
+    return Math.min(events(batch), batch.firstAfter(untilNs) - batch.firstAfter(afterNs));
+  }
+
+  /**
+   * Returns about how much memory it takes to load and sort a stretch. A page that reaches beyond
+   * it counts only once it is loaded, so ask again after that.
+   */
+  long weight(long afterNs, long untilNs) {
+    long bytes = 0;
+    for (Batch batch : batches) {
+      bytes += weight(batch, afterNs, untilNs);
+    }
+    for (Page page : pages(afterNs, untilNs)) {
+      if (page.minNs > afterNs && page.maxNs <= untilNs) {
+        bytes += weight(page);
+      } else if (page.loaded != null) {
+        bytes += weight(page.loaded, afterNs, untilNs);
+      }
+    }
+    return bytes;
+  }
+
+  private long weight(Batch batch, long afterNs, long untilNs) {
+    long eventBytes = SORTED_EVENT_BYTES + batch.bytes.length / batch.count;
+    return eventBytes * events(batch, afterNs, untilNs);
+  }
+
+  private long weight(Page page) {
+    return page.length + (long) SORTED_EVENT_BYTES * page.tally.events(types);
+  }
+
+  boolean outweighs(long afterNs, long untilNs, long bytes) {
+    return bytes != Long.MAX_VALUE && weight(afterNs, untilNs) > bytes;
+  }
+
+  /**
+   * Returns where a window that starts after {@code afterNs} should end to hold {@code events}
+   * events. It outweighs {@code bytes} only if it is one instant. Once that stretch is loaded, it
+   * may have to be {@linkplain #narrowed narrowed}.
+   */
+  long windowEndNs(long afterNs, long limitNs, int events, long bytes) {
+    long endNs = hasFewerThan(events) ? limitNs : endOfEnoughBatches(afterNs, limitNs, events);
+    return Math.max(afterNs + 1, lastTime(afterNs, endNs, ns -> !outweighs(afterNs, ns, bytes)));
+  }
+
+  private boolean hasFewerThan(int events) {
+    return backlog == null && batches.stream().mapToLong(this::events).sum() <= events;
+  }
+
+  /**
+   * Returns where a loaded stretch should end to hold at most twice {@code events} events. It holds
+   * more only if they are at one instant.
+   */
+  long narrowed(long afterNs, long untilNs, int events) {
+    if (hasFewerThan(events)) {
+      return untilNs;
+    }
+    List<Batch> overlapping = new ArrayList<>(batches);
+    overlapping.removeIf(batch -> batch.maxNs <= afterNs || batch.minNs > untilNs);
+    pages(afterNs, untilNs).forEach(page -> overlapping.add(page.batch()));
+    long firstNs = untilNs;
+    for (Batch batch : overlapping) {
+      firstNs = Math.min(firstNs, Math.max(afterNs + 1, batch.minNs));
+    }
+    long endNs = untilNs;
+    // Batches that overlap much in time all end late, long after there are enough events.
+    while (endNs > firstNs && count(overlapping, afterNs, endNs) > 2L * events) {
+      endNs = firstNs + ((endNs - firstNs) >>> 1);
+    }
+    return endNs;
+  }
+
+  private long count(List<Batch> some, long afterNs, long untilNs) {
+    return some.stream().mapToLong(batch -> events(batch, afterNs, untilNs)).sum();
+  }
+
+  private long endOfEnoughBatches(long afterNs, long limitNs, int events) {
+    List<Ending> endings = new ArrayList<>();
+    for (Batch batch : batches) {
+      if (batch.maxNs > afterNs && batch.maxNs < limitNs) {
+        endings.add(new Ending(batch.maxNs, events(batch)));
+      }
+    }
+    if (backlog != null) {
+      backlog.forFirstPages(
+          afterNs,
+          limitNs,
+          types,
+          events,
+          page -> endings.add(new Ending(page.maxNs, page.tally.events(types))));
+    }
+    endings.sort(Comparator.comparingLong(Ending::maxNs));
+    long counted = 0;
+    for (Ending ending : endings) {
+      counted += ending.events;
+      if (counted >= events) {
+        return Math.min(ending.maxNs, limitNs);
+      }
+    }
+    return limitNs;
+  }
+
+  /** Starts to fetch a stretch from disk, and tells whether all of it is in memory. */
+  boolean load(long afterNs, long untilNs) {
+    return backlog == null || backlog.load(pages(afterNs, untilNs));
+  }
+
+  /** Picks from a stretch that has been loaded, for each batch up to a time of its own in that. */
+  void pick(Window window, long afterNs, long untilNs, ToLongFunction<Batch> endNs) {
+    batches.forEach(batch -> window.pick(batch, afterNs, endNs.applyAsLong(batch), types));
+    for (Page page : pages(afterNs, untilNs)) {
+      window.pick(page.batch(), afterNs, endNs.applyAsLong(page.batch()), types);
+    }
+  }
+
+  /** Returns the widest bounds among the events that may have happened in a stretch. */
+  Bounds bounds(long afterNs, long untilNs) {
+    Bounds widest = Bounds.NONE;
+    for (Batch batch : batches) {
+      Bounds bounds =
+          types == null
+              ? new Bounds(batch.mostEarlyNs, batch.mostLateNs)
+              : batch.tally().bounds(types);
+      widest = bounds.reach(batch.minNs, batch.maxNs, afterNs, untilNs) ? widest.union(bounds) : widest;
+    }
+    long mostNs = Protocol.MAX_ERROR_NS;
+    for (Page page : pages(Times.plus(afterNs, -mostNs), Times.plus(untilNs, mostNs))) {
+      Bounds bounds = page.tally.bounds(types);
+      widest = bounds.reach(page.minNs, page.maxNs, afterNs, untilNs) ? widest.union(bounds) : widest;
+    }
+    return widest;
+  }
+
+  /** Events up to the time that this returns race with none that is after a cut. */
+  long lookBackNs(long cutNs) {
+    long earliestNs = Times.plus(cutNs, -bounds(cutNs, cutNs).earlyNs());
+    return Times.plus(earliestNs, -bounds(earliestNs, cutNs).lateNs());
+  }
+
+  /** Events after the time that this returns truly happened after a horizon. */
+  long lookOnNs(long horizonNs) {
+    return Times.plus(horizonNs, bounds(horizonNs, horizonNs).earlyNs());
+  }
+
+  /**
+   * Returns the next events of an instant that is all on disk: about as many as take {@code bytes}.
+   *
+   * @param reached the last event that is not wanted, or null for the first piece
+   */
+  Piece piece(long timeNs, @Nullable Place reached, Comparator<Place> order, long bytes) {
+    List<Page> left = new ArrayList<>(pages(timeNs - 1, timeNs));
+    left.removeIf(page -> reached != null && order.compare(page.last, reached) <= 0);
+    left.sort(Comparator.comparing(page -> page.last, order));
+    long counted = 0;
+    for (Page page : left) {
+      counted += weight(page);
+      if (counted >= bytes && page.maxNs == timeNs) {
+        List<Page> needed =
+            left.stream().filter(each -> order.compare(each.first, page.last) <= 0).toList();
+        return new Piece(timeNs, needed, reached, page.last, order);
+      }
+    }
+    return new Piece(timeNs, left, reached, null, order);
+  }
+
+  /** The events of an instant that are after one place, up to and including another. */
+  final class Piece {
+    private final long timeNs;
+    private final List<Page> pages;
+    private final @Nullable Place after;
+    private final @Nullable Place last;
+    private final Comparator<Place> order;
+
+    private Piece(
+        long timeNs,
+        List<Page> pages,
+        @Nullable Place after,
+        @Nullable Place last,
+        Comparator<Place> order) {
+      this.timeNs = timeNs;
+      this.pages = pages;
+      this.after = after;
+      this.last = last;
+      this.order = order;
+    }
+
+    /** Null if the piece ends the instant. */
+    @Nullable Place last() {
+      return last;
+    }
+
+    /** Picks the events and lets go of the pages that they use up, or starts to fetch them. */
+    boolean pickIfLoaded(Window window) {
+      if (backlog != null && !backlog.load(pages)) {
+        return false;
+      }
+      for (Page page : pages) {
+        int from = window.events.size();
+        window.pick(page.batch(), timeNs - 1, timeNs, types);
+        window.events.keep(from, event -> holds(Place.of(window.events, event)));
+        if (page.maxNs == timeNs && holds(page.last)) {
+          page.loaded = null;
+        }
+      }
+      return true;
+    }
+
+    private boolean holds(Place place) {
+      return (after == null || order.compare(place, after) > 0)
+          && (last == null || order.compare(place, last) <= 0);
+    }
+  }
+}
