@@ -20,6 +20,7 @@ public final class Sources {
   /** A row has 24 bits for a source, and keeps one value for timers. */
   public static final int MAX_SOURCES = (1 << 24) - 1;
 
+  private static final long UNORDERED = 0x756E_6F72L;
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Entry[].class);
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
@@ -28,6 +29,19 @@ public final class Sources {
   private volatile @Nullable Entry[] slots = new Entry[16];
   private volatile Entry[] byId = new Entry[8];
   private volatile int size;
+
+  /**
+   * Makes the incarnation of a source that stands for many senders. Its events race with each other
+   * as those of different sources do. Logs hold such incarnations, so their form must never change.
+   */
+  public static long unordered(long incarnation) {
+    return UNORDERED << Integer.SIZE | (incarnation >>> Integer.SIZE);
+  }
+
+  /** Whether a source's events happened in the order in which the trace has them. */
+  public static boolean isOrdered(long incarnation) {
+    return incarnation >>> Integer.SIZE != UNORDERED;
+  }
 
   /** Returns the number of the source with this name and incarnation, adding it if it is new. */
   public int intern(String name, long incarnation) {

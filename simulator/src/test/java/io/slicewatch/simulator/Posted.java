@@ -16,7 +16,7 @@ public final class Posted {
   private final RuleSet rules;
   private final List<EventSchema> schemas = new ArrayList<>();
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
-  private final byte[] values = new byte[4096];
+  private final byte[] values = new byte[1 << 14];
   private int end;
   private int size;
 

@@ -9,6 +9,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Router;
@@ -18,6 +19,7 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.EventCursor;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,6 +65,9 @@ final class EntryRouter implements LaneRecords {
   private final Program program;
   private final Shared shared;
   private final IdentityHashMap<List<EventSchema>, Declarations> known = new IdentityHashMap<>();
+  private final IdentityHashMap<List<EventSchema>, Declarations> ofLastPost =
+      new IdentityHashMap<>(1);
+  private final Map<EventSchema, Plan> planBySchema = new HashMap<>();
   private final Map<PositionRange, Integer> indexByRange = new HashMap<>();
   private final EventCursor cursor = new EventCursor();
   private final ByteWriter converted = new ByteWriter(256);
@@ -101,12 +106,15 @@ final class EntryRouter implements LaneRecords {
   public void events(
       LaneSource source, long firstSequence, int count, byte[] bytes, int offset, int length) {
     Declarations declarations = declarations(source);
+    int number = numberOf(source);
+    boolean isOrdered = Sources.isOrdered(source.incarnation());
     cursor.reset(declarations.layouts, bytes, offset, length);
     long lastTagNs = Tags.NONE;
     for (long sequence = firstSequence; cursor.next(); sequence++) {
       // An event follows its source's earlier ones, and so their causes too.
       boolean inherits =
-          cursor.tagNs() == Tags.NONE
+          isOrdered
+              && cursor.tagNs() == Tags.NONE
               && cursor.timeNs() - cursor.earlyNs() - lastTagNs < INHERITED_TAG_NS;
       lastTagNs = inherits ? lastTagNs : cursor.tagNs();
       router.setTiming(cursor.earlyNs(), cursor.lateNs(), lastTagNs);
@@ -115,7 +123,7 @@ final class EntryRouter implements LaneRecords {
           cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,
           cursor.timeNs(),
           cursor.timeNs(),
-          source.ref(),
+          number,
           sequence,
           bytes,
           cursor.valuesOffset(),
@@ -133,7 +141,7 @@ final class EntryRouter implements LaneRecords {
         EventBlock.LATE,
         event.placeNs(),
         event.originalNs(),
-        source.ref(),
+        numberOf(source),
         event.sequence(),
         event.keys(),
         0,
@@ -237,16 +245,28 @@ final class EntryRouter implements LaneRecords {
     this.frontier = frontier;
   }
 
+  private int numberOf(LaneSource source) {
+    return shared.names.put(source.ref(), source.name(), source.incarnation());
+  }
+
   private Declarations declarations(LaneSource source) {
-    shared.names.put(source.ref(), source.name(), source.incarnation());
-    Declarations declarations = known.get(source.schemas());
+    // Each post has a list of types of its own, which is of no use once the next has begun.
+    IdentityHashMap<List<EventSchema>, Declarations> cache =
+        source.ref() == LaneSource.PASSING ? ofLastPost : known;
+    Declarations declarations = cache.get(source.schemas());
     if (declarations == null) {
-      if (known.size() >= MAX_DECLARATIONS) {
-        known.clear();
+      if (source.ref() == LaneSource.PASSING || known.size() >= MAX_DECLARATIONS) {
+        cache.clear();
       }
-      Plan[] plans = source.schemas().stream().map(this::plan).toArray(Plan[]::new);
+      if (planBySchema.size() >= Protocol.MAX_EVENT_TYPES) {
+        planBySchema.clear();
+      }
+      Plan[] plans =
+          source.schemas().stream()
+              .map(schema -> planBySchema.computeIfAbsent(schema, this::plan))
+              .toArray(Plan[]::new);
       declarations = new Declarations(EventCursor.layouts(source.schemas()), plans);
-      known.put(source.schemas(), declarations);
+      cache.put(source.schemas(), declarations);
     }
     return declarations;
   }

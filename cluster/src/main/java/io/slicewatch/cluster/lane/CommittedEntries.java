@@ -1,14 +1,26 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.engine.gaps.GapNotice;
+import static java.util.Objects.requireNonNull;
 
-/** Reads entries for the feed, naming their sources from the committed state. */
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.wire.EventSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads entries for the feed, naming their emitters from the committed state. */
 record CommittedEntries(LaneState state) implements LaneEntries {
   @Override
   public void read(byte[] entry, LaneRecords visitor) {
     EntryFormat.read(
         entry,
         new RecordSink() {
+          private List<EventSchema> types = List.of();
+          private @Nullable LaneSource passing;
+
+          private LaneSource source(int ref) {
+            return ref == LaneSource.PASSING ? requireNonNull(passing) : state.source(ref).view;
+          }
+
           @Override
           public void events(
               int ref,
@@ -18,17 +30,21 @@ record CommittedEntries(LaneState state) implements LaneEntries {
               byte[] bytes,
               int offset,
               int length) {
-            visitor.events(state.source(ref).view, firstSequence, count, bytes, offset, length);
+            visitor.events(source(ref), firstSequence, count, bytes, offset, length);
           }
 
           @Override
           public void refused(int ref, RefusedEvent event) {
-            visitor.refused(state.source(ref).view, event);
+            visitor.refused(source(ref), event);
           }
 
           @Override
           public void note(Note note) {
-            // Shards need none of these.
+            if (note instanceof Note.Types listed) {
+              types = listed.schemas();
+            } else if (note instanceof Note.Passing next) {
+              passing = new LaneSource(LaneSource.PASSING, next.name(), next.incarnation(), types);
+            }
           }
 
           @Override

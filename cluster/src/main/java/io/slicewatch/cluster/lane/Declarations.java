@@ -18,6 +18,9 @@ final class Declarations {
   /** By schema, the records taken in this term. */
   final long[] taken;
 
+  /** How many of the lane's sources have them. */
+  int users;
+
   Declarations(List<EventSchema> schemas) {
     this.schemas = schemas;
     this.names = schemas.stream().map(EventSchema::name).toList();

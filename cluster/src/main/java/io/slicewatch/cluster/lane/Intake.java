@@ -10,8 +10,10 @@ import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.WireException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the records of data frames into the log, exactly once each.
@@ -30,7 +32,20 @@ final class Intake {
 
     /** Whether records can be held back at all. */
     boolean canWait();
+
+    /** When the record with a time from the future may truly have happened, if that is known. */
+    default @Nullable Between trueTimeOf(long sequence) {
+      return null;
+    }
   }
+
+  /** A stretch of time, with both its ends. */
+  record Between(long fromNs, long untilNs) {}
+
+  /**
+   * The lane lists the names of this many types, after which {@link LaneState#ANY_TYPE} is used.
+   */
+  private static final int MAX_USED_TYPES = 4 * Protocol.MAX_EVENT_TYPES;
 
   /**
    * An emitter checks every time against the cluster's clock, so it runs ahead only by the
@@ -276,7 +291,18 @@ final class Intake {
     long openNs = draft.state().frontier().ofType(source.declarations.names.get(schema)) + 1;
     // A time from the future says nothing, so that event counts as happening on arrival.
     long originalNs = Math.max(source.lastNs, reason == DropReason.LATE ? cursor.timeNs() : nowNs);
+    long errorNs = Math.max(cursor.earlyNs(), cursor.lateNs());
     long sequence = source.nextSequence;
+    Between when = reason == DropReason.FUTURE ? refusals.trueTimeOf(sequence) : null;
+    if (when != null) {
+      originalNs = when.fromNs + (when.untilNs - when.fromNs) / 2;
+      errorNs += when.untilNs - originalNs;
+      if (errorNs > Protocol.MAX_ERROR_NS) {
+        List<String> type = List.of(source.declarations.names.get(schema));
+        long fromNs = Math.max(1, originalNs - errorNs);
+        stretch(source, type, fromNs, originalNs + errorNs, Gap.Reason.FUTURE);
+      }
+    }
     boolean wasEvent = cursor.kind() == EventCursor.Kind.EVENT;
     noteUse(source.declarations, schema, originalNs);
     reserve(cursor.valuesLength());
@@ -284,14 +310,7 @@ final class Intake {
     long placeNs = Math.max(openNs, originalNs);
     draft.refused(
         source.ref(),
-        new RefusedEvent(
-            sequence,
-            wasEvent,
-            placeNs,
-            originalNs,
-            Math.max(cursor.earlyNs(), cursor.lateNs()),
-            schema,
-            keys));
+        new RefusedEvent(sequence, wasEvent, placeNs, originalNs, errorNs, schema, keys));
     if (wasEvent) {
       refusals.refused(sequence, 1, reason);
     }
@@ -338,15 +357,30 @@ final class Intake {
 
   private void noteUse(Declarations declared, int schema, long timeNs) {
     if (timeNs < declared.notedFromNs[schema]) {
-      declared.notedFromNs[schema] = noteUse(declared.names.get(schema), timeNs);
+      String type = declared.names.get(schema);
+      declared.notedFromNs[schema] =
+          declared.layouts[schema].length == 0
+              ? noteUndeclared(type, timeNs)
+              : noteUse(type, timeNs);
     }
   }
 
   /** Makes sure that the type counts as used by this time, and gives the time of its first use. */
   long noteUse(String type, long timeNs) {
-    long firstNs = draft.state().firstUseNs().getOrDefault(type, Long.MAX_VALUE);
+    return noteUse(type, timeNs, MAX_USED_TYPES);
+  }
+
+  /** Does the same for a name that no rule file declares. Such names leave room for the others. */
+  long noteUndeclared(String type, long timeNs) {
+    return noteUse(type, timeNs, Protocol.MAX_EVENT_TYPES);
+  }
+
+  private long noteUse(String type, long timeNs, int mostTypes) {
+    Map<String, Long> used = draft.state().firstUseNs();
+    String listed = used.size() < mostTypes || used.containsKey(type) ? type : LaneState.ANY_TYPE;
+    long firstNs = used.getOrDefault(listed, Long.MAX_VALUE);
     if (timeNs < firstNs) {
-      draft.note(new Note.TypeUsed(type, timeNs));
+      draft.note(new Note.TypeUsed(listed, timeNs));
     }
     return Math.min(timeNs, firstNs);
   }

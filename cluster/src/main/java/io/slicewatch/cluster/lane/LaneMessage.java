@@ -20,12 +20,15 @@ public interface LaneMessage extends Message {
    * Declares silent sources dead, which ends their gaps. The answer is {@link Retired}.
    *
    * @param names the sources to retire
-   * @param liveHosts if given, the sources on all other hosts are retired too
+   * @param liveHosts if given, the sources on all other hosts are retired too, but none whose host
+   *     is not known
    */
   record Retire(Set<String> names, @Nullable Set<String> liveHosts) implements LaneMessage {
     boolean chooses(SourceInfo source) {
       return names.contains(source.name())
-          || (liveHosts != null && !liveHosts.contains(source.host()));
+          || (liveHosts != null
+              && !source.host().equals(Posts.HOST)
+              && !liveHosts.contains(source.host()));
     }
   }
 

@@ -2,26 +2,37 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.SourceInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a lane's log adds up to: its sources, the event types used so far, and its frontier. */
 final class LaneState implements RecordSink {
-  private static final int HEAD_VERSION = 3;
+  private static final int HEAD_VERSION = 4;
 
-  /** The most recently retired sources are kept whole, and the others leave {@link Receipts}. */
+  /** Among the types that have been used, stands for those that there was no room to list. */
+  static final String ANY_TYPE = "undeclared";
+
+  /**
+   * Sources that post and have ended are kept whole up to this weight. One weighs {@link
+   * #SOURCE_WEIGHT}, and one more for each of its types.
+   */
+  private static final int MOST_IDLE_WEIGHT = 1 << 17;
+
+  private static final int SOURCE_WEIGHT = 16;
+
+  /** The most recently retired emitters are kept whole, and the others leave {@link Receipts}. */
   private static final int REMEMBERED_RETIRED = 10_000;
 
   private record Identity(String name, long incarnation, int visit) {}
@@ -31,6 +42,7 @@ final class LaneState implements RecordSink {
    *
    * @param postedNs null in version 1
    * @param voters null before version 3, as are the two after it
+   * @param lastTimes null before version 4
    */
   record Head(
       int version,
@@ -46,12 +58,15 @@ final class LaneState implements RecordSink {
       Note.@Nullable Voters voters,
       Note.@Nullable Unsettled unsettled,
       Receipts.@Nullable Stored receipts,
-      long beganNs) {}
+      long beganNs,
+      int lastPostedRef,
+      LastTimes.@Nullable Stored lastTimes) {}
 
   /**
    * One source in a {@link Head}.
    *
    * @param first 0 before version 3
+   * @param logged the types of its records, if it has declared others since
    */
   record StoredSource(
       int ref,
@@ -70,7 +85,9 @@ final class LaneState implements RecordSink {
       Note.Phase phase,
       long gap,
       long sinceNs,
-      long phaseOffset) {}
+      long phaseOffset,
+      long settledNs,
+      @Nullable List<EventSchema> logged) {}
 
   private final Map<Integer, Source> byRef = new LinkedHashMap<>();
   private final Map<Identity, Source> byIdentity = new HashMap<>();
@@ -81,12 +98,17 @@ final class LaneState implements RecordSink {
   /** In front of {@link #byRef}, whose nodes and boxed keys miss the cache on every frame. */
   private @Nullable Source[] recent = new Source[16];
 
+  private final LastTimes lastTimes = new LastTimes();
+  private Declarations passingTypes = new Declarations(List.of());
+  private @Nullable Source passing;
   private Receipts receipts = new Receipts();
   private Note.Voters voters = Note.Voters.UNKNOWN;
   private Note.Unsettled unsettled = new Note.Unsettled(Map.of());
   private LaneFrontier frontier;
   private int nextRef;
+  private int lastPostedRef;
   private int openSources;
+  private long idleWeight;
   private long accepted;
   private long greatestNs;
   private long delayedUntilNs;
@@ -99,7 +121,7 @@ final class LaneState implements RecordSink {
   }
 
   static LaneState fromHead(byte[] bytes) {
-    Head head = Codec.decode(bytes, Head.class);
+    Head head = Codec.unpack(bytes, Head.class);
     if (head.version() > HEAD_VERSION) {
       throw new IllegalStateException("a lane's head has the unknown version " + head.version());
     }
@@ -107,14 +129,11 @@ final class LaneState implements RecordSink {
   }
 
   byte[] toHead() {
-    return Codec.encode(head());
+    return Codec.pack(head());
   }
 
-  /** The copy shares the receipts, which change only when both are trimmed. */
   LaneState copy() {
-    LaneState copy = of(head());
-    copy.receipts = receipts;
-    return copy;
+    return of(head());
   }
 
   void apply(long entryOffset, byte[] entry) {
@@ -132,44 +151,81 @@ final class LaneState implements RecordSink {
     List<Integer> refs = new ArrayList<>();
     List<Source> retired = new ArrayList<>();
     for (Source source : byRef.values()) {
-      if (source.phase == Note.Phase.RETIRED) {
+      if (source.ref() < 0 || !source.ended()) {
+        continue;
+      }
+      if (source.phase == Note.Phase.RETIRED && !source.info.host().equals(Posts.HOST)) {
         retired.add(source);
-      } else if (source.ended() && source.phaseOffset < trimOffset) {
+      } else if (source.phaseOffset < trimOffset) {
         refs.add(source.ref());
       }
     }
-    List<Source> leastRecent =
-        retired.stream()
-            .sorted(Comparator.comparingLong(source -> source.phaseOffset))
-            .limit(Math.max(0, retired.size() - REMEMBERED_RETIRED))
-            .filter(source -> source.phaseOffset < trimOffset)
-            .toList();
-    receipts.add(leastRecent);
-    leastRecent.forEach(source -> refs.add(source.ref()));
+    retired.stream()
+        .sorted(Comparator.comparingLong(source -> source.phaseOffset))
+        .limit(Math.max(0, retired.size() - REMEMBERED_RETIRED))
+        .filter(source -> source.phaseOffset < trimOffset)
+        .forEach(source -> refs.add(source.ref()));
     forget(refs);
     return refs;
   }
 
-  void forget(List<Integer> refs) {
-    for (int ref : refs) {
-      Source source = source(ref);
-      byRef.remove(ref);
-      byIdentity.remove(identityOf(source.info, source.visit), source);
+  /**
+   * No entry needs a source that posts, so these go whether or not the log is trimmed. Later notes
+   * name those that stay, so every replay must choose the same.
+   */
+  private void forgetIdle() {
+    List<Source> idle =
+        byRef.values().stream()
+            .filter(source -> idleWeightOf(source) > 0)
+            .sorted(
+                Comparator.<Source>comparingLong(source -> source.phaseOffset)
+                    .thenComparingInt(source -> -source.ref()))
+            .toList();
+    List<Integer> refs = new ArrayList<>();
+    for (long weight = idleWeight; weight > MOST_IDLE_WEIGHT / 2; ) {
+      Source source = idle.get(refs.size());
+      refs.add(source.ref());
+      weight -= idleWeightOf(source);
     }
-    Set<Declarations> used = new HashSet<>();
-    byRef.values().forEach(source -> used.add(source.declarations));
-    declarations.values().retainAll(used);
+    forget(refs);
+  }
+
+  private static int idleWeightOf(Source source) {
+    return source.ref() < 0 && source.ended()
+        ? SOURCE_WEIGHT + source.declarations.names.size()
+        : 0;
+  }
+
+  void forget(List<Integer> refs) {
+    List<Source> leaving = refs.stream().map(this::source).toList();
+    receipts.add(
+        leaving.stream().filter(source -> source.phase == Note.Phase.RETIRED).toList(),
+        frontier.commonNs());
+    for (Source source : leaving) {
+      byRef.remove(source.ref());
+      byIdentity.remove(identityOf(source.info, source.visit), source);
+      idleWeight -= idleWeightOf(source);
+      release(source.declarations);
+    }
+    Arrays.fill(recent, null);
   }
 
   Source source(int ref) {
     int slot = ref & (recent.length - 1);
     Source source = recent[slot];
     if (source == null || source.ref() != ref) {
+      if (ref == LaneSource.PASSING) {
+        return Objects.requireNonNull(passing);
+      }
       source =
           Objects.requireNonNull(byRef.get(ref), "the log names a source that it never opened");
       recent[slot] = source;
     }
     return source;
+  }
+
+  LastTimes lastTimes() {
+    return lastTimes;
   }
 
   @Nullable Source find(SourceInfo info, int visit) {
@@ -227,8 +283,22 @@ final class LaneState implements RecordSink {
     return accepted;
   }
 
+  /** The number for a new emitter. It comes round again only to those that shards never keep. */
   int nextRef() {
-    return nextRef;
+    int ref = nextRef;
+    while (ref == LaneSource.PASSING || byRef.containsKey(ref)) {
+      ref = ref == LaneSource.PASSING ? SourceNames.FIRST_PASSING : ref + 1;
+    }
+    return ref;
+  }
+
+  /** The number for a new source that posts. */
+  int nextPostedRef() {
+    int ref = lastPostedRef;
+    do {
+      ref = ref == Integer.MIN_VALUE ? -1 : ref - 1;
+    } while (byRef.containsKey(ref));
+    return ref;
   }
 
   /** The greatest time of any record so far. */
@@ -248,6 +318,12 @@ final class LaneState implements RecordSink {
   @Override
   public void frontier(LaneFrontier next) {
     frontier = next;
+    lastTimes.passed(next);
+    if (idleWeight > MOST_IDLE_WEIGHT) {
+      forgetIdle();
+    } else if (receipts.isFull()) {
+      receipts.age(next.commonNs());
+    }
   }
 
   @Override
@@ -265,7 +341,9 @@ final class LaneState implements RecordSink {
     Source source = source(ref);
     source.nextSequence = event.sequence() + 1;
     source.refused += event.wasEvent() ? 1 : 0;
-    source.lastNs = Math.max(source.lastNs, event.originalNs());
+    if (ref != LaneSource.PASSING) {
+      source.lastNs = Math.max(source.lastNs, event.originalNs());
+    }
     greatestNs = Math.max(greatestNs, event.placeNs());
   }
 
@@ -286,8 +364,30 @@ final class LaneState implements RecordSink {
         source.firstSequence = opened.firstSequence();
         source.nextSequence = opened.nextSequence();
         source.lastNs = opened.earliestNs();
-        nextRef = opened.ref() + 1;
+        if (opened.ref() < 0) {
+          lastPostedRef = opened.ref();
+        } else {
+          nextRef = opened.ref() + 1;
+        }
       }
+      case Note.Types types -> passingTypes = new Declarations(types.schemas());
+      case Note.Passing next -> {
+        SourceInfo info =
+            new SourceInfo(next.name(), next.incarnation(), Posts.HOST, 0, true, List.of());
+        passing = new Source(LaneSource.PASSING, info, 0, passingTypes);
+        passing.nextSequence = next.nextSequence();
+      }
+      case Note.Wrote wrote -> {
+        Source source = source(wrote.ref());
+        source.nextSequence = wrote.nextSequence();
+        source.refused += wrote.refused();
+        source.lastNs = wrote.lastNs();
+        source.settledNs = wrote.settledNs();
+        source.phaseOffset = offset;
+      }
+      case Note.Declared declared ->
+          declare(source(declared.ref()), declared.types().stream().map(EventSchema::of).toList());
+      case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
       case Note.Skipped skipped -> {
         Source source = source(skipped.ref());
         source.nextSequence = skipped.nextSequence();
@@ -314,17 +414,36 @@ final class LaneState implements RecordSink {
 
   private void stand(Source source, Note.Phase phase, long gapId, long sinceNs, long atOffset) {
     openSources -= source.ended() ? 0 : 1;
+    idleWeight -= idleWeightOf(source);
     source.phase = phase;
     source.gapId = gapId;
     source.sinceNs = sinceNs;
     source.phaseOffset = atOffset;
     openSources += source.ended() ? 0 : 1;
+    idleWeight += idleWeightOf(source);
+  }
+
+  private void declare(Source source, List<EventSchema> schemas) {
+    idleWeight -= idleWeightOf(source);
+    release(source.declarations);
+    source.declare(share(schemas));
+    idleWeight += idleWeightOf(source);
+  }
+
+  private Declarations share(List<EventSchema> schemas) {
+    Declarations shared = declarations.computeIfAbsent(schemas, Declarations::new);
+    shared.users++;
+    return shared;
+  }
+
+  private void release(Declarations shared) {
+    if (--shared.users == 0) {
+      declarations.remove(shared.schemas);
+    }
   }
 
   private Source add(int ref, SourceInfo info, int visit) {
-    Source source =
-        new Source(
-            ref, info, visit, declarations.computeIfAbsent(info.schemas(), Declarations::new));
+    Source source = new Source(ref, info, visit, share(info.schemas()));
     byRef.put(ref, source);
     if (2 * byRef.size() > recent.length) {
       recent = new Source[2 * recent.length];
@@ -361,7 +480,9 @@ final class LaneState implements RecordSink {
               s.phase,
               s.gapId,
               s.sinceNs,
-              s.phaseOffset));
+              s.phaseOffset,
+              s.settledNs,
+              s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas()));
     }
     return new Head(
         HEAD_VERSION,
@@ -377,7 +498,9 @@ final class LaneState implements RecordSink {
         voters,
         unsettled,
         receipts.stored(),
-        beganNs);
+        beganNs,
+        lastPostedRef,
+        lastTimes.stored());
   }
 
   private static LaneState of(Head head) {
@@ -393,13 +516,22 @@ final class LaneState implements RecordSink {
     state.voters = Objects.requireNonNullElse(head.voters(), state.voters);
     state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
+    state.lastPostedRef = head.lastPostedRef();
+    if (head.lastTimes() != null) {
+      state.lastTimes.restore(head.lastTimes());
+    }
     for (StoredSource s : head.sources()) {
       List<EventSchema> schemas = head.declarations().get(s.declarations());
+      List<EventSchema> logged = Objects.requireNonNullElse(s.logged(), schemas);
       Source source =
           state.add(
               s.ref(),
-              new SourceInfo(s.name(), s.incarnation(), s.host(), s.pid(), s.ownTimes(), schemas),
+              new SourceInfo(s.name(), s.incarnation(), s.host(), s.pid(), s.ownTimes(), logged),
               s.visit());
+      if (s.logged() != null) {
+        state.declare(source, schemas);
+      }
+      source.settledNs = s.settledNs();
       source.firstSequence = s.first();
       source.nextSequence = s.next();
       source.refused = s.refused();

@@ -1,10 +1,11 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.SourceInfo;
 import java.util.List;
 import java.util.Map;
 
-/** A rare record of a lane's log, which only the lane itself reads. */
+/** A record of a lane's log that is not for shards. */
 sealed interface Note {
   /** Every kind. The order is stored. */
   List<Class<? extends Note>> KINDS =
@@ -19,7 +20,12 @@ sealed interface Note {
           Promised.class,
           Voters.class,
           Unsettled.class,
-          Began.class);
+          Began.class,
+          Types.class,
+          Passing.class,
+          Wrote.class,
+          Declared.class,
+          Reached.class);
 
   /**
    * A source's first contact.
@@ -76,6 +82,30 @@ sealed interface Note {
 
   /** When a lane that was added to a running cluster first served. */
   record Began(long atNs) implements Note {}
+
+  /** The event types of the {@link Passing} sources that follow in this entry. */
+  record Types(List<EventSchema> schemas) implements Note {}
+
+  /**
+   * Says whose the records under {@link LaneSource#PASSING} are, up to the next such note. All
+   * events of posts are logged so, and reading them needs nothing from outside their entry.
+   */
+  record Passing(String name, long incarnation, long nextSequence) implements Note {}
+
+  /**
+   * How far a source that posts has got.
+   *
+   * @param refused how many more of its events have become gaps
+   * @param settledNs see {@link Source#settledNs}
+   */
+  record Wrote(int ref, long nextSequence, long refused, long lastNs, long settledNs)
+      implements Note {}
+
+  /** The event types of a source that posts, from now on. */
+  record Declared(int ref, List<String> types) implements Note {}
+
+  /** The time of the last event of one of a relayed log's sources. See {@link LastTimes}. */
+  record Reached(long incarnation, long lastNs) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

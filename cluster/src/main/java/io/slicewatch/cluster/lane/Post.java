@@ -22,13 +22,25 @@ import org.jspecify.annotations.Nullable;
  * @param arrival when the post reached its node. It is null if the events have their own times, or
  *     count as happening when the lane takes them
  * @param relay null unless the post relays a log
+ * @param loan null if the client numbers the events
  */
 public record Post(
     List<EventSchema> schemas,
     List<Part> parts,
     byte[] values,
     @Nullable Arrival arrival,
-    @Nullable Relay relay) {
+    @Nullable Relay relay,
+    @Nullable Loan loan) {
+  /** Makes a post as it reaches its node's desk. */
+  public Post(
+      List<EventSchema> schemas,
+      List<Part> parts,
+      byte[] values,
+      @Nullable Arrival arrival,
+      @Nullable Relay relay) {
+    this(schemas, parts, values, arrival, relay, null);
+  }
+
   /** Makes a post that relays no log. */
   public Post(
       List<EventSchema> schemas, List<Part> parts, byte[] values, @Nullable Arrival arrival) {
@@ -48,12 +60,20 @@ public record Post(
   public record Arrival(long earliestNs, long readNs, long errorNs) {}
 
   /**
+   * The incarnation and numbers that a node lends to the events of one post after another, so that
+   * posts do not each make new sources for shards to know.
+   *
+   * @param afterNs no event that has had this incarnation is later
+   */
+  public record Loan(long incarnation, long firstSequence, long afterNs) {}
+
+  /**
    * What a post says of the log that it relays. Its first part has the log's name and promise, and
    * the position that it starts at as its first sequence number. See {@link Relays}.
    *
    * @param next the position after the post
    * @param delayNs how long after their times its events reach the log
-   * @param isOneSource whether the events without a source are in one emitter's order
+   * @param isOneSource whether the events without a source are in one source's order
    * @param undeclared the names of types that were left out, so that a later rule knows their past
    */
   public record Relay(
@@ -140,7 +160,11 @@ public record Post(
       int length) {}
 
   Post with(List<Part> newParts, @Nullable Arrival newArrival) {
-    return new Post(schemas, newParts, values, newArrival, relay);
+    return new Post(schemas, newParts, values, newArrival, relay, loan);
+  }
+
+  Post with(Loan newLoan) {
+    return new Post(schemas, parts, values, arrival, relay, newLoan);
   }
 
   /** Makes lanes and incarnations of clients' names for things. It must never change. */

@@ -82,7 +82,7 @@ public final class PostDesk implements Actor {
   private static final long SERVICE_ID = 70;
   private static final long FIRST_RESEND_NS = 300_000_000;
   private static final long ANNOUNCE_EVERY_NS = 10_000_000_000L;
-  private static final int MAX_SPARE_NUMBERINGS = 1000;
+  private static final int MAX_SPARE_LOANS = 1000;
 
   /** A post on its way to its lane, with the desk's number for it. */
   public record Forward(long id, Post post, boolean refused) implements LaneMessage {}
@@ -110,13 +110,6 @@ public final class PostDesk implements Actor {
     }
   }
 
-  /**
-   * An incarnation that the desk lends to one unnumbered post after another.
-   *
-   * @param tagNs no event that has had it is later than this
-   */
-  private record Numbering(long incarnation, long next, long tagNs) {}
-
   /** A post that its lane has not answered yet. */
   private static final class Open {
     final Address caller;
@@ -142,7 +135,7 @@ public final class PostDesk implements Actor {
   private final NodeServices services;
   private final ClusterClock clock;
   private final Map<Long, Open> open = new LinkedHashMap<>();
-  private final Deque<Numbering> spareNumberings = new ArrayDeque<>();
+  private final Deque<Post.Loan> spareLoans = new ArrayDeque<>();
   private final Set<String> announced = new HashSet<>();
   private ClusterMap map;
   private long nextId;
@@ -190,15 +183,19 @@ public final class PostDesk implements Actor {
             submit.earliestNs() + offsetNs, submit.readNs() + offsetNs, clock.errorNs());
     List<Post.Part> parts = submit.post().parts();
     Post.Part first = parts.getFirst();
-    if (first.numbering() == Post.Numbering.NODE) {
-      Numbering numbering = borrowNumbering(arrival.earliestNs());
-      parts =
-          parts.stream()
-              .map(part -> part.numbered(numbering.incarnation(), numbering.next()))
-              .toList();
-    }
     boolean timedByArrival = first.ownTimes() == null && !submit.onArrival();
-    Post post = submit.post().with(parts, timedByArrival ? arrival : null);
+    Post post = submit.post();
+    if (first.numbering() != Post.Numbering.CLIENT) {
+      Post.Loan loan = borrow(arrival.earliestNs());
+      post = post.with(loan);
+      if (first.numbering() == Post.Numbering.NODE) {
+        parts =
+            parts.stream()
+                .map(part -> part.numbered(loan.incarnation(), loan.firstSequence()))
+                .toList();
+      }
+    }
+    post = post.with(parts, timedByArrival ? arrival : null);
     if (timedByArrival && !submit.refused()) {
       announce(post.schemas());
     }
@@ -217,15 +214,15 @@ public final class PostDesk implements Actor {
    * Events of one incarnation never race. So a post gets a used one only if it provably arrived
    * after all the events that have had it, whichever clients sent them.
    */
-  private Numbering borrowNumbering(long earliestNs) {
-    for (Iterator<Numbering> spares = spareNumberings.iterator(); spares.hasNext(); ) {
-      Numbering spare = spares.next();
-      if (spare.tagNs() < earliestNs) {
+  private Post.Loan borrow(long earliestNs) {
+    for (Iterator<Post.Loan> spares = spareLoans.iterator(); spares.hasNext(); ) {
+      Post.Loan spare = spares.next();
+      if (spare.afterNs() < earliestNs) {
         spares.remove();
         return spare;
       }
     }
-    return new Numbering(context.random().nextLong(), 0, 0);
+    return new Post.Loan(context.random().nextLong(), 0, 0);
   }
 
   /**
@@ -305,7 +302,7 @@ public final class PostDesk implements Actor {
       context.send(post.caller, answer.answer());
       return;
     }
-    giveBackNumbering(post.forward.post(), taken);
+    giveBack(post.forward.post(), taken);
     long waitNs = Math.min(taken.answerAtNs() - clock.nowNs(), 2 * Protocol.MAX_AHEAD_NS);
     if (waitNs <= 0) {
       context.send(post.caller, taken);
@@ -315,15 +312,14 @@ public final class PostDesk implements Actor {
   }
 
   /** After a refusal, a repeat under the same incarnation could not be answered with certainty. */
-  private void giveBackNumbering(Post post, Post.Taken taken) {
-    Post.Part first = post.parts().getFirst();
-    if (first.numbering() == Post.Numbering.NODE
-        && taken.refused().isEmpty()
-        && !taken.repeatsMayBeRefused()) {
-      spareNumberings.addFirst(
-          new Numbering(first.incarnation(), first.firstSequence() + post.size(), taken.tagNs()));
-      if (spareNumberings.size() > MAX_SPARE_NUMBERINGS) {
-        spareNumberings.removeLast();
+  private void giveBack(Post post, Post.Taken taken) {
+    Post.Loan loan = post.loan();
+    if (loan != null && taken.refused().isEmpty() && !taken.repeatsMayBeRefused()) {
+      long afterNs = Math.max(loan.afterNs(), taken.tagNs());
+      spareLoans.addFirst(
+          new Post.Loan(loan.incarnation(), loan.firstSequence() + post.size(), afterNs));
+      if (spareLoans.size() > MAX_SPARE_LOANS) {
+        spareLoans.removeLast();
       }
     }
   }

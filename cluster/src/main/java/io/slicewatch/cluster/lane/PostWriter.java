@@ -5,48 +5,113 @@ import static java.util.Objects.requireNonNull;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tags;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Hands one source's share of a post to the intake, as the frames that an emitter would send. */
+/**
+ * Hands the parts of one post to the intake, as the frames that emitters would send. Each part is a
+ * {@link Note.Passing} source, so its events leave nothing behind in the lane's state.
+ */
 final class PostWriter implements Intake.Refusals {
   /** Keeps the lift of an absurdly old time within what a block can state. */
   private static final long MAX_LIFT_NS = Duration.ofDays(365).toNanos();
 
+  private final Draft draft;
+  private final Intake intake;
   private final Post post;
-  private final Post.Part part;
-  private final Source source;
   private final @Nullable Stamps stamps;
-  private final Map<Integer, DropReason> refused;
+  private final long promisedNs;
+  private final long nowNs;
+  private final Map<Integer, DropReason> refused = new TreeMap<>();
   private final int[] schemaIndexes;
   private final BlockWriter block = new BlockWriter();
+  private @Nullable Declarations types;
+
+  // Of the part being written.
+  private Post.Part part;
+  private long lastNs;
+  private int nextTimelyLine;
 
   /**
    * Prepares to write.
    *
-   * @param stamps null if the source gives its own times
-   * @param refused gets the reasons why events became gaps, by their numbers
+   * @param stamps null if the events have their own times
+   * @param promisedNs what had been promised of those times before this post
    */
   PostWriter(
-      Post post,
-      Post.Part part,
-      Source source,
-      @Nullable Stamps stamps,
-      Map<Integer, DropReason> refused) {
+      Draft draft, Intake intake, Post post, @Nullable Stamps stamps, long promisedNs, long nowNs) {
+    this.draft = draft;
+    this.intake = intake;
     this.post = post;
-    this.part = part;
-    this.source = source;
     this.stamps = stamps;
-    this.refused = refused;
-    this.schemaIndexes =
-        post.schemas().stream().mapToInt(source.declarations.schemas::indexOf).toArray();
+    this.promisedNs = promisedNs;
+    this.nowNs = nowNs;
+    this.part = post.parts().getFirst();
+    this.schemaIndexes = new int[post.schemas().size()];
   }
 
-  void write(Intake intake, int fromLine, long nowNs) {
+  /** Why events became gaps, by their numbers. */
+  Map<Integer, DropReason> refused() {
+    return refused;
+  }
+
+  /** The types that were written and how many events of each were taken, or null for none. */
+  @Nullable Declarations types() {
+    return types;
+  }
+
+  /**
+   * Writes a part from one of its lines on, and gives the time of its source's last event.
+   *
+   * @param previousNs that time before this part
+   * @param owner the source whose gap and costs these events count towards
+   */
+  long write(Post.Part written, int fromLine, long previousNs, Source owner) {
+    part = written;
+    lastNs = previousNs;
+    nextTimelyLine = 0;
+    if (fromLine == part.lines().size()) {
+      return lastNs;
+    }
+    if (types == null) {
+      noteTypes();
+    }
+    draft.note(
+        new Note.Passing(part.source(), part.incarnation(), part.firstSequence() + fromLine));
+    Source source = draft.state().source(LaneSource.PASSING);
+    types = source.declarations;
+    source.gapId = owner.gapId;
+    source.dropsInARow = post.parts().size() == 1 ? owner.dropsInARow : 0;
+    writeFrames(source, fromLine);
+    owner.dropsInARow = source.dropsInARow;
+    owner.frames += source.frames;
+    owner.events += source.events;
+    return lastNs;
+  }
+
+  private void noteTypes() {
+    List<EventSchema> used = new ArrayList<>();
+    Arrays.fill(schemaIndexes, -1);
+    for (Post.Part each : post.parts()) {
+      for (Post.Line line : each.lines()) {
+        if (schemaIndexes[line.schema()] < 0) {
+          schemaIndexes[line.schema()] = used.size();
+          used.add(post.schemas().get(line.schema()));
+        }
+      }
+    }
+    draft.note(new Note.Types(used));
+  }
+
+  private void writeFrames(Source source, int fromLine) {
     List<Post.Line> lines = part.lines();
     int overheadBytes = BlockWriter.MAX_OVERHEAD_BYTES + Protocol.TRACE_ID_BYTES;
     byte[] bytes =
@@ -60,10 +125,8 @@ final class PostWriter implements Intake.Refusals {
       int first = next;
       int at = frame.begin(bytes, 0, 0, 0, part.firstSequence() + first).blockOffset();
       block.reset();
-      for (long timeNs = source.lastNs;
-          next < lines.size() && (next == first || timeNs <= nowNs + Protocol.MAX_AHEAD_NS);
-          next++) {
-        timeNs = time(lines.get(next), timeNs, nowNs);
+      for (long timeNs = 0; next < lines.size() && !isWild(timeNs); next++) {
+        timeNs = time(lines.get(next));
         at = writeRecord(lines.get(next), timeNs, bytes, at);
       }
       int end = frame.finish(at, next - first, 0, DataFrame.Asks.NOTHING);
@@ -73,23 +136,27 @@ final class PostWriter implements Intake.Refusals {
   }
 
   /** Gives a line's effective time, and tells the block its bounds and its cause. */
-  private long time(Post.Line line, long previousNs, long nowNs) {
-    long timeNs;
+  private long time(Post.Line line) {
+    long ownNs = stamps != null ? stamps.timeNs(line) : line.timeNs();
+    long timeNs = Math.max(Math.max(lastNs, ownNs), line.tagNs() + 1);
     long liftNs;
     if (stamps != null) {
-      timeNs = Math.max(previousNs, stamps.timeNs(line));
       liftNs = timeNs - stamps.firstNs();
       block.bound(stamps.earlyNs(), stamps.lateNs());
     } else {
       long errorNs = requireNonNull(part.ownTimes()).errorNs();
-      timeNs = Math.max(Math.max(previousNs, line.timeNs()), line.tagNs() + 1);
       // As in a file, times with no bound stay exact when they are lifted.
-      liftNs = errorNs == 0 ? 0 : timeNs - Math.max(0, line.timeNs());
+      liftNs = errorNs == 0 ? 0 : timeNs - Math.max(0, ownNs);
       block.bound(errorNs, errorNs);
     }
-    boolean isWild = timeNs > nowNs + Protocol.MAX_AHEAD_NS;
-    block.cause(isWild ? 0 : Math.min(liftNs, MAX_LIFT_NS), Math.max(Tags.NONE, line.tagNs()));
+    block.cause(
+        isWild(timeNs) ? 0 : Math.min(liftNs, MAX_LIFT_NS), Math.max(Tags.NONE, line.tagNs()));
+    lastNs = isWild(timeNs) ? lastNs : timeNs;
     return timeNs;
+  }
+
+  private boolean isWild(long timeNs) {
+    return timeNs > nowNs + Protocol.MAX_AHEAD_NS;
   }
 
   private int writeRecord(Post.Line line, long timeNs, byte[] bytes, int at) {
@@ -105,6 +172,28 @@ final class PostWriter implements Intake.Refusals {
     }
     System.arraycopy(post.values(), line.offset(), bytes, at, line.length());
     return at + line.length();
+  }
+
+  /**
+   * If only the line's tag is from the future, its own time stands. Otherwise it happened after its
+   * source's last event and promise, and before that source's next event.
+   */
+  @Override
+  public Intake.Between trueTimeOf(long sequence) {
+    List<Post.Line> lines = part.lines();
+    int index = (int) (sequence - part.firstSequence());
+    long ownNs = stamps != null ? stamps.timeNs(lines.get(index)) : lines.get(index).timeNs();
+    if (stamps != null || !isWild(ownNs)) {
+      long timeNs = Math.clamp(Math.max(lastNs, ownNs), 1, nowNs + Protocol.MAX_AHEAD_NS);
+      return new Intake.Between(timeNs, timeNs);
+    }
+    nextTimelyLine = Math.max(nextTimelyLine, index);
+    while (nextTimelyLine < lines.size() && isWild(lines.get(nextTimelyLine).timeNs())) {
+      nextTimelyLine++;
+    }
+    long untilNs = nextTimelyLine < lines.size() ? lines.get(nextTimelyLine).timeNs() : nowNs;
+    untilNs = Math.max(Math.max(1, lastNs), untilNs);
+    return new Intake.Between(Math.clamp(Math.max(lastNs, promisedNs + 1), 1, untilNs), untilNs);
   }
 
   @Override

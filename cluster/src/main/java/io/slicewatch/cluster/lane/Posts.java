@@ -1,34 +1,30 @@
 package io.slicewatch.cluster.lane;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.wire.DropReason;
-import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
-import io.slicewatch.wire.Request;
-import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.Tags;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes {@link Post}s into a lane, by playing the part of their sources' emitters.
  *
- * <p>A source whose events the cluster stamps is open only during its post, and is then left
- * retired: the lane remembers its sequence number, and only {@link PostWatch} waits for it. A
- * source with its own times stays open until it closes.
+ * <p>One of the {@link PostedSources} has the numbers of a whole post, however many sources its
+ * events name. It is that of the first part.
  */
 final class Posts {
   static final String HOST = "http";
 
-  /** A source gathers the types of all its posts. Past this many, a stamped one starts afresh. */
-  private static final int MAX_GATHERED_TYPES = 256;
+  /** Undeclared names are awaited, in case a rule comes to use them, up to this many types. */
+  private static final int MAX_AWAITED_NAMES = 256;
 
   /** An answer waits out the nodes' clock errors, up to this much of each. */
   private static final long MAX_AWAITED_ERROR_NS = 100_000_000;
@@ -39,7 +35,7 @@ final class Posts {
   private final Draft draft;
   private final ClusterClock clock;
   private final Watch watch;
-  private final Registry registry;
+  private final PostedSources sources;
   private final Intake intake;
   private final PostWatch postWatch;
   private final RefusedPosts refusedPosts;
@@ -56,11 +52,15 @@ final class Posts {
     this.draft = draft;
     this.clock = clock;
     this.watch = watch;
-    this.registry = registry;
+    this.sources = new PostedSources(draft, watch, registry);
     this.intake = intake;
     this.postWatch = postWatch;
     this.refusedPosts = refusedPosts;
-    this.relays = new Relays(draft, watch, registry, intake, this);
+    this.relays = new Relays(draft, watch, sources, intake);
+  }
+
+  Map<String, Long> acceptedByType() {
+    return sources.acceptedByType();
   }
 
   /**
@@ -74,10 +74,7 @@ final class Posts {
       return relays.take(sent, sent.relay(), nowNs, horizonNs);
     }
     Post post = sent.with(sent.parts().stream().map(this::identify).toList(), sent.arrival());
-    LaneMessage answer = refused ? new Post.Noted() : null;
-    for (int i = 0; answer == null && i < post.parts().size(); i++) {
-      answer = objectionTo(post, post.parts().get(i), nowNs, horizonNs);
-    }
+    LaneMessage answer = refused ? new Post.Noted() : objectionTo(post, nowNs, horizonNs);
     if (answer == null) {
       return accept(post, nowNs);
     }
@@ -85,11 +82,15 @@ final class Posts {
       boolean skips =
           answer instanceof Post.Conflict conflict
               && conflict.cause() == Post.Conflict.Cause.OUT_OF_SEQUENCE;
-      refusedPosts.add(post, skips ? find(post.parts().getFirst()) : null, nowNs);
+      Source skipping = skips ? find(post.parts().getFirst()) : null;
+      if (skipping != null && skipping.declarations.names.isEmpty()) {
+        sources.gather(skipping, post);
+      }
+      refusedPosts.add(post, skipping, nowNs);
       return answer;
     }
     if (post.arrival() != null) {
-      postWatch.expect(newTypes(post));
+      postWatch.expect(awaited(post, newTypes(post)));
       postWatch.keptOut(nowNs);
     }
     return answer instanceof Post.Busy ? answer : backpressure();
@@ -108,13 +109,14 @@ final class Posts {
     return part.numbered(incarnation, part.firstSequence());
   }
 
-  private @Nullable LaneMessage objectionTo(Post post, Post.Part part, long nowNs, long horizonNs) {
-    Source known = registry.recall(info(part, post.schemas()), 0);
+  private @Nullable LaneMessage objectionTo(Post post, long nowNs, long horizonNs) {
+    Post.Part part = post.parts().getFirst();
+    Source known = sources.recall(part);
     Post.Conflict.Cause conflict = conflictOf(part, known);
     if (conflict != null) {
       return new Post.Conflict(conflict, known == null ? 0 : known.nextSequence);
     }
-    long earliestNs = earliestNs(part, repeats(part, known), nowNs);
+    long earliestNs = PostedSources.earliestNs(part, repeats(part, known), nowNs);
     if (repeats(part, known) < part.lines().size() && Math.min(earliestNs, nowNs) > horizonNs) {
       if (known != null && !known.ended()) {
         watch.promised(known, Math.min(earliestNs - 1, nowNs), nowNs);
@@ -122,16 +124,7 @@ final class Posts {
       }
       return backpressure();
     }
-    return known == null && isFull(post.schemas(), part, nowNs) ? full() : null;
-  }
-
-  /** Whether the lane has no room for a new source. */
-  boolean isFull(List<EventSchema> schemas, Post.Part part, long nowNs) {
-    return registry.objectionTo(hello(part, schemas, nowNs)) != null;
-  }
-
-  static Post.Busy full() {
-    return new Post.Busy("the lane has as many sources or event types as it can hold");
+    return known == null ? sources.objectionTo(part, nowNs) : null;
   }
 
   static Post.Busy backpressure() {
@@ -145,7 +138,7 @@ final class Posts {
     } else if (known == null) {
       Receipts receipts = draft.state().receipts();
       boolean continues = part.numbering() == Post.Numbering.CLIENT && first > 0;
-      return receipts.hasForgotten(info(part, List.of())) || (continues && receipts.hasDropped())
+      return receipts.hasForgotten(PostedSources.info(part)) || (continues && receipts.hasDropped())
           ? Post.Conflict.Cause.FORGOTTEN
           : null;
     } else if (part.numbering() == Post.Numbering.KEY) {
@@ -158,50 +151,103 @@ final class Posts {
   }
 
   private Post.Taken accept(Post post, long nowNs) {
-    Stamps stamps = post.parts().getFirst().ownTimes() == null ? stamp(post, nowNs) : null;
-    if (stamps == null) {
-      refusedPosts.replace(post);
+    Post.Part first = post.parts().getFirst();
+    Source known = find(first);
+    int repeats = repeats(first, known);
+    int repeated =
+        repeats > 0 && first.numbering() != Post.Numbering.CLIENT ? post.size() : repeats;
+    boolean doubtful = known != null && repeats > 0 && known.refused > 0;
+    if (first.ownTimes() != null) {
+      Map<Integer, DropReason> refused = acceptOwnTimes(post, known, nowNs);
+      return new Post.Taken(repeated, doubtful, refused, tagOf(first, nowNs), 0);
     }
-    Map<Integer, DropReason> refused = new TreeMap<>();
-    int repeated = 0;
-    boolean doubtful = false;
-    long lastNs = 0;
-    for (Post.Part part : post.parts()) {
-      Source source = find(part);
-      int repeats = repeats(part, source);
-      repeated += repeats;
-      doubtful |= source != null && repeats > 0 && source.refused > 0;
-      if (source == null || !source.ended() || repeats == 0 || repeats < part.lines().size()) {
-        source = open(post.schemas(), part, source, stamps == null ? nowNs : stamps.firstNs());
-        new PostWriter(post, part, source, stamps, refused).write(intake, repeats, nowNs);
-        finish(part, source, nowNs);
-      }
-      // A source that came back from its receipt has no last time.
-      lastNs = Math.max(lastNs, source.lastNs > 0 ? source.lastNs : nowNs);
-    }
-    long tagNs = Tags.sign(lastNs, post.parts().getFirst().incarnation());
+    Map<Integer, DropReason> refused = acceptStamped(post, known, nowNs);
+    long settledNs = requireNonNull(find(first)).settledNs;
+    long tagNs = settledNs > 0 ? settledNs : tagOf(first, nowNs);
     // This post may be late by one node's error, and the next early by another's, on either clock.
     long errorNs = Math.min(postWatch.greatestErrorNs(), MAX_AWAITED_ERROR_NS);
-    return new Post.Taken(
-        repeated, doubtful, refused, tagNs, stamps == null ? 0 : tagNs + 1 + 4 * errorNs);
+    return new Post.Taken(repeated, doubtful, refused, tagNs, tagNs + 1 + 4 * errorNs);
+  }
+
+  /** A source that came back from its receipt has no last time. */
+  private long tagOf(Post.Part part, long nowNs) {
+    long lastNs = requireNonNull(find(part)).lastNs;
+    return Tags.sign(lastNs > 0 ? lastNs : nowNs, part.incarnation());
+  }
+
+  private Map<Integer, DropReason> acceptOwnTimes(Post post, @Nullable Source known, long nowNs) {
+    Post.Part part = post.parts().getFirst();
+    int repeats = repeats(part, known);
+    refusedPosts.replace(post);
+    if (known != null
+        && known.ended()
+        && repeats == part.lines().size()
+        && (repeats > 0
+            || part.firstSequence() < known.nextSequence
+            || PostedSources.isStale(part, known))) {
+      return Map.of();
+    }
+    PostWriter writer = new PostWriter(draft, intake, post, null, sources.promisedNs(known), nowNs);
+    Source source = sources.open(post, part, nowNs);
+    long lastNs = writer.write(part, repeats, source.lastNs, source);
+    sources.wrote(source, writer, part.firstSequence() + part.lines().size(), lastNs, 0);
+    watch.promised(source, source.impliedPromiseNs(), nowNs);
+    sources.finish(part, source, nowNs);
+    return writer.refused();
+  }
+
+  private Map<Integer, DropReason> acceptStamped(Post post, @Nullable Source known, long nowNs) {
+    Post.Part first = post.parts().getFirst();
+    int repeats = repeats(first, known);
+    Set<String> types = newTypes(post);
+    long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
+    Stamps stamps = stamp(post, types, refusedFromNs, nowNs);
+    Source source = known != null ? known : sources.enrol(first, nowNs);
+    if (repeats == first.lines().size()) {
+      return Map.of();
+    }
+    if (first.numbering() == Post.Numbering.CLIENT) {
+      sources.gather(source, post);
+    }
+    Post.Loan loan = loanOf(post, refusedFromNs);
+    PostWriter writer = new PostWriter(draft, intake, post, stamps, 0, nowNs);
+    long lastNs = stamps.firstNs();
+    for (Post.Part part : post.parts()) {
+      Post.Part numbered = part.numbered(loan.incarnation(), loan.firstSequence());
+      lastNs = Math.max(lastNs, writer.write(numbered, repeats, stamps.firstNs(), source));
+    }
+    long next = first.firstSequence() + first.lines().size();
+    sources.wrote(source, writer, next, lastNs, Tags.sign(lastNs, loan.incarnation()));
+    return writer.refused();
+  }
+
+  /**
+   * The incarnation and numbers of a post's events. Events that were refused before may be older
+   * than others that have had the loan, so they get an incarnation that proves no order.
+   */
+  private static Post.Loan loanOf(Post post, long refusedFromNs) {
+    Post.Part first = post.parts().getFirst();
+    Post.Loan loan = post.loan();
+    if (loan == null) {
+      return new Post.Loan(first.incarnation(), first.firstSequence(), 0);
+    }
+    long own = Hashing.komihash5_0().hashLongLongToLong(loan.incarnation(), loan.firstSequence());
+    return refusedFromNs > loan.afterNs() ? loan : new Post.Loan(own, 0, 0);
   }
 
   /** Decides the times of a post that has none, and makes a gap if it was kept out for too long. */
-  private Stamps stamp(Post post, long nowNs) {
+  private Stamps stamp(Post post, Set<String> types, long refusedFromNs, long nowNs) {
     Post.Arrival arrival =
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, clock.errorNs()));
-    Set<String> types = newTypes(post);
     if (wasOvertaken(post, arrival)) {
       post.schemas().forEach(schema -> types.add(schema.name()));
       postWatch.keptOut(arrival.earliestNs());
     }
     long firstNs = Math.min(arrival.readNs(), nowNs);
     firstNs = Math.max(firstNs, draft.state().frontier().ofAny(List.copyOf(types)) + 1);
-    for (Post.Part part : post.parts()) {
-      Source known = find(part);
-      firstNs = Math.max(firstNs, known == null ? 0 : known.lastNs + 1);
-    }
-    long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
+    Source known = find(post.parts().getFirst());
+    firstNs = Math.max(firstNs, known == null ? 0 : known.lastNs + 1);
+    firstNs = Math.max(firstNs, post.loan() == null ? 0 : post.loan().afterNs() + 1);
     // However wrong the node's clock is, it had got this far when it let the frontier pass.
     long openNs = draft.state().frontier().ofAll(types) + 1;
     long earliestNs =
@@ -211,7 +257,7 @@ final class Posts {
       if (firstNs - earliestNs > Protocol.MAX_ERROR_NS) {
         postWatch.keptOut(earliestNs);
       }
-      if (postWatch.arrived(types, earliestNs)) {
+      if (postWatch.arrived(awaited(post, types), earliestNs)) {
         // The gap stands for the wait, so the bound need not.
         earliestNs = Math.max(earliestNs, firstNs - arrival.errorNs());
       }
@@ -236,95 +282,36 @@ final class Posts {
 
   /** The types of the events that are not repeats. */
   private Set<String> newTypes(Post post) {
+    Post.Part first = post.parts().getFirst();
+    int repeats = repeats(first, find(first));
     Set<String> types = new TreeSet<>();
-    for (Post.Part part : post.parts()) {
+    for (Post.Part part : repeats < first.lines().size() ? post.parts() : List.<Post.Part>of()) {
       part.lines().stream()
-          .skip(repeats(part, find(part)))
+          .skip(repeats)
           .forEach(line -> types.add(post.schemas().get(line.schema()).name()));
     }
     return types;
   }
 
-  /** Opens the source. One whose types have changed gets a new entry, under the same identity. */
-  Source open(List<EventSchema> used, Post.Part part, @Nullable Source known, long nowNs) {
-    List<EventSchema> schemas = used;
-    if (known != null && !new HashSet<>(known.declarations.schemas).containsAll(schemas)) {
-      Map<String, EventSchema> gathered = new TreeMap<>();
-      if (part.ownTimes() != null || known.declarations.schemas.size() < MAX_GATHERED_TYPES) {
-        known.declarations.schemas.forEach(schema -> gathered.put(schema.name(), schema));
-      }
-      schemas.forEach(schema -> gathered.put(schema.name(), schema));
-      schemas = List.copyOf(gathered.values());
-      registry.close(
-          known, known.hasOpenGap() ? Request.Ending.UNKNOWN_TAIL : Request.Ending.CLEAN);
-      draft.note(
-          new Note.Opened(
-              draft.state().nextRef(),
-              info(part, schemas).encode(),
-              0,
-              known.firstSequence,
-              known.nextSequence,
-              known.lastNs));
+  /** Those of a post's types that rules are to wait for. */
+  private Set<String> awaited(Post post, Set<String> types) {
+    Set<String> posted = draft.state().postedNs().keySet();
+    Set<String> awaited = new TreeSet<>(types);
+    if (posted.size() >= MAX_AWAITED_NAMES) {
+      post.schemas().stream()
+          .filter(schema -> schema.fields().isEmpty() && !posted.contains(schema.name()))
+          .forEach(schema -> awaited.remove(schema.name()));
     }
-    Request.Hello hello = hello(part, schemas, nowNs);
-    Source source = registry.open(hello, nowNs);
-    if (part.firstSequence() > source.nextSequence) {
-      // A node's numbers run on through posts that had nothing from this source.
-      draft.note(new Note.Skipped(source.ref(), part.firstSequence(), 0, false));
-    }
-    watch.promised(source, Math.min(hello.earliestNs(), nowNs) - 1, nowNs);
-    return source;
-  }
-
-  void finish(Post.Part part, Source source, long nowNs) {
-    Post.OwnTimes own = part.ownTimes();
-    if (own == null || own.closes()) {
-      registry.close(source, Request.Ending.CLEAN);
-      draft.note(new Note.Standing(source.ref(), Note.Phase.RETIRED, 0, nowNs));
-      return;
-    }
-    // Without a bound, an event that is lifted past the source's last one truly is that late.
-    long promiseNs =
-        own.errorNs() == 0
-            ? Math.max(own.promiseNs(), source.lastNs - 1)
-            : own.promiseNs() - own.errorNs();
-    watch.promised(source, promiseNs, nowNs);
-    if (source.promiseNs > source.postedPromiseNs) {
-      draft.note(new Note.Promised(source.ref(), source.promiseNs));
-    }
+    return awaited;
   }
 
   private @Nullable Source find(Post.Part part) {
-    return draft.state().find(info(part, List.of()), 0);
+    return draft.state().find(PostedSources.info(part), 0);
   }
 
   private static int repeats(Post.Part part, @Nullable Source known) {
     return known == null
         ? 0
         : Math.clamp(known.nextSequence - part.firstSequence(), 0, part.lines().size());
-  }
-
-  /** A time that nothing from this line on, in this post or a later one, is earlier than. */
-  private static long earliestNs(Post.Part part, int fromLine, long nowNs) {
-    Post.OwnTimes own = part.ownTimes();
-    if (own == null) {
-      return nowNs;
-    }
-    long afterNs = own.closes() ? Long.MAX_VALUE : own.promiseNs() + 1;
-    long earliestNs =
-        part.lines().stream()
-            .skip(fromLine)
-            .mapToLong(Post.Line::timeNs)
-            .reduce(afterNs, Math::min);
-    return Math.max(own.errorNs(), earliestNs) - own.errorNs();
-  }
-
-  private static Request.Hello hello(Post.Part part, List<EventSchema> schemas, long nowNs) {
-    return new Request.Hello(
-        0, 0, info(part, schemas), 0, part.firstSequence(), earliestNs(part, 0, nowNs));
-  }
-
-  static SourceInfo info(Post.Part part, List<EventSchema> schemas) {
-    return new SourceInfo(part.source(), part.incarnation(), HOST, 0, true, schemas);
   }
 }

@@ -17,7 +17,6 @@ import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Reply;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * A lane during one term as primary: it serves emitters, and decides when to write an entry.
@@ -144,6 +143,7 @@ final class Primary implements ClientListener {
       case PostDesk.Forward forward -> {
         LaneMessage answer = posts.take(forward.post(), forward.refused(), admission.horizonNs());
         draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));
+        endLargeEntry();
         prompter.postWaits();
       }
       case Post.Expect expect -> postWatch.expect(expect.types());
@@ -238,6 +238,10 @@ final class Primary implements ClientListener {
       heldBackFrames++;
       watch.heldBack(source);
     }
+    endLargeEntry();
+  }
+
+  private void endLargeEntry() {
     if (draft.size() >= ENTRY_BYTES) {
       draft.frontier(draft.state().frontier());
     }
@@ -320,7 +324,7 @@ final class Primary implements ClientListener {
 
   private LaneStatus status(boolean allSources) {
     LaneState state = draft.state();
-    Map<String, Long> byType = new TreeMap<>();
+    Map<String, Long> byType = posts.acceptedByType();
     for (Declarations declared : state.declarations()) {
       for (int i = 0; i < declared.taken.length; i++) {
         byType.merge(declared.names.get(i), declared.taken[i], Long::sum);

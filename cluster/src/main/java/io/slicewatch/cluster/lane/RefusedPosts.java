@@ -8,7 +8,6 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
-import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.Values;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -270,9 +269,8 @@ final class RefusedPosts {
   /** They get an incarnation of their own, so that they use up none of the client's numbers. */
   private void logKeys(String source, List<Event> events, long timeNs, long errorNs) {
     List<EventSchema> schemas = events.stream().map(Event::schema).distinct().toList();
-    SourceInfo info = new SourceInfo(source, random.nextLong(), Posts.HOST, 0, true, schemas);
-    int ref = draft.state().nextRef();
-    draft.note(new Note.Opened(ref, info.encode(), 0, 0, 0, timeNs));
+    draft.note(new Note.Types(schemas));
+    draft.note(new Note.Passing(source, random.nextLong(), 0));
     long sequence = 0;
     for (Event event : events) {
       String type = event.schema.name();
@@ -280,11 +278,10 @@ final class RefusedPosts {
       long placeNs = Math.max(timeNs, draft.state().frontier().ofType(type) + 1);
       byte[] keys = requireNonNull(event.keys).array();
       draft.refused(
-          ref,
+          LaneSource.PASSING,
           new RefusedEvent(
               sequence++, true, placeNs, timeNs, errorNs, schemas.indexOf(event.schema), keys));
     }
-    draft.note(new Note.Standing(ref, Note.Phase.CLOSED, 0, timeNs));
   }
 
   private void stretch(String source, List<String> types, long fromNs, long untilNs) {

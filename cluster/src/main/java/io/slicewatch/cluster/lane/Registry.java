@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** Lets sources into a lane, and out of it. */
 final class Registry {
   private static final int MAX_OPEN_SOURCES = 50_000;
-  private static final int MAX_EVENT_TYPES = 65_536;
 
   /** The most fields, and types, in all the different declarations of a lane's sources. */
   private static final int MAX_DECLARED_FIELDS = 400_000;
@@ -59,9 +58,7 @@ final class Registry {
     }
     boolean full =
         state.openSources() >= MAX_OPEN_SOURCES
-            || (!state.declares(schemas)
-                && (state.firstUseNs().size() + schemas.size() > MAX_EVENT_TYPES
-                    || declaredFields() > MAX_DECLARED_FIELDS));
+            || (!state.declares(schemas) && declaredFields() > MAX_DECLARED_FIELDS);
     return full
         ? new Reply.Rejected(
             hello.handle(),
@@ -72,14 +69,15 @@ final class Registry {
 
   /** Finds or opens the source of an emitter's hello that met no objection. */
   Source greet(Request.Hello hello, long nowNs) {
-    Source known = recall(hello.source(), hello.visit());
+    Source known = recall(hello.source(), hello.visit(), draft.state().nextRef());
     // On a later visit, the numbers before its first record were taken by the lane that it left.
     boolean isArriving =
         hello.visit() > 0 && (known == null || known.nextSequence == known.firstSequence);
     boolean lacksRecords =
         !isArriving && hello.firstSequence() > (known == null ? 0 : known.nextSequence);
     long missingFromNs = (known == null ? termStartNs : known.promiseNs) + 1;
-    Source source = open(hello, nowNs);
+    Source source = open(hello, draft.state().nextRef(), nowNs);
+    watch.heard(source);
     source.unstatedErrorNs = hello.unstatedErrorNs();
     if (!hello.v2() || hello.source().ownTimes()) {
       source.lifts = null;
@@ -112,29 +110,29 @@ final class Registry {
     }
   }
 
-  /** Finds a source. One that has left only a receipt is put back into the log, still retired. */
-  @Nullable Source recall(SourceInfo info, int visit) {
+  /**
+   * Finds a source. One that has left only a receipt is put back into the log under the number
+   * {@code ref}, still retired.
+   */
+  @Nullable Source recall(SourceInfo info, int visit, int ref) {
     LaneState state = draft.state();
     Source known = state.find(info, visit);
     Receipts.Receipt receipt = known == null ? state.receipts().find(info, visit) : null;
     if (receipt == null) {
       return known;
     }
-    int ref = state.nextRef();
-    draft.note(new Note.Opened(ref, info.encode(), visit, 0, receipt.nextSequence(), 0));
-    if (receipt.hadRefusals()) {
-      draft.note(new Note.Skipped(ref, receipt.nextSequence(), 1, false));
-    }
+    long next = receipt.nextSequence();
+    draft.note(new Note.Opened(ref, info.encode(), visit, 0, next, 0));
+    draft.note(new Note.Wrote(ref, next, receipt.hadRefusals() ? 1 : 0, 0, receipt.settledNs()));
     draft.note(new Note.Standing(ref, Note.Phase.RETIRED, 0, 0));
     state.source(ref).promiseNs = termStartNs;
     return state.source(ref);
   }
 
-  /** Opens a source that is new or retired, and waits for it from now on. */
-  Source open(Request.Hello hello, long nowNs) {
+  /** Opens a source that is retired, or a new one under the number {@code ref}, and awaits it. */
+  Source open(Request.Hello hello, int ref, long nowNs) {
     Source source = draft.state().find(hello.source(), hello.visit());
     if (source == null) {
-      int ref = draft.state().nextRef();
       long first = hello.firstSequence();
       draft.note(
           new Note.Opened(
@@ -145,6 +143,8 @@ final class Registry {
       }
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));
+    } else {
+      return source;
     }
     watch.heard(source);
     return source;

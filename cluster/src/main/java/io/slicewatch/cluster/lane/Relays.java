@@ -3,48 +3,46 @@ package io.slicewatch.cluster.lane;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.wire.DropReason;
-import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the posts that relay a log from outside, such as a Kafka partition.
  *
  * <p>The log is a source that has no events. It gives the promises, and its sequence number is the
- * position up to which the log has been read. The events belong to their own sources, which are
- * open only during a post. So two producers that share a partition still race, and the position
- * moves in the same entry as the events.
+ * position up to which the log has been read. The events belong to their own sources, of which the
+ * lane keeps only the {@link LastTimes}. So two producers that share a partition still race, and
+ * the position moves in the same entry as the events.
  */
 final class Relays {
-  /** Events without a source are spread over this many at most. See {@link #splitByOrder}. */
-  private static final int MAX_UNNAMED_SOURCES = 16;
-
+  // A log's sources have incarnations of their own, by their roles. Logs hold those.
   private static final int LOG_ITSELF = -1;
+  private static final int UNNAMED = 0;
+  private static final int NAMED = 16;
 
   private final Draft draft;
   private final Watch watch;
-  private final Registry registry;
+  private final PostedSources sources;
   private final Intake intake;
-  private final Posts posts;
 
-  Relays(Draft draft, Watch watch, Registry registry, Intake intake, Posts posts) {
+  Relays(Draft draft, Watch watch, PostedSources sources, Intake intake) {
     this.draft = draft;
     this.watch = watch;
-    this.registry = registry;
+    this.sources = sources;
     this.intake = intake;
-    this.posts = posts;
   }
 
   LaneMessage take(Post post, Post.Relay relay, long nowNs, long horizonNs) {
     Post.Part given = post.parts().getFirst();
-    Post.Part log = identified(given, given.source(), LOG_ITSELF, List.of());
-    Source known = recall(log);
+    Post.Part log =
+        given
+            .withoutLines()
+            .numbered(incarnationOf(given, given, LOG_ITSELF), given.firstSequence());
+    Source known = sources.recall(log);
     if (log.firstSequence() < 0 || (known != null && known.nextSequence != log.firstSequence())) {
       long position = known == null ? -1 : known.nextSequence;
       return new Post.Conflict(Post.Conflict.Cause.OUT_OF_SEQUENCE, position);
@@ -57,34 +55,28 @@ final class Relays {
         watch.heard(known);
       }
       return Posts.backpressure();
-    } else if (known == null && posts.isFull(post.schemas(), log, nowNs)) {
-      return Posts.full();
+    }
+    Post.Busy full = known == null ? sources.objectionTo(log, nowNs) : null;
+    if (full != null) {
+      return full;
     }
 
     long promisedNs = known == null ? 0 : known.promiseNs;
-    Source source = posts.open(post.schemas(), log, known, nowNs);
+    if (known != null && relay.next() == known.nextSequence && PostedSources.isStale(log, known)) {
+      relay.losses().forEach(loss -> record(loss, known, promisedNs, nowNs));
+      return new Post.Taken(0, false, Map.of(), 0, 0);
+    }
+    PostWriter writer = new PostWriter(draft, intake, post, null, sources.promisedNs(known), nowNs);
+    Source source = sources.open(post, log, nowNs);
     source.usualLagNs = relay.delayNs() + Protocol.PERIOD_NS;
     relay.losses().forEach(loss -> record(loss, source, promisedNs, nowNs));
-    if (draft.state().firstUseNs().size() < Protocol.MAX_EVENT_TYPES) {
-      relay.undeclared().forEach(type -> intake.noteUse(type, Math.min(promisedNs + 1, nowNs)));
-    }
-    Map<Integer, DropReason> refused = new HashMap<>();
-    for (Post.Part part : sourcesOf(post, relay)) {
-      List<EventSchema> used =
-          part.lines().stream()
-              .mapToInt(Post.Line::schema)
-              .distinct()
-              .mapToObj(post.schemas()::get)
-              .toList();
-      Source writer = posts.open(used, part, recall(part), nowNs);
-      new PostWriter(post, part, writer, null, refused).write(intake, 0, nowNs);
-      posts.finish(part, writer, nowNs);
-    }
-    if (relay.next() > source.nextSequence) {
-      draft.note(new Note.Skipped(source.ref(), relay.next(), 0, false));
-    }
-    posts.finish(log, source, nowNs);
-    return new Post.Taken(0, false, refused, 0, 0);
+    relay
+        .undeclared()
+        .forEach(type -> intake.noteUndeclared(type, Math.min(promisedNs + 1, nowNs)));
+    write(post, relay, writer, source);
+    sources.wrote(source, writer, relay.next(), source.lastNs, 0);
+    sources.finish(log, source, nowNs);
+    return new Post.Taken(0, false, writer.refused(), 0, 0);
   }
 
   /** A loss cannot be earlier than the log has promised, unless it is of records that are old. */
@@ -113,67 +105,56 @@ final class Relays {
     return earliestNs;
   }
 
-  /** The first part has the events without a source, and each other part has one source's. */
-  private List<Post.Part> sourcesOf(Post post, Post.Relay relay) {
+  /**
+   * The first part has the events without a source, and each other part has one source's. All are
+   * numbered from the log's position, which advances by at least one for each event.
+   */
+  private void write(Post post, Post.Relay relay, PostWriter writer, Source owner) {
     Post.Part log = post.parts().getFirst();
-    List<Post.Part> parts = new ArrayList<>();
     if (relay.isOneSource()) {
-      parts.add(transientPart(log, log.source(), log.incarnation(), log.lines()));
+      writeInOrder(log, owner.info.incarnation(), writer, owner);
     } else {
-      parts.addAll(splitByOrder(log));
+      writer.write(unordered(log), 0, 0, owner);
     }
     for (Post.Part named : post.parts().subList(1, post.parts().size())) {
-      parts.add(identified(log, named.source(), MAX_UNNAMED_SOURCES, named.lines()));
+      long incarnation = incarnationOf(log, named, NAMED);
+      if (draft.state().lastTimes().hasRoomFor(incarnation)) {
+        writeInOrder(named.numbered(incarnation, log.firstSequence()), incarnation, writer, owner);
+      } else {
+        // The lane could not keep its next events after these, so it claims no order between them.
+        long own = Hashing.komihash5_0().hashLongLongToLong(incarnation, log.firstSequence());
+        writer.write(named.numbered(own, log.firstSequence()), 0, 0, owner);
+      }
     }
-    parts.removeIf(part -> part.lines().isEmpty());
-    return parts;
+  }
+
+  private void writeInOrder(Post.Part part, long key, PostWriter writer, Source owner) {
+    // Before version 4 of the log's entries, each of these was a source of the lane.
+    Source older = draft.state().find(PostedSources.info(part), 0);
+    long beforeNs = Math.max(draft.state().lastTimes().of(key), older == null ? 0 : older.lastNs);
+    long lastNs = writer.write(part, 0, beforeNs, owner);
+    if (lastNs > beforeNs) {
+      draft.note(new Note.Reached(key, lastNs));
+    }
   }
 
   /**
-   * Events without a source may come from many producers. Those whose times agree with their order
-   * in the log count as one source's. One that goes back in time joins the first source whose time
-   * it does not go back from, so that its time places it, and it races with its neighbours.
+   * Events without a source may come from many producers, and the log's order says nothing of
+   * theirs. So each is placed by its own time, and races with those that it is close to.
    */
-  private List<Post.Part> splitByOrder(Post.Part log) {
-    List<Post.Part> parts = new ArrayList<>();
-    long[] lastNs = new long[MAX_UNNAMED_SOURCES];
-    for (Post.Line line : log.lines()) {
-      long timeNs = Math.max(line.timeNs(), line.tagNs() + 1);
-      for (int i = 0; ; i++) {
-        if (i == parts.size()) {
-          parts.add(identified(log, log.source(), i, new ArrayList<>()));
-          Source known = recall(parts.get(i));
-          lastNs[i] = known == null ? Long.MIN_VALUE : known.lastNs;
-        }
-        if (timeNs >= lastNs[i] || i == MAX_UNNAMED_SOURCES - 1) {
-          parts.get(i).lines().add(line);
-          lastNs[i] = timeNs;
-          break;
-        }
-      }
-    }
-    return parts;
+  private static Post.Part unordered(Post.Part log) {
+    List<Post.Line> byTime =
+        log.lines().stream()
+            .sorted(Comparator.comparingLong(line -> Math.max(line.timeNs(), line.tagNs() + 1)))
+            .toList();
+    long incarnation = Sources.unordered(incarnationOf(log, log, UNNAMED));
+    return new Post.Part(
+        log.source(), log.numbering(), incarnation, log.firstSequence(), log.ownTimes(), byTime);
   }
 
-  /** Gives a log's sources incarnations of their own, which no other log shares. */
-  private static Post.Part identified(Post.Part log, String name, int role, List<Post.Line> lines) {
-    long incarnation =
-        Hashing.komihash5_0()
-            .hashLongLongLongToLong(log.incarnation(), Post.hash(log.source() + "\n" + name), role);
-    return role == LOG_ITSELF
-        ? log.withoutLines().numbered(incarnation, log.firstSequence())
-        : transientPart(log, name, incarnation, lines);
-  }
-
-  /** It is numbered from the log's position, which advances by at least one for each event. */
-  private static Post.Part transientPart(
-      Post.Part log, String name, long incarnation, List<Post.Line> lines) {
-    Post.OwnTimes closing =
-        new Post.OwnTimes(requireNonNull(log.ownTimes()).errorNs(), Post.ABSENT, true);
-    return new Post.Part(name, log.numbering(), incarnation, log.firstSequence(), closing, lines);
-  }
-
-  private @Nullable Source recall(Post.Part part) {
-    return registry.recall(Posts.info(part, List.of()), 0);
+  private static long incarnationOf(Post.Part log, Post.Part part, int role) {
+    return Hashing.komihash5_0()
+        .hashLongLongLongToLong(
+            log.incarnation(), Post.hash(log.source() + "\n" + part.source()), role);
   }
 }

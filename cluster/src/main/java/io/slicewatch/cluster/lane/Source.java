@@ -6,18 +6,29 @@ import org.jspecify.annotations.Nullable;
 
 /** What a lane knows of one visit by one incarnation of a source. */
 final class Source {
-  final SourceInfo info;
   final int visit;
-  final Declarations declarations;
+
+  /** How the entries that have its number are read. */
   final LaneSource view;
+
+  /** It is negative for a source that posts, which no record but a note has the number of. */
   private final int ref;
 
   // From the log.
+  SourceInfo info;
+  Declarations declarations;
   long firstSequence;
   long nextSequence;
   long refused;
   long lastNs;
   long postedPromiseNs;
+
+  /**
+   * If the cluster stamps its posts, the tag that answered the last one. If it has its own times,
+   * the latest promise that it may have sent before it closed.
+   */
+  long settledNs;
+
   Note.Phase phase = Note.Phase.WATCHED;
   long gapId;
   long sinceNs;
@@ -62,15 +73,23 @@ final class Source {
     this.visit = visit;
     this.ref = ref;
     this.declarations = declarations;
-    this.info =
-        new SourceInfo(
-            info.name(),
-            info.incarnation(),
-            info.host(),
-            info.pid(),
-            info.ownTimes(),
-            declarations.schemas);
+    this.info = declaring(info, declarations);
     this.view = new LaneSource(ref, info.name(), info.incarnation(), declarations.schemas);
+  }
+
+  void declare(Declarations others) {
+    declarations = others;
+    info = declaring(info, others);
+  }
+
+  private static SourceInfo declaring(SourceInfo info, Declarations declarations) {
+    return new SourceInfo(
+        info.name(),
+        info.incarnation(),
+        info.host(),
+        info.pid(),
+        info.ownTimes(),
+        declarations.schemas);
   }
 
   int ref() {

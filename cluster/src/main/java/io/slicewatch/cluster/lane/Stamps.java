@@ -24,8 +24,8 @@ final class Stamps {
     for (int i = 0; i < timesNs.length; i++) {
       // A tag from the future is not adopted: its line will be refused, and moves no other.
       boolean isWild = timesNs[i] > nowNs + Protocol.MAX_AHEAD_NS;
-      timesNs[i] = Math.max(timesNs[i], nextNs);
-      nextNs = isWild ? nextNs : timesNs[i] + 1;
+      timesNs[i] = isWild ? nextNs : Math.max(timesNs[i], nextNs);
+      nextNs = timesNs[i] + 1;
     }
   }
 

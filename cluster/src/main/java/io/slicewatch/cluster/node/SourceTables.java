@@ -31,7 +31,8 @@ public final class SourceTables {
   private long renewedNs;
 
   SourceTables(long memoryBytes) {
-    this.spareSources = memoryBytes / MEMORY_BYTES_A_SPARE_SOURCE;
+    this.spareSources =
+        Math.min(memoryBytes / MEMORY_BYTES_A_SPARE_SOURCE, Sources.MAX_SOURCES / 4);
     this.limit = spareSources;
   }
 

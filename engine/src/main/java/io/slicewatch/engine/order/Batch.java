@@ -2,9 +2,11 @@ package io.slicewatch.engine.order;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Batch {
-  static final byte VERSION = 4;
+  static final byte VERSION = 5;
 
   /** A flag beside {@link EventBlock#LOST} and {@link EventBlock#LATE}. */
   static final int TRACED = 4;
@@ -58,6 +60,7 @@ final class Batch {
   private final Column late;
   private final int rowsAt;
   private final @Nullable SourceRefs refs;
+  private long[] passing = SourceRefs.NONE_PASSING;
 
   /** Where the last window ended, which is nearly always where the next one starts. */
   private int lastEnd;
@@ -124,7 +127,7 @@ final class Batch {
     early.read(from, events, into.early, at);
     late.read(from, events, into.late, at);
     if (refs != null) {
-      refs.translate(into.sources, at, at + events);
+      refs.translate(into.sources, at, at + events, passing);
     }
     int start = rowStart(from);
     lastEnd = to;
@@ -156,6 +159,11 @@ final class Batch {
       notices.add(GapNotice.decode(bytes, reader.skip(length), length));
     }
     return notices;
+  }
+
+  /** Learns the sources that it names. This comes before any event is unpacked. */
+  void learnNames(Sources known) {
+    passing = Objects.requireNonNull(refs).learn(names(), known);
   }
 
   ByteReader names() {

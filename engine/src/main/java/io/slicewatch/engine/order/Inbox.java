@@ -133,7 +133,7 @@ public final class Inbox {
     Input from =
         inputs.computeIfAbsent(input, _ -> new Input(inputSources.of(input), new ArrayDeque<>()));
     Batch batch = new Batch(bytes, from.refs);
-    from.refs.learn(batch.names(), sources);
+    batch.learnNames(sources);
     long maxNs = batch.maxNs;
     for (GapNotice notice : batch.notices()) {
       notices.add(notice);

@@ -49,6 +49,7 @@ public final class Router {
   private final BatchWriter writer = new BatchWriter();
   private final ByteWriter notices = new ByteWriter(0);
   private final ByteWriter newNames = new ByteWriter(0);
+  private final BitSet passing = new BitSet();
 
   public Router(Program program, List<PositionRange> ranges, SourceNames names) {
     this.program = program;
@@ -174,14 +175,18 @@ public final class Router {
       return null;
     }
     newNames.clear();
+    passing.clear();
     told.forEach(known -> nameSources(selection, known, told));
+    passing.stream().forEach(index -> names.write(SourceNames.FIRST_PASSING + index, newNames));
     return writer.build(selection.events, selection.size, notices, newNames);
   }
 
   private void nameSources(Selection selection, BitSet known, List<BitSet> told) {
     for (int i = 0; i < selection.size; i++) {
       int source = writer.source(selection.events[i]);
-      if (!known.get(source)) {
+      if (source >= SourceNames.FIRST_PASSING) {
+        passing.set(source - SourceNames.FIRST_PASSING);
+      } else if (!known.get(source)) {
         names.write(source, newNames);
         told.forEach(each -> each.set(source));
       }

@@ -5,28 +5,40 @@ import io.slicewatch.engine.Sources;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * The receiving end of one {@link SourceNames}: from an input's numbers to this process's. Threads
  * share it, and each looks up only the sources that it has itself {@linkplain #learn learnt}.
  */
 final class SourceRefs {
+  static final long[] NONE_PASSING = {};
+
   private static final VarHandle NUMBER = MethodHandles.arrayElementVarHandle(int[].class);
 
   /** One more than the number in {@link Sources}, so that 0 is a source that was never named. */
   private volatile int[] numbers = new int[64];
 
-  void learn(ByteReader definitions, Sources sources) {
+  /**
+   * Takes a batch's definitions. It returns those of its passing sources, in rising order: each has
+   * the batch's number in its high half, and this process's in its low one.
+   */
+  long[] learn(ByteReader definitions, Sources sources) {
+    LongStream.Builder passing = null;
     while (definitions.hasMore()) {
       int ref = definitions.readCount();
       long incarnation = definitions.readLong();
       int nameLength = definitions.readCount();
       int name = definitions.skip(nameLength);
       int[] known = numbers;
-      if (ref >= known.length || (int) NUMBER.getAcquire(known, ref) == 0) {
+      if (ref >= SourceNames.FIRST_PASSING) {
+        int source = sources.intern(definitions.array(), name, nameLength, incarnation);
+        passing = (passing == null ? LongStream.builder() : passing).add((long) ref << 32 | source);
+      } else if (ref >= known.length || (int) NUMBER.getAcquire(known, ref) == 0) {
         put(ref, sources.intern(definitions.array(), name, nameLength, incarnation));
       }
     }
+    return passing == null ? NONE_PASSING : passing.build().toArray();
   }
 
   private synchronized void put(int ref, int source) {
@@ -39,9 +51,14 @@ final class SourceRefs {
   }
 
   /** Replaces some of the input's numbers by this process's. */
-  void translate(long[] sources, int from, int to) {
+  void translate(long[] sources, int from, int to, long[] passing) {
     int[] known = numbers;
     for (int i = from; i < to; i++) {
+      if (sources[i] >= SourceNames.FIRST_PASSING) {
+        int at = Arrays.binarySearch(passing, sources[i] << 32);
+        sources[i] = (int) passing[at < 0 ? ~at : at];
+        continue;
+      }
       int number = known[(int) sources[i]];
       if (number == 0) {
         throw new IllegalStateException("a batch uses source " + sources[i] + ", which is unnamed");

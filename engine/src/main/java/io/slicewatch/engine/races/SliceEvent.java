@@ -78,7 +78,7 @@ record SliceEvent(
    * that is merely later proves nothing, since it may come from a third source with a fast clock.
    */
   static boolean isProved(long timeNs, long incarnation, long laterTagNs, long laterIncarnation) {
-    return incarnation == laterIncarnation
+    return (incarnation == laterIncarnation && Sources.isOrdered(incarnation))
         || laterTagNs == timeNs
         || (laterTagNs > timeNs && Tags.isSignedBy(laterTagNs, incarnation));
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.races.Orders.Stage;
 import io.slicewatch.engine.races.RacedBinding.Doubt;
@@ -342,7 +343,8 @@ final class SliceReplay {
         i++) {
       SliceEvent later = writers.get(i);
       if (followers.stream().anyMatch(follower -> follower.precedes(later))) {
-        if (followers.stream().noneMatch(known -> known.incarnation() == later.incarnation())) {
+        if (!Sources.isOrdered(later.incarnation())
+            || followers.stream().noneMatch(known -> known.incarnation() == later.incarnation())) {
           followers.add(later);
         }
       } else if (rivals.get(later.trigger()) || later.span().firstNs() <= missedNs) {

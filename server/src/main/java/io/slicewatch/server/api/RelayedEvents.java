@@ -34,9 +34,6 @@ final class RelayedEvents {
   private static final TraceOptions EMITTER_LAYOUT =
       new TraceOptions("@event", "@time", "@source", "@after", "@lost", null, null, false);
 
-  /** Events of further sources are taken to have none. */
-  private static final int MAX_SOURCES = 1000;
-
   private static final int MAX_UNDECLARED_TYPES = 64;
 
   /** How far a backlog has got is told from this many records, so one wrong clock cannot say. */
@@ -128,12 +125,9 @@ final class RelayedEvents {
   }
 
   private List<Post.Line> linesOf(String source) {
-    if (source.isEmpty()) {
-      return unnamed;
-    }
-    return linesBySource.size() < MAX_SOURCES
-        ? linesBySource.computeIfAbsent(source, _ -> new ArrayList<>())
-        : linesBySource.getOrDefault(source, unnamed);
+    return source.isEmpty()
+        ? unnamed
+        : linesBySource.computeIfAbsent(source, _ -> new ArrayList<>());
   }
 
   private void complain(int number, String text) {

@@ -45,6 +45,8 @@ final class LaneRig implements Log {
   final List<String> transcript = new ArrayList<>();
   final List<GapNotice> notices = new ArrayList<>();
   final List<Long> incarnations = new ArrayList<>();
+  final List<Long> timesNs = new ArrayList<>();
+  final List<RefusedEvent> refusals = new ArrayList<>();
 
   /** Each event's early and late bound, in milliseconds. */
   final List<String> bounds = new ArrayList<>();
@@ -132,6 +134,10 @@ final class LaneRig implements Log {
     lane.lead(this);
   }
 
+  int largestEntryBytes() {
+    return entries.stream().mapToInt(entry -> entry.length).max().orElse(0);
+  }
+
   byte[] head() {
     return lane.head();
   }
@@ -211,8 +217,9 @@ final class LaneRig implements Log {
           new EventCursor().reset(EventCursor.layouts(source.schemas()), bytes, offset, length);
       while (cursor.nextChecked()) {
         assertThat(cursor.timeNs())
-            .isGreaterThan(frontier.ofType(source.schemas().getFirst().name()));
-        transcript.add(Keys.unpack(bytes, cursor.valuesOffset()));
+            .isGreaterThan(frontier.ofType(source.schemas().get(cursor.schemaIndex()).name()));
+        timesNs.add(cursor.timeNs());
+        transcript.add(cursor.valuesLength() == 0 ? "" : Keys.unpack(bytes, cursor.valuesOffset()));
         incarnations.add(source.incarnation());
         bounds.add(cursor.earlyNs() / MS + "/" + cursor.lateNs() / MS);
       }
@@ -221,7 +228,8 @@ final class LaneRig implements Log {
     @Override
     public void refused(LaneSource source, RefusedEvent event) {
       assertThat(event.placeNs())
-          .isGreaterThan(frontier.ofType(source.schemas().getFirst().name()));
+          .isGreaterThan(frontier.ofType(source.schemas().get(event.schemaIndex()).name()));
+      refusals.add(event);
       transcript.add("refused " + Keys.unpack(event.keys(), 0));
     }
 

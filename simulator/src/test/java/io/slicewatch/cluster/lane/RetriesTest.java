@@ -35,10 +35,10 @@ class RetriesTest {
     Receipts receipts = new Receipts();
     Source old = source("old");
     old.nextSequence = 5;
-    receipts.add(List.of(old));
+    receipts.add(List.of(old), 0);
 
     fill(receipts, 0, 100_000);
-    assertThat(receipts.find(old.info, 0)).isEqualTo(new Receipts.Receipt(5, false));
+    assertThat(receipts.find(old.info, 0)).isEqualTo(new Receipts.Receipt(5, false, 0));
 
     fill(receipts, 100_000, 500_000);
     assertThat(receipts.find(old.info, 0)).isNull();
@@ -47,7 +47,32 @@ class RetriesTest {
     assertThat(receipts.hasDropped()).isFalse();
 
     fill(receipts, 500_000, 550_000);
+    assertThat(receipts.hasForgotten(old.info)).isTrue();
+    receipts.age(Receipts.KEPT_FOR.toNanos() + 1);
     assertThat(receipts.hasDropped()).isTrue();
+  }
+
+  @Test
+  void receiptsThatAreTooYoungToDropFillUpUntilTheyAreOld() {
+    Receipts receipts = new Receipts();
+    fill(receipts, 0, 1_050_000);
+
+    assertThat(receipts.isFull()).isTrue();
+    assertThat(receipts.hasForgotten(source("s0").info)).isTrue();
+    receipts.age(Receipts.KEPT_FOR.toNanos() + 1);
+    assertThat(receipts.isFull()).isFalse();
+  }
+
+  @Test
+  void sourcesThatComeAndGoCountOnce() {
+    Receipts receipts = new Receipts();
+    receipts.add(List.of(source("old")), 0);
+    for (int round = 0; round < 10; round++) {
+      fill(receipts, 0, 20_000);
+    }
+
+    assertThat(receipts.find(source("old").info, 0)).isNotNull();
+    assertThat(receipts.stored().batches()).hasSizeLessThan(5);
   }
 
   @Test
@@ -109,7 +134,7 @@ class RetriesTest {
   }
 
   private static void fill(Receipts receipts, int from, int to) {
-    receipts.add(IntStream.range(from, to).mapToObj(i -> source("s" + i)).toList());
+    receipts.add(IntStream.range(from, to).mapToObj(i -> source("s" + i)).toList(), 0);
   }
 
   private static Source source(String name) {

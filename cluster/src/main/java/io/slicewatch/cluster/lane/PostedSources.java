@@ -1,0 +1,181 @@
+package io.slicewatch.cluster.lane;
+
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceInfo;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sources that hold the numbers and promises of posts: one for a numbered client or a relayed
+ * log, one for each idempotency key, and one for each numbering that a node lends.
+ *
+ * <p>They have no events of their own, and know their types only by name. One whose events the
+ * cluster stamps is always retired: it is a receipt, and only {@link PostWatch} waits for it. One
+ * with its own times stays open until it closes.
+ */
+final class PostedSources {
+  /** A source gathers the types of all its posts, but no undeclared names past this many. */
+  private static final int MAX_GATHERED_NAMES = 256;
+
+  private final Draft draft;
+  private final Watch watch;
+  private final Registry registry;
+  private final Map<String, Long> acceptedByType = new TreeMap<>();
+
+  PostedSources(Draft draft, Watch watch, Registry registry) {
+    this.draft = draft;
+    this.watch = watch;
+    this.registry = registry;
+  }
+
+  /** Finds the source that has a part's numbers, even if only its receipt is left. */
+  @Nullable Source recall(Post.Part part) {
+    return registry.recall(info(part), 0, draft.state().nextPostedRef());
+  }
+
+  /** Says why the lane has no room for a new source, or gives null. */
+  Post.@Nullable Busy objectionTo(Post.Part part, long nowNs) {
+    if (part.numbering() != Post.Numbering.NODE && draft.state().receipts().isFull()) {
+      return new Post.Busy(
+          "the lane has had as many new keys and incarnations as it can remember for "
+              + Receipts.KEPT_FOR.toMinutes()
+              + " minutes");
+    }
+    return part.ownTimes() != null && registry.objectionTo(hello(part, nowNs)) != null
+        ? new Post.Busy("the lane has as many sources or event types as it can hold")
+        : null;
+  }
+
+  /** Makes the source of a post without times. */
+  Source enrol(Post.Part part, long nowNs) {
+    int ref = draft.state().nextPostedRef();
+    long first = part.firstSequence();
+    draft.note(new Note.Opened(ref, info(part).encode(), 0, first, first, 0));
+    draft.note(new Note.Standing(ref, Note.Phase.RETIRED, 0, nowNs));
+    return draft.state().source(ref);
+  }
+
+  /**
+   * Whether a post with no new events only repeats a promise of a source that has ended since. It
+   * must not open that source again, for nothing would ever close it.
+   */
+  static boolean isStale(Post.Part part, @Nullable Source known) {
+    Post.OwnTimes own = requireNonNull(part.ownTimes());
+    return known != null
+        && known.ended()
+        && !own.closes()
+        && own.promiseNs() <= Math.max(known.settledNs, known.postedPromiseNs) + own.errorNs();
+  }
+
+  /** What a source with its own times has promised so far. A new one can bring nothing earlier. */
+  long promisedNs(@Nullable Source known) {
+    return known == null || known.ended() ? draft.state().frontier().commonNs() : known.promiseNs;
+  }
+
+  /** Opens a source with its own times, if it is not open. That alone is no sign of life. */
+  Source open(Post post, Post.Part part, long nowNs) {
+    Request.Hello hello = hello(part, nowNs);
+    boolean isNew = draft.state().find(hello.source(), 0) == null;
+    Source source = registry.open(hello, draft.state().nextPostedRef(), nowNs);
+    gather(source, post);
+    if (isNew && hello.earliestNs() <= 1) {
+      source.promiseNs = draft.state().floorNs(source);
+    }
+    watch.promised(source, Math.min(hello.earliestNs(), nowNs) - 1, nowNs);
+    return source;
+  }
+
+  /** Adds a post's types to its source's. */
+  void gather(Source source, Post post) {
+    Set<String> types = new HashSet<>(source.declarations.names);
+    boolean takesUndeclared = post.relay() != null || types.size() < MAX_GATHERED_NAMES;
+    List<String> given =
+        post.schemas().stream()
+            .filter(schema -> takesUndeclared || !schema.fields().isEmpty())
+            .map(EventSchema::name)
+            .toList();
+    if (types.addAll(given)) {
+      Collection<String> kept = types.size() <= Protocol.MAX_EVENT_TYPES ? types : given;
+      draft.note(new Note.Declared(source.ref(), List.copyOf(new TreeSet<>(kept))));
+    }
+  }
+
+  /** Records how far a source has got, once a post's events are written. */
+  void wrote(Source source, PostWriter writer, long nextSequence, long lastNs, long settledNs) {
+    if (nextSequence <= source.nextSequence) {
+      return;
+    }
+    draft.note(
+        new Note.Wrote(source.ref(), nextSequence, writer.refused().size(), lastNs, settledNs));
+    watch.heard(source);
+    Declarations types = writer.types();
+    for (int i = 0; types != null && i < types.taken.length; i++) {
+      if (draft.state().firstUseNs().containsKey(types.names.get(i))) {
+        acceptedByType.merge(types.names.get(i), types.taken[i], Long::sum);
+      }
+    }
+  }
+
+  /** Takes the promise of a part with its own times, or closes its source. */
+  void finish(Post.Part part, Source source, long nowNs) {
+    Post.OwnTimes own = requireNonNull(part.ownTimes());
+    if (own.closes()) {
+      long settledNs = Math.max(own.promiseNs(), nowNs + Protocol.MAX_AHEAD_NS);
+      registry.close(source, Request.Ending.CLEAN);
+      draft.note(new Note.Standing(source.ref(), Note.Phase.RETIRED, 0, nowNs));
+      draft.note(new Note.Wrote(source.ref(), source.nextSequence, 0, source.lastNs, settledNs));
+      return;
+    }
+    // Without a bound, an event that is lifted past the source's last one truly is that late.
+    long promiseNs =
+        own.errorNs() == 0
+            ? Math.max(own.promiseNs(), source.lastNs - 1)
+            : own.promiseNs() - own.errorNs();
+    watch.promised(source, promiseNs, nowNs);
+    if (source.promiseNs > source.postedPromiseNs) {
+      draft.note(new Note.Promised(source.ref(), source.promiseNs));
+    }
+  }
+
+  /** The events that posts have brought in this term, with every type that was lately posted. */
+  Map<String, Long> acceptedByType() {
+    Map<String, Long> byType = new TreeMap<>(acceptedByType);
+    draft.state().postedNs().keySet().forEach(type -> byType.putIfAbsent(type, 0L));
+    return byType;
+  }
+
+  /** A time that nothing from this line on, in this post or a later one, is earlier than. */
+  static long earliestNs(Post.Part part, int fromLine, long nowNs) {
+    Post.OwnTimes own = part.ownTimes();
+    if (own == null) {
+      return nowNs;
+    }
+    long afterNs = own.closes() ? Long.MAX_VALUE : own.promiseNs() + 1;
+    long earliestNs =
+        part.lines().stream()
+            .skip(fromLine)
+            .mapToLong(Post.Line::timeNs)
+            .reduce(afterNs, Math::min);
+    return Math.max(own.errorNs(), earliestNs) - own.errorNs();
+  }
+
+  private static Request.Hello hello(Post.Part part, long nowNs) {
+    return new Request.Hello(0, 0, info(part), 0, part.firstSequence(), earliestNs(part, 0, nowNs));
+  }
+
+  /** A node's numbers run through all its posts, whatever their sources. */
+  static SourceInfo info(Post.Part part) {
+    String name = part.numbering() == Post.Numbering.NODE ? "" : part.source();
+    return new SourceInfo(name, part.incarnation(), Posts.HOST, 0, true, List.of());
+  }
+}

@@ -1,0 +1,196 @@
+package io.slicewatch.cluster.lane;
+
+import static io.slicewatch.cluster.lane.LaneRig.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.Posted;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Sources that post their own times, and logs that are relayed. */
+class OwnTimesTest {
+  private static final RuleSet RULES = RuleSet.compile("event tick(id: key) event login(id: key)");
+  private static final int PAST_THE_SOURCE_WAIT_MS = 35_000;
+  private static final long HOUR_NS = 3_600_000 * MS;
+
+  private final LaneRig rig = new LaneRig();
+
+  @Test
+  void aPromiseThatACloseOvertookLeavesTheSourceClosed() {
+    long firstNs = rig.nowNs();
+    promise(firstNs, false);
+    long overtakenNs = rig.nowNs();
+    promise(Post.ABSENT, true);
+    rig.failOver(100);
+
+    promise(firstNs, false);
+    promise(overtakenNs, false);
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+
+    assertThat(rig.answers()).hasSize(4).allMatch(Post.Taken.class::isInstance);
+    assertThat(rig.notices).isEmpty();
+  }
+
+  @Test
+  void aPromiseFromWellAfterACloseOpensTheSourceAgain() {
+    promise(Post.ABSENT, true);
+    rig.run(1500);
+    promise(rig.nowNs(), false);
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+  }
+
+  @Test
+  void aBatchThatACloseOvertookLeavesTheLogClosed() {
+    Post stale = relayed(new Posted(RULES), 0, rig.nowNs(), false);
+    send(stale);
+    send(relayed(new Posted(RULES), 0, rig.nowNs(), true));
+    send(stale);
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+
+    assertThat(rig.notices).isEmpty();
+  }
+
+  @Test
+  void aLogThatStandsStillBecomesAGapThoughItsRelayGoesOnPosting() {
+    Post same = relayed(new Posted(RULES), 0, rig.nowNs(), false);
+    for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 200) {
+      send(same);
+    }
+
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+  }
+
+  @Test
+  void aSourceWhoseHostIsNotKnownIsNotRetiredByAListOfHosts() {
+    promise(rig.nowNs(), false);
+    rig.sender("java", "tick");
+    rig.run(5000);
+    rig.tell(new LaneMessage.Retire(Set.of(), Set.of("some-host")));
+    rig.run(200);
+
+    assertThat(rig.toAgent).contains(new LaneMessage.Retired(List.of("java"), List.of()));
+  }
+
+  @Test
+  void aTimeFromTheFutureMovesNoOtherEventAndIsAGapBetweenItsNeighbours() {
+    long startNs = rig.nowNs();
+    promise(startNs, false);
+    rig.run(3000);
+    Posted posted = new Posted(RULES);
+    posted.line("shop", "tick", "a", startNs + 100 * MS, Post.ABSENT, false);
+    posted.line("shop", "login", "wild", startNs + HOUR_NS, Post.ABSENT, false);
+    posted.line("shop", "tick", "b", startNs + 200 * MS, Post.ABSENT, false);
+    send(posted.as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(0, startNs + 200 * MS, false)));
+
+    assertThat(rig.timesNs).containsExactly(startNs + 100 * MS, startNs + 200 * MS);
+    assertThat(rig.refusals.getFirst().originalNs()).isEqualTo(startNs + 150 * MS);
+    assertThat(rig.refusals.getFirst().errorNs()).isEqualTo(50 * MS);
+    assertThat(rig.notices).isEmpty();
+  }
+
+  @Test
+  void aTimeFromTheFutureThatNothingNarrowsIsAGapSinceTheLastPromise() {
+    long startNs = rig.nowNs();
+    promise(startNs, false);
+    rig.run(3000);
+    Posted wild =
+        new Posted(RULES).line("shop", "login", "wild", startNs + HOUR_NS, Post.ABSENT, false);
+    send(wild.as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(0, startNs, false)));
+    Posted next = new Posted(RULES).line("shop", "tick", "a", startNs + MS, Post.ABSENT, false);
+    send(next.as(Post.Numbering.CLIENT, 1, 1, new Post.OwnTimes(0, startNs + MS, false)));
+
+    assertThat(rig.timesNs).containsExactly(startNs + MS);
+    GapNotice.Stretch stretch = (GapNotice.Stretch) rig.notices.getFirst();
+    assertThat(stretch.gap().types()).containsExactly("login");
+    assertThat(stretch.gap().fromNs()).isBetween(startNs, startNs + 1);
+    assertThat(stretch.untilNs()).isGreaterThan(startNs + 3000 * MS);
+  }
+
+  @Test
+  void aTagFromTheFutureLeavesTheLinesOfAPostInOrder() {
+    Posted posted = new Posted(RULES);
+    posted.line("auth", "login", "wild", Post.ABSENT, rig.nowNs() + HOUR_NS, false);
+    posted.event("auth", "tick", "cause").event("pay", "tick", "effect");
+    long arrivedNs = rig.nowNs();
+    rig.run(20);
+    Post post = posted.unnumbered();
+    send(post.with(post.parts(), new Post.Arrival(arrivedNs, arrivedNs, 0)));
+
+    assertThat(rig.transcript).containsExactly("refused wild", "cause", "effect");
+    assertThat(rig.timesNs).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void recordsWithoutASourceKeepTheirTimesAndProveNoOrder() {
+    long startNs = rig.nowNs();
+    Posted posted = new Posted(RULES);
+    for (int i = 20; i > 0; i--) {
+      posted.line("", "tick", "k" + i, startNs + i, Post.ABSENT, false);
+    }
+    send(relayed(posted, 0, startNs, false));
+
+    assertThat(rig.timesNs).hasSize(20).isSorted().doesNotHaveDuplicates();
+    assertThat(rig.incarnations).noneMatch(Sources::isOrdered);
+  }
+
+  @Test
+  void aNamedSourceOfALogKeepsItsOrderThroughAFailoverAndThenLeavesNothingBehind() {
+    long startNs = rig.nowNs();
+    Posted first = new Posted(RULES).line("pay", "tick", "a", startNs + MS, Post.ABSENT, false);
+    send(relayed(first, 0, startNs - MS, false));
+    rig.failOver(100);
+    Posted second = new Posted(RULES).line("pay", "tick", "b", startNs, Post.ABSENT, false);
+    send(relayed(second, 1, rig.nowNs(), false));
+    rig.run(2000);
+
+    assertThat(rig.timesNs).containsExactly(startNs + MS, startNs + MS);
+    assertThat(Set.copyOf(rig.incarnations)).singleElement().matches(Sources::isOrdered);
+    LaneState state = LaneState.fromHead(rig.head());
+    assertThat(state.sources()).hasSize(1);
+    assertThat(state.lastTimes().stored().timesNs()).isEmpty();
+  }
+
+  @Test
+  void aSilentSourceThatReturnsWithANewTypeAndNothingLostEndsItsGap() {
+    promise(rig.nowNs(), false);
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+    Post.Part part = part(new Post.OwnTimes(0, rig.nowNs(), false), 0);
+    send(new Post(List.copyOf(RULES.events().values()), List.of(part), new byte[0], null));
+
+    assertThat(rig.notices.getLast())
+        .isInstanceOfSatisfying(GapNotice.Ended.class, end -> assertThat(end.known()).isTrue());
+  }
+
+  private void promise(long promiseNs, boolean closes) {
+    Post.Part part = part(new Post.OwnTimes(0, promiseNs, closes), 0);
+    send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));
+  }
+
+  private static Post.Part part(Post.OwnTimes times, long sequence) {
+    return new Post.Part("shop", Post.Numbering.CLIENT, 1, sequence, times, List.of());
+  }
+
+  /** A batch of a log, whose events either all have a source or all have none. */
+  private static Post relayed(Posted events, long position, long promiseNs, boolean closes) {
+    Post.OwnTimes times = new Post.OwnTimes(MS, promiseNs, closes);
+    Post post = events.as(Post.Numbering.CLIENT, 1, position, times);
+    List<Post.Part> parts = new ArrayList<>(post.parts());
+    if (parts.isEmpty() || !parts.getFirst().source().isEmpty()) {
+      parts.addFirst(new Post.Part("", Post.Numbering.CLIENT, 1, position, times, List.of()));
+    }
+    Post.Relay relay = new Post.Relay(position + post.size(), 0, false, List.of(), Set.of());
+    return new Post(List.of(RULES.event("tick")), parts, post.values(), null, relay);
+  }
+
+  private void send(Post post) {
+    rig.post(post);
+    rig.run(200);
+  }
+}
