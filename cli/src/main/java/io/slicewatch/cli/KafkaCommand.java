@@ -88,6 +88,11 @@ final class KafkaCommand implements Callable<Integer> {
   boolean fresh;
 
   @Option(
+      names = "--one-producer",
+      description = "Say that a partition's records without a source happened in its order.")
+  boolean oneProducer;
+
+  @Option(
       names = "--event-column",
       paramLabel = "NAME",
       description = "The member with the event's type. Default: event.")
@@ -129,7 +134,8 @@ final class KafkaCommand implements Callable<Integer> {
         new TraceOptions(
             eventColumn, timeColumn, sourceColumn, afterColumn, null, timeUnit, zone, false);
     KafkaSettings settings =
-        new KafkaSettings(topics, group, client(), layout, types, timeError(), maxDelay, fresh);
+        new KafkaSettings(
+            topics, group, client(), layout, types, timeError(), maxDelay, fresh, oneProducer);
     CompletableFuture<Void> stop = new CompletableFuture<>();
     CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
     // Leaving the group hands the partitions on at once.

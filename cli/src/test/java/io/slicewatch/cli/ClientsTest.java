@@ -144,7 +144,8 @@ class ClientsTest {
   }
 
   private static RelayBatch ringing(long from, long timeNs, String bell) {
-    RelayedLog log = new RelayedLog("tower", 1, List.of("ring"), TraceOptions.DEFAULT, 0);
+    RelayedLog log =
+        new RelayedLog("tower", 1, List.of("ring"), TraceOptions.DEFAULT, 0, null, null);
     byte[] json = ("{\"event\":\"ring\",\"bell\":\"" + bell + "\"}").getBytes(UTF_8);
     return new RelayBatch(
         new RelayBatch.Header(log, from, from + 1, 0, 0, 0, List.of(), bell.equals("last")),

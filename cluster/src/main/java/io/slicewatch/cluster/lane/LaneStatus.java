@@ -3,9 +3,15 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.wire.SourceInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.util.StdConverter;
 
 /**
  * A lane as its primary sees it. Counts by type and of frames start again with each primary.
@@ -32,7 +38,8 @@ public record LaneStatus(
     Map<String, Long> acceptedByType,
     long refused,
     long heldBackFrames,
-    List<SourceStatus> sources)
+    @JsonSerialize(converter = Packing.class) @JsonDeserialize(converter = Unpacking.class)
+        List<SourceStatus> sources)
     implements Message {
   public static final int MAX_SOURCES = 200;
 
@@ -80,7 +87,46 @@ public record LaneStatus(
       long silentForNs,
       long records,
       long refused,
-      long gapId) {}
+      long gapId) {
+    private SourceStatus with(List<String> others) {
+      return new SourceStatus(
+          name,
+          incarnation,
+          host,
+          pid,
+          others,
+          state,
+          connected,
+          promiseNs,
+          silentForNs,
+          records,
+          refused,
+          gapId);
+    }
+  }
+
+  /** Sources as they travel. Many share one list of types, which may be long. */
+  record Packed(List<List<String>> typeLists, int[] indexes, List<SourceStatus> sources) {}
+
+  static final class Packing extends StdConverter<List<SourceStatus>, Packed> {
+    @Override
+    public Packed convert(List<SourceStatus> sources) {
+      Map<List<String>, Integer> lists = new LinkedHashMap<>();
+      int[] indexes = new int[sources.size()];
+      Arrays.setAll(indexes, i -> lists.computeIfAbsent(sources.get(i).types, _ -> lists.size()));
+      List<SourceStatus> bare = sources.stream().map(source -> source.with(List.of())).toList();
+      return new Packed(List.copyOf(lists.keySet()), indexes, bare);
+    }
+  }
+
+  static final class Unpacking extends StdConverter<Packed, List<SourceStatus>> {
+    @Override
+    public List<SourceStatus> convert(Packed packed) {
+      return IntStream.range(0, packed.indexes.length)
+          .mapToObj(i -> packed.sources.get(i).with(packed.typeLists.get(packed.indexes[i])))
+          .toList();
+    }
+  }
 
   static List<SourceStatus> describeSources(LaneState lane, Watch watch, boolean all) {
     List<SourceStatus> found = new ArrayList<>();

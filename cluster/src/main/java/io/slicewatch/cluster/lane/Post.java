@@ -73,11 +73,17 @@ public record Post(
    *
    * @param next the position after the post
    * @param delayNs how long after their times its events reach the log
-   * @param isOneSource whether the events without a source are in one source's order
+   * @param isOneSource whether the events without a source are in one emitter's order
    * @param undeclared the names of types that were left out, so that a later rule knows their past
+   * @param host the host that the log ends with, or null if there is none
    */
   public record Relay(
-      long next, long delayNs, boolean isOneSource, List<Loss> losses, Set<String> undeclared) {}
+      long next,
+      long delayNs,
+      boolean isOneSource,
+      List<Loss> losses,
+      Set<String> undeclared,
+      @Nullable String host) {}
 
   /**
    * A stretch of a relayed log whose events will never be known.

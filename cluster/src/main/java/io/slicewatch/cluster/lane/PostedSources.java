@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.wire.EventSchema;
@@ -39,8 +40,8 @@ final class PostedSources {
   }
 
   /** Finds the source that has a part's numbers, even if only its receipt is left. */
-  @Nullable Source recall(Post.Part part) {
-    return registry.recall(info(part), 0, draft.state().nextPostedRef());
+  @Nullable Source recall(Post post, Post.Part part) {
+    return registry.recall(info(part, hostOf(post)), 0, draft.state().nextPostedRef());
   }
 
   /** Says why the lane has no room for a new source, or gives null. */
@@ -51,7 +52,7 @@ final class PostedSources {
               + Receipts.KEPT_FOR.toMinutes()
               + " minutes");
     }
-    return part.ownTimes() != null && registry.objectionTo(hello(part, nowNs)) != null
+    return part.ownTimes() != null && registry.objectionTo(hello(part, Posts.HOST, nowNs)) != null
         ? new Post.Busy("the lane has as many sources or event types as it can hold")
         : null;
   }
@@ -84,7 +85,7 @@ final class PostedSources {
 
   /** Opens a source with its own times, if it is not open. That alone is no sign of life. */
   Source open(Post post, Post.Part part, long nowNs) {
-    Request.Hello hello = hello(part, nowNs);
+    Request.Hello hello = hello(part, hostOf(post), nowNs);
     boolean isNew = draft.state().find(hello.source(), 0) == null;
     Source source = registry.open(hello, draft.state().nextPostedRef(), nowNs);
     gather(source, post);
@@ -169,13 +170,25 @@ final class PostedSources {
     return Math.max(own.errorNs(), earliestNs) - own.errorNs();
   }
 
-  private static Request.Hello hello(Post.Part part, long nowNs) {
-    return new Request.Hello(0, 0, info(part), 0, part.firstSequence(), earliestNs(part, 0, nowNs));
+  private static Request.Hello hello(Post.Part part, String host, long nowNs) {
+    return new Request.Hello(
+        0, 0, info(part, host), 0, part.firstSequence(), earliestNs(part, 0, nowNs));
+  }
+
+  private static String hostOf(Post post) {
+    String host = post.relay() == null ? null : post.relay().host();
+    return host == null || host.isEmpty() || host.getBytes(UTF_8).length > Protocol.MAX_NAME_BYTES
+        ? Posts.HOST
+        : host;
+  }
+
+  static SourceInfo info(Post.Part part) {
+    return info(part, Posts.HOST);
   }
 
   /** A node's numbers run through all its posts, whatever their sources. */
-  static SourceInfo info(Post.Part part) {
+  private static SourceInfo info(Post.Part part, String host) {
     String name = part.numbering() == Post.Numbering.NODE ? "" : part.source();
-    return new SourceInfo(name, part.incarnation(), Posts.HOST, 0, true, List.of());
+    return new SourceInfo(name, part.incarnation(), host, 0, true, List.of());
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * events name. It is that of the first part.
  */
 final class Posts {
+  /** Stands for the host of a source whose host is not known. */
   static final String HOST = "http";
 
   /** Undeclared names are awaited, in case a rule comes to use them, up to this many types. */
@@ -111,7 +112,7 @@ final class Posts {
 
   private @Nullable LaneMessage objectionTo(Post post, long nowNs, long horizonNs) {
     Post.Part part = post.parts().getFirst();
-    Source known = sources.recall(part);
+    Source known = sources.recall(post, part);
     Post.Conflict.Cause conflict = conflictOf(part, known);
     if (conflict != null) {
       return new Post.Conflict(conflict, known == null ? 0 : known.nextSequence);

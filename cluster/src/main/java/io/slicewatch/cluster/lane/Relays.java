@@ -42,7 +42,7 @@ final class Relays {
         given
             .withoutLines()
             .numbered(incarnationOf(given, given, LOG_ITSELF), given.firstSequence());
-    Source known = sources.recall(log);
+    Source known = sources.recall(post, log);
     if (log.firstSequence() < 0 || (known != null && known.nextSequence != log.firstSequence())) {
       long position = known == null ? -1 : known.nextSequence;
       return new Post.Conflict(Post.Conflict.Cause.OUT_OF_SEQUENCE, position);

@@ -6,6 +6,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
@@ -134,6 +135,29 @@ class RouterTest {
     many.put(7, "job", 7);
 
     assertThat(many.incarnation(7)).isEqualTo(7);
+  }
+
+  @Test
+  void aSourceWithAHighNumberIsSpelledOutInEveryBatchAndTakesNoRoomInTables() {
+    Router router = new Router(PROGRAM, List.of(PositionRange.ALL), names);
+    int close = PROGRAM.typesNamed("close").getFirst().index();
+    byte[] key = Keys.pack("a");
+    Sources sources = new Sources();
+    SourceRefs refs = new SourceRefs();
+    List<Batch> batches = new ArrayList<>();
+    for (String name : List.of("first", "second")) {
+      int number = names.put(Integer.MAX_VALUE - 1, name, 5);
+      router.route(close, 0, 30, 0, number, 0, key, 0, key.length, -1);
+      batches.add(new Batch(Objects.requireNonNull(router.take(0)), refs));
+      batches.getLast().learnNames(sources);
+      router.clear();
+      names.forgetIfMany();
+    }
+    Unpacked events = new Unpacked();
+    batches.forEach(batch -> batch.unpack(0, 1, events));
+
+    assertThat(sources.name((int) events.sources[0])).isEqualTo("first");
+    assertThat(sources.name((int) events.sources[1])).isEqualTo("second");
   }
 
   private static boolean namesASource(byte @Nullable [] batch) {

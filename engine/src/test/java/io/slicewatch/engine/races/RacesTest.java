@@ -87,6 +87,14 @@ final class RacesTest {
   }
 
   @Test
+  void eventsOfASourceThatStandsForManyRaceWithEachOther() {
+    emit(0, Stamped.MANY, "capture", holdOf("h"));
+    hold(300, Stamped.MANY, "h");
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("suspect: neither captured nor released");
+  }
+
+  @Test
   void aCaptureThatIsClearlyBeforeItsHoldDoesNotSettleIt() {
     emit(0, "pay", "capture", holdOf("h"));
     hold(2001, "auth", "h");

@@ -1,16 +1,21 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Sources;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.wire.Tags;
 
 /** An event with its effective time, which may be {@code earlyNs} late or {@code lateNs} early. */
 record Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
+  /** The source that stands for many senders. */
+  static final String MANY = "many";
+
   long timeNs() {
     return event.timeNs();
   }
 
   long incarnation() {
-    return event.source().hashCode();
+    long hash = event.source().hashCode();
+    return event.source().equals(MANY) ? Sources.unordered(hash) : hash;
   }
 
   /** A tag that this event's source hands out after it. */

@@ -13,6 +13,7 @@ import java.util.List;
 
 /** Relays one emitter's log until the emitter has ended, and then closes its source. */
 final class ClientRelay {
+  private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final ClientFolder folder;
@@ -40,7 +41,8 @@ final class ClientRelay {
     this.relay = relay;
     this.times = times;
     long incarnation = HexFormat.fromHexDigitsToLong(header.incarnation());
-    this.log = new RelayedLog(header.source(), incarnation, header.events(), null, 0);
+    String host = Files.readString(HOST_NAME).strip();
+    this.log = new RelayedLog(header.source(), incarnation, header.events(), null, 0, host, null);
     this.isFromEarlierBoot = !Files.readString(BOOT_ID).strip().equals(header.boot());
     // If an earlier agent got further, the cluster answers with its position.
     this.position = folder.firstPosition();

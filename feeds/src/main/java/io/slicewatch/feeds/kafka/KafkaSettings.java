@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeError how wrong the events' times may be, either way
  * @param maxDelay how long after its time a record may reach its partition
  * @param fresh whether the records from before a partition's first start make no gap
+ * @param oneProducer whether a partition's records without a source happened in its order
  */
 public record KafkaSettings(
     List<String> topics,
@@ -24,4 +25,5 @@ public record KafkaSettings(
     @Nullable List<String> types,
     Duration timeError,
     Duration maxDelay,
-    boolean fresh) {}
+    boolean fresh,
+    boolean oneProducer) {}

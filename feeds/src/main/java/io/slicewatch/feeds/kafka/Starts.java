@@ -89,7 +89,9 @@ final class Starts {
         incarnation,
         settings.types(),
         settings.layout(),
-        settings.maxDelay().toNanos());
+        settings.maxDelay().toNanos(),
+        null,
+        settings.oneProducer());
   }
 
   private long nowNs() {

@@ -125,9 +125,8 @@ final class RelayedEvents {
   }
 
   private List<Post.Line> linesOf(String source) {
-    return source.isEmpty()
-        ? unnamed
-        : linesBySource.computeIfAbsent(source, _ -> new ArrayList<>());
+    String name = source.isEmpty() && Boolean.TRUE.equals(log.oneProducer()) ? log.name() : source;
+    return name.isEmpty() ? unnamed : linesBySource.computeIfAbsent(name, _ -> new ArrayList<>());
   }
 
   private void complain(int number, String text) {
@@ -183,7 +182,8 @@ final class RelayedEvents {
         parts,
         Arrays.copyOf(decoder.events().bytes(), valuesEnd),
         null,
-        new Post.Relay(header.next(), log.delayNs(), log.layout() == null, losses, undeclared));
+        new Post.Relay(
+            header.next(), log.delayNs(), log.layout() == null, losses, undeclared, log.host()));
   }
 
   private Post.Part part(String source, Post.OwnTimes times, List<Post.Line> lines) {

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
 import io.slicewatch.wire.EventSchema;
@@ -155,6 +156,24 @@ class ManySourcesTest {
 
     assertThat(Codec.decode(Codec.encode(cut), LaneMessage.Retire.class).names())
         .containsExactly("shop-\ufffd");
+  }
+
+  @Test
+  void aListOfSourcesSpellsTheirTypesOnce() {
+    List<EventSchema> types = List.copyOf(types(1000).events().values());
+    for (int i = 0; i < 500; i++) {
+      Post.OwnTimes times = new Post.OwnTimes(0, rig.nowNs(), false);
+      Post.Part part = new Post.Part("s" + i, Post.Numbering.CLIENT, 1, 0, times, List.of());
+      rig.post(new Post(types, List.of(part), new byte[0], null));
+    }
+    rig.tell(new LaneMessage.Query(true));
+    rig.run(10);
+    Message status =
+        rig.toAgent.stream().filter(LaneStatus.class::isInstance).findAny().orElseThrow();
+    byte[] sent = Codec.encode(status);
+
+    assertThat(sent.length).isLessThan(200_000);
+    assertThat(Codec.decode(sent, LaneStatus.class)).isEqualTo(status);
   }
 
   private static void retire(LaneState state, int ref, String name) {

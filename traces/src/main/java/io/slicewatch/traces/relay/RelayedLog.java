@@ -1,5 +1,7 @@
 package io.slicewatch.traces.relay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.slicewatch.traces.TraceOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +15,21 @@ import org.jspecify.annotations.Nullable;
  *     that is one source, whose tags are signed with {@code incarnation}, and it spells names as
  *     the rules do
  * @param delayNs how far the times of its records may be out of order
+ * @param host the host that it ends with, or null if there is none
+ * @param oneProducer true if the records without a source happened in the log's order
  */
 public record RelayedLog(
     String name,
     long incarnation,
     @Nullable List<String> types,
     @Nullable TraceOptions layout,
-    long delayNs) {}
+    long delayNs,
+    @Nullable String host,
+    @Nullable Boolean oneProducer) {
+  /** JSON can spell half of a character, which the cluster could not store and find again. */
+  public RelayedLog {
+    if (name != null) {
+      name = new String(name.getBytes(UTF_8), UTF_8);
+    }
+  }
+}
