@@ -44,6 +44,10 @@ public final class ClusterAccess {
     return runtime.node();
   }
 
+  long clusterId() {
+    return runtime.peers().clusterId();
+  }
+
   public Reply.NodeView view() {
     Message view = await(ask(Address.agent(node()), new Request.GetView(), VIEW_PATIENCE));
     if (view == null) {
