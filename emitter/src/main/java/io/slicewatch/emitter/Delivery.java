@@ -1,6 +1,6 @@
 package io.slicewatch.emitter;
 
-/** The result of waiting for the cluster, which covers the events since the last such result. */
+/** The result of waiting for the cluster, for the events since this thread's last such result. */
 public enum Delivery {
   /** All of them are durable on two nodes. */
   ACCEPTED,

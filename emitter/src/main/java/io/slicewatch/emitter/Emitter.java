@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import java.util.function.Function;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.sender.Totals;
@@ -33,7 +34,9 @@ public final class Emitter implements AutoCloseable {
   private final Session session;
   private final Recorder recorder;
   private final boolean ownTimes;
-  private final AtomicLong reportedGaps = new AtomicLong();
+
+  /** For each thread, since one must not use up the news of another's gap. */
+  private final ThreadLocal<AtomicLong> reportedGaps = ThreadLocal.withInitial(AtomicLong::new);
 
   Emitter(Sender sender, Session session, Recorder recorder, boolean ownTimes) {
     this.sender = sender;
@@ -80,7 +83,7 @@ public final class Emitter implements AutoCloseable {
     if (!ownTimes) {
       throw new IllegalStateException("only an emitter with ownTimes() takes promises");
     }
-    session.clock().promise(timeNs);
+    recorder.promise(timeNs);
   }
 
   /**
@@ -128,7 +131,7 @@ public final class Emitter implements AutoCloseable {
 
   /** Sends what has been emitted at once, and waits for the cluster to answer for it. */
   public Delivery flush(Duration limit) {
-    CompletableFuture<Totals> flushed = session.flush();
+    CompletableFuture<Totals> flushed = recorder.flush();
     Delivery delivery = awaitDelivery(flushed, limit);
     flushed.cancel(false);
     return delivery;
@@ -136,7 +139,7 @@ public final class Emitter implements AutoCloseable {
 
   /** Like {@link #flush}, with no limit. It completes on the thread that sends: do not block it. */
   public CompletableFuture<Delivery> flushAsync() {
-    return session.flush().thenApply(this::judge);
+    return recorder.flush().thenApply(judge());
   }
 
   /** Closes the source as {@link #close(Duration)} does, waiting up to 5 s. */
@@ -155,14 +158,15 @@ public final class Emitter implements AutoCloseable {
 
   /** Like {@link #close(Duration)}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> closeAsync() {
-    return recorder.close().thenApply(this::judge);
+    return recorder.close().thenApply(judge());
   }
 
   public EmitterStats stats() {
     Totals totals = session.totals();
     long errorNs = sender.clusterTime().errorNs();
+    long dropped = totals.dropped() + recorder.strayCount();
     return new EmitterStats(
-        totals.accepted(), totals.dropped(), totals.refused(), errorNs, session.problem());
+        totals.accepted(), dropped, totals.refused(), errorNs, session.problem());
   }
 
   Session session() {
@@ -177,13 +181,17 @@ public final class Emitter implements AutoCloseable {
     if (!await(answered, limit)) {
       return Delivery.PENDING;
     }
-    return answered.isCompletedExceptionally() ? Delivery.WITH_GAPS : judge(answered.join());
+    return answered.isCompletedExceptionally() ? Delivery.WITH_GAPS : judge().apply(answered.join());
   }
 
-  private Delivery judge(Totals totals) {
-    long gaps = totals.dropped() + totals.refused();
-    boolean more = reportedGaps.getAndAccumulate(gaps, Math::max) < gaps;
-    return more ? Delivery.WITH_GAPS : Delivery.ACCEPTED;
+  /** Returns what tells the calling thread of the gaps that it has not been told of. */
+  private Function<Totals, Delivery> judge() {
+    AtomicLong reported = reportedGaps.get();
+    return totals -> {
+      long gaps = totals.dropped() + totals.refused() + recorder.strayCount();
+      boolean more = reported.getAndAccumulate(gaps, Math::max) < gaps;
+      return more ? Delivery.WITH_GAPS : Delivery.ACCEPTED;
+    };
   }
 
   /**

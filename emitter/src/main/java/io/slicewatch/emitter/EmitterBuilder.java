@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.emitter.SourcePlan.AtExit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.emitter.host.Destination;
@@ -25,9 +26,6 @@ public final class EmitterBuilder {
 
   /** Rounded up, it must stay under {@link Protocol#MAX_ERROR_NS}. */
   private static final Duration MAX_OWN_ERROR = Duration.ofMillis(900);
-
-  private static final int STRAYS_BUFFER_BYTES = 256 << 10;
-  private static final int STRAYS_KNOWN_DROPS = 1000;
 
   private final String source;
   private final Map<String, EventType> types = new LinkedHashMap<>();
@@ -128,7 +126,7 @@ public final class EmitterBuilder {
     return this;
   }
 
-  /** Turn this off if the application closes the emitter in its own shutdown hook. */
+  /** Says whether it is closed at exit, after the application's own shutdown hooks. */
   public EmitterBuilder closeOnExit(boolean close) {
     closeOnExit = close;
     return this;
@@ -162,65 +160,35 @@ public final class EmitterBuilder {
   /** Creates the emitter without waiting. Events before {@link Emitter#connected} may be late. */
   public Emitter start() {
     Sender sender = HostSenders.of(Destination.of(cluster, credentials, spoolDirectory));
-    Supplier<Emitter> factory = factory(sender, closeOnExit);
-    Emitter emitter = factory.get();
+    ExitHook.install();
+    Emitter emitter = plan(sender, closeOnExit ? AtExit.HOOK : AtExit.APPLICATION).open();
     WarmUp.startOnce(sender);
-    if (closeOnExit) {
-      ExitHook.watch(emitter, ownTimes ? null : factory);
-    }
     return emitter;
   }
 
   /** Creates the emitter on a given sender, as a simulation does. */
   public Emitter start(Sender sender) {
-    return factory(sender, false).get();
+    return plan(sender, AtExit.NOBODY).open();
   }
 
-  /** Returns what makes a new incarnation of the source as it is described now. */
-  private Supplier<Emitter> factory(Sender sender, boolean closesOnExit) {
+  private SourcePlan plan(Sender sender, AtExit atExit) {
     require(types.size() <= Protocol.MAX_EVENT_TYPES, "a source declares at most 4096 event types");
-    List<EventType> declared = List.copyOf(types.values());
-    SourceInfo sample = describe(sender.platform(), declared, ownTimes);
-    require(sample.encode().length <= MAX_DECLARATION_BYTES, "the declarations are over 1 MiB");
-    SpoolLayout layout = SpoolLayout.of(sample, bufferBytes, maxEventBytes, knownDrops);
-    boolean shared = sharedConnection;
-    int eventBytes = maxEventBytes;
-    long errorNs = ownErrorNs;
-    return () -> {
-      SourceInfo info = describe(sender.platform(), declared, sample.ownTimes());
-      Session session = sender.open(info, layout, shared, errorNs);
-      StrayEvents strays =
-          new StrayEvents(
-              sender.platform(), type -> startForStrays(sender, type, eventBytes, closesOnExit));
-      Recorder recorder = new Recorder(session, declared, eventBytes, info.ownTimes(), strays);
-      return new Emitter(sender, session, recorder, info.ownTimes());
-    };
-  }
-
-  private Emitter startForStrays(
-      Sender sender, EventType type, int eventBytes, boolean closesOnExit) {
-    Emitter emitter =
-        new EmitterBuilder(source)
-            .declare(type)
-            .bufferBytes(STRAYS_BUFFER_BYTES)
-            .knownDrops(STRAYS_KNOWN_DROPS)
-            .maxEventBytes(eventBytes)
-            .sharedConnection()
-            .start(sender);
-    if (closesOnExit) {
-      ExitHook.watch(emitter, null);
-    }
-    return emitter;
-  }
-
-  private SourceInfo describe(Platform platform, List<EventType> declared, boolean withOwnTimes) {
-    return new SourceInfo(
-        source,
-        platform.randomLong(),
-        platform.hostName(),
-        platform.pid(),
-        withOwnTimes,
-        declared.stream().map(EventType::schema).toList());
+    SourcePlan plan =
+        new SourcePlan(
+            sender,
+            source,
+            List.copyOf(types.values()),
+            ownTimes,
+            ownErrorNs,
+            bufferBytes,
+            maxEventBytes,
+            knownDrops,
+            sharedConnection,
+            atExit);
+    require(
+        plan.describe().encode().length <= MAX_DECLARATION_BYTES,
+        "the declarations are over 1 MiB");
+    return plan;
   }
 
   private static void require(boolean holds, String message) {

@@ -34,7 +34,8 @@ public final class Event {
   static Event begin(Recorder recorder, EventType type) {
     Event event = SPARE.get();
     if (event.recorder != null) {
-      // An event of this thread was abandoned, or is computing a field and emits on the way.
+      // An event of this thread was abandoned, or is computing a field and emits on the way, or an
+      // error ended its emit, and the ring may still need its bytes.
       event = new Event();
       SPARE.set(event);
     }
@@ -171,6 +172,7 @@ public final class Event {
     }
     EmitStatus status = target.record(this, lost);
     recorder = null;
+    ExitHook.stopIfHalting();
     return status;
   }
 

@@ -60,6 +60,10 @@ final class Recorder {
     EmitStatus status = first == EmitStatus.CLOSED ? onceClosed.apply(event, lost) : first;
     boolean isStray = status == EmitStatus.CLOSED || status == EmitStatus.UNDECLARED;
     if (isStray && strays != null && !NO_TYPE.equals(event.values.type())) {
+      if (ownTimes && event.ownNs != SourceClock.NONE && event.ownNs < clock.tag()) {
+        // It would have had the effective time of the event before it.
+        event.after(clock.tag() - 1);
+      }
       strays.report(event);
     }
     return status;
@@ -68,13 +72,37 @@ final class Recorder {
   /** Records another emitter's stray as a drop of this one's only type, unless it is closed. */
   boolean dropStray(Event event) {
     event.values.fail("its emitter", "did not declare it, or is closed");
-    return dropUntimed(event, 0, clock.moment(), DropReason.MALFORMED) != EmitStatus.CLOSED;
+    return write(event, false) != EmitStatus.CLOSED;
   }
 
-  /** Closes the source, and any that reported its strays. */
+  /** Takes the application's promise, which holds for its strays too. */
+  void promise(long timeNs) {
+    if (strays != null) {
+      strays.promise(timeNs);
+    }
+    clock.promise(timeNs);
+  }
+
+  /** Completes once the cluster has answered for everything so far, strays included. */
+  CompletableFuture<Totals> flush() {
+    CompletableFuture<Totals> flushed = session.flush();
+    if (strays == null) {
+      return flushed;
+    }
+    CompletableFuture<Totals> all = strays.flush().thenCompose(answered -> flushed);
+    CompletableFuture<?> unused = all.whenComplete((totals, failure) -> flushed.cancel(false));
+    return all;
+  }
+
+  /** Returns how many events it could not take at all. */
+  long strayCount() {
+    return strays == null ? 0 : strays.count();
+  }
+
+  /** Closes the source. Until its strays are known, it keeps the rules waiting for them. */
   CompletableFuture<Totals> close() {
-    CompletableFuture<Totals> ended = session.close();
-    return strays == null ? ended : strays.close().thenCompose(closed -> ended);
+    ring.close();
+    return strays == null ? session.close() : strays.close().thenCompose(closed -> session.close());
   }
 
   private EmitStatus write(Event event, boolean lost) {

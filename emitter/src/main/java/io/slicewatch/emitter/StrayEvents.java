@@ -1,5 +1,7 @@
 package io.slicewatch.emitter;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import io.slicewatch.emitter.sender.Platform;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,7 +21,9 @@ final class StrayEvents {
 
   private final Platform platform;
   private final Function<EventType, Emitter> opener;
-  private final Map<EventType, Emitter> sources = new HashMap<>();
+  private final Map<EventType, Emitter> sources = new ConcurrentHashMap<>();
+  private final AtomicLong count = new AtomicLong();
+  private final AtomicLong promisedNs = new AtomicLong();
   private boolean closed;
 
   StrayEvents(Platform platform, Function<EventType, Emitter> opener) {
@@ -28,6 +32,7 @@ final class StrayEvents {
   }
 
   synchronized void report(Event event) {
+    count.incrementAndGet();
     EventType type = event.values.type();
     Emitter source = sources.get(type);
     if (source != null ? source.recorder().dropStray(event) : sources.size() >= MOST_TYPES) {
@@ -37,6 +42,7 @@ final class StrayEvents {
       Emitter opened = opener.apply(type);
       sources.put(type, opened);
       opened.recorder().dropStray(event);
+      opened.recorder().promise(promisedNs.get());
       if (closed) {
         platform.execute(() -> platform.schedule(LINGER_NS, () -> closeQuietly(opened)));
       }
@@ -49,11 +55,32 @@ final class StrayEvents {
     CompletableFuture<?> unused = source.closeAsync();
   }
 
+  long count() {
+    return count.get();
+  }
+
+  /** Passes on a bridge's promise, since rules wait for its second sources too. */
+  void promise(long timeNs) {
+    promisedNs.accumulateAndGet(timeNs, Math::max);
+    if (!sources.isEmpty()) {
+      sources.values().forEach(source -> source.recorder().promise(timeNs));
+    }
+  }
+
+  /** Completes when the cluster has answered for every stray so far. */
+  CompletableFuture<?> flush() {
+    return forAll(Emitter::flushAsync);
+  }
+
   /** Completes when every second source so far is closed, or has been refused. */
   synchronized CompletableFuture<?> close() {
     closed = true;
+    return forAll(Emitter::closeAsync);
+  }
+
+  private CompletableFuture<?> forAll(Function<Emitter, CompletableFuture<?>> action) {
     return CompletableFuture.allOf(
-            sources.values().stream().map(Emitter::closeAsync).toArray(CompletableFuture<?>[]::new))
+            sources.values().stream().map(action).toArray(CompletableFuture<?>[]::new))
         .exceptionally(refused -> null);
   }
 }

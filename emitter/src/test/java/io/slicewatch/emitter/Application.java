@@ -1,5 +1,10 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.emitter.sender.Sender;
+import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.HostSenders;
+import java.util.concurrent.CompletableFuture;
+import java.io.File;
 import static io.slicewatch.emitter.Holds.HOLD;
 import static io.slicewatch.emitter.Holds.hold;
 
@@ -15,15 +20,30 @@ import java.util.stream.Stream;
 final class Application {
   static final int THREADS = 4;
 
+  private static final Object[] NOTHING = {};
+  private static Object[] cache = NOTHING;
+
   private Application() {}
 
   public static void main(String[] args) throws Exception {
-    Emitter emitter =
-        Emitter.builder("app").declare(HOLD).connectWait(Duration.ofMinutes(1)).connect();
+    EmitterBuilder builder = Emitter.builder("app").declare(HOLD).connectWait(Duration.ofMinutes(1));
+    Emitter emitter = args[0].equals("die") ? builder.start() : builder.connect();
     switch (args[0]) {
+      case "die" -> {
+        hold(emitter, "last").emit();
+        Runtime.getRuntime().halt(1);
+      }
       case "exit" -> hold(emitter, "last").emit();
-      case "hook" ->
-          Runtime.getRuntime().addShutdownHook(new Thread(() -> emitOnceClosed(emitter)));
+      case "hook" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> emitLate(emitter)));
+      case "busy" -> exitWhileBusy(emitter);
+      case "overflow" -> survive(emitter, () -> overflowTheStack(emitter));
+      case "memory" -> survive(emitter, Application::fillTheHeap);
+      case "interrupted" -> {
+        emitter.close();
+        Thread.currentThread().interrupt();
+        hold(emitter, "stray").emit();
+        System.exit(Thread.interrupted() ? 0 : 1);
+      }
       case "threads" -> emitFromThreads(emitter);
       default -> {
         loseTheLock();
@@ -34,9 +54,70 @@ final class Application {
     }
   }
 
-  private static void emitOnceClosed(Emitter emitter) {
-    emitter.session().ended().join();
+  /** Takes longer than closing would, and needs the monitor that the last hook holds. */
+  private static void emitLate(Emitter emitter) {
+    new File("no such file").deleteOnExit();
+    Emitter.await(emitter.session().ended(), Duration.ofSeconds(2));
     hold(emitter, "from-hook").emit();
+  }
+
+  /** Each thread prints what it is about to emit. */
+  private static void exitWhileBusy(Emitter emitter) throws InterruptedException {
+    for (int t = 0; t < THREADS; t++) {
+      int thread = t;
+      new Thread(
+              () -> {
+                for (long n = 0; ; n++) {
+                  System.out.println(thread + " " + n);
+                  emitter.event(HOLD).set("hold", thread).set("amount", n).emit();
+                  LockSupport.parkNanos(5_000_000);
+                }
+              })
+          .start();
+    }
+    // The sending thread is never stopped, and no close ends while it is busy.
+    Sender sender = HostSenders.of(Destination.of(null, null, null));
+    Runnable throughTheClose =
+        () -> {
+          for (int n = 0; n < 100; n++) {
+            System.out.println("late " + n);
+            emitter.event(HOLD).set("hold", "late").set("amount", n).emit();
+            LockSupport.parkNanos(20_000_000);
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> sender.platform().execute(throughTheClose)));
+    Thread.sleep(200);
+    System.exit(0);
+  }
+
+  private static void survive(Emitter emitter, Runnable trouble) {
+    hold(emitter, "before").emit();
+    trouble.run();
+    hold(emitter, "after").emit();
+    System.exit(emitter.flush(Duration.ofSeconds(30)) == Delivery.ACCEPTED ? 0 : 1);
+  }
+
+  /** Emits at each depth on the way back, so that the error strikes at each call within it. */
+  private static void overflowTheStack(Emitter emitter) {
+    try {
+      overflowTheStack(emitter);
+    } catch (StackOverflowError tooDeep) {
+      hold(emitter, "deep").emit();
+    }
+  }
+
+  private static void fillTheHeap() {
+    for (int time = 0; time < 3; time++) {
+      LockSupport.parkNanos(300_000_000);
+      try {
+        while (true) {
+          cache = new Object[] {cache};
+        }
+      } catch (OutOfMemoryError full) {
+        LockSupport.parkNanos(1_000_000_000);
+      }
+      cache = NOTHING;
+    }
   }
 
   /** Keeps printing how many events each thread has finished emitting. */

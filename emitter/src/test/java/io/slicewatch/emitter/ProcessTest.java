@@ -30,6 +30,8 @@ class ProcessTest {
   private final List<Process> processes = new ArrayList<>();
   private final BlockingQueue<String> adopted = new LinkedBlockingQueue<>();
 
+  private String cluster = node.address();
+
   ProcessTest() throws IOException {}
 
   @AfterEach
@@ -49,8 +51,51 @@ class ProcessTest {
   @Test
   void anEventFromTheApplicationsOwnShutdownHookIsNotLost() throws Exception {
     assertThat(start("hook").waitFor()).isZero();
-    assertThat(node.lane.sources()).flatMap(FakeLane.Source::texts).containsExactly("from-hook 1");
+    assertThat(node.lane.only().texts()).containsExactly("from-hook 1");
+    assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
+  }
+
+  @Test
+  void anExitWithBusyThreadsLosesNoEventAndLeavesNoSourceOpen() throws Exception {
+    Process process = start("busy");
+    List<String> emitted = process.inputReader().lines().toList();
+    assertThat(process.waitFor()).isZero();
     assertThat(node.lane.sources()).allMatch(source -> source.ending == Ending.CLEAN);
+    assertThat(node.lane.sources())
+        .flatMap(FakeLane.Source::texts)
+        .containsExactlyInAnyOrderElementsOf(emitted);
+  }
+
+  @Test
+  void aStrayEventOfAnInterruptedThreadIsAGap() throws Exception {
+    assertThat(start("interrupted").waitFor()).isZero();
+    assertThat(node.lane.sources())
+        .allMatch(source -> source.ending == Ending.CLEAN)
+        .flatMap(FakeLane.Source::texts)
+        .containsExactly("MALFORMED stray");
+  }
+
+  @Test
+  void aStackThatOverflowsInsideEmitHoldsUpNoLaterEvent() throws Exception {
+    assertThat(start("overflow", "-Xint").waitFor()).isZero();
+    assertThat(node.lane.only().texts()).startsWith("before 1").endsWith("deep 1", "after 1");
+  }
+
+  @Test
+  void theSenderOutlivesAFullHeap() throws Exception {
+    assertThat(start("memory", "-Xmx16m", "-XX:+UseSerialGC").waitFor()).isZero();
+    assertThat(node.lane.only().texts()).containsExactly("before 1", "after 1");
+  }
+
+  @Test
+  void aSpoolThatKnowsItsClusterByAnotherAddressIsAdopted() throws Exception {
+    cluster = node.address().replace("127.0.0.1", "[::ffff:127.0.0.1]");
+    synchronized (node.lane) {
+      // The node answers nobody meanwhile, so the source picks no lane.
+      assertThat(start("die").waitFor()).isOne();
+    }
+    adoptOne();
+    assertThat(node.lane.only().texts()).containsExactly("last 1");
   }
 
   @Test
@@ -148,12 +193,13 @@ class ProcessTest {
     return process;
   }
 
-  private Process start(String behavior) throws IOException {
+  private Process start(String behavior, String... options) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classPath = System.getProperty("java.class.path");
     ProcessBuilder builder =
         new ProcessBuilder(java, "-cp", classPath, Application.class.getName(), behavior);
-    builder.environment().put("SLICEWATCH_CLUSTER", node.address());
+    builder.command().addAll(1, List.of(options));
+    builder.environment().put("SLICEWATCH_CLUSTER", cluster);
     builder.environment().put("SLICEWATCH_SPOOL_DIR", spools.toString());
     Process process = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
     processes.add(process);

@@ -109,7 +109,7 @@ public sealed interface Reply {
     }
   }
 
-  /** Asks a source to go on in another lane. It may ignore this. */
+  /** Asks a source to go on in another lane. It may ignore this. Its own lane means: stay. */
   record Move(int handle, int lane, Directory directory) implements ToSource {
     private static final int TYPE = 0x28;
 
@@ -183,7 +183,7 @@ public sealed interface Reply {
    * the primary of the lane that the preamble named.
    *
    * @param clusterId keeps one cluster's spools from being sent to another
-   * @param version of the cluster's map: an emitter ignores a directory older than one it has
+   * @param version of the cluster's map: an emitter prefers the newest directory that it hears
    * @param nodes every node's {@code host:port}, or a sample of them
    */
   record Directory(

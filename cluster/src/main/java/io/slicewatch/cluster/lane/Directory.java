@@ -55,6 +55,10 @@ public final class Directory implements ClientListener {
     };
   }
 
+  static List<String> endpoints(ClusterMap map) {
+    return map.members().stream().map(Member::endpoint).toList();
+  }
+
   static Reply.Directory of(
       ClusterMap map, ClusterClock clock, RandomGenerator random, long stampNs) {
     return of(map, random, clock.reading(stampNs, clock.nowNs()));

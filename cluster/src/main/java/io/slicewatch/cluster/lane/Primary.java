@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.List;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -68,6 +69,7 @@ final class Primary implements ClientListener {
   private final Context.Timer reporting;
   private Context.Timer ticking;
   private ClusterMap map;
+  private List<String> nodes;
   private long advancedAtNs;
   private int ticksAhead = 1;
   private int connections;
@@ -85,6 +87,7 @@ final class Primary implements ClientListener {
     this.context = context;
     this.clock = services.clock();
     this.map = map;
+    this.nodes = Directory.endpoints(map);
     this.lane = lane;
     this.committed = committed;
     this.reportedEvents = committed.accepted();
@@ -211,6 +214,16 @@ final class Primary implements ClientListener {
     return Directory.of(map, clock, context.random(), stampNs);
   }
 
+  /** Every node's address. It stays the same object, which compares quickly, until one changes. */
+  List<String> nodes() {
+    return nodes;
+  }
+
+  /** A move to this very lane, which only brings the directory. */
+  Reply.Move stay(int handle) {
+    return new Reply.Move(handle, lane, Directory.of(map, context.random(), ClockReading.NONE));
+  }
+
   /**
    * A delay for a source that has sent more than the lane takes. Retries cost as much as new
    * frames, so it grows with the number of sources, and it is spread so that they do not all return
@@ -264,6 +277,7 @@ final class Primary implements ClientListener {
       committed.forget(draft.state().trim(trimOffset));
     }
     map = newer;
+    nodes = Directory.endpoints(newer).equals(nodes) ? nodes : Directory.endpoints(newer);
     marks.report(map, committed);
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.List;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
@@ -27,6 +28,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private final ClientListener.Client client;
   private final Map<Integer, Source> sources = new HashMap<>();
   private @Nullable Source lastSource;
+  private List<String> nodes;
   private int handle;
   private long periodNs = Protocol.PERIOD_NS;
   private Reply.@Nullable Refused refusal;
@@ -37,6 +39,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   Session(Primary lane, ClientListener.Client client) {
     this.lane = lane;
     this.client = client;
+    this.nodes = lane.nodes();
   }
 
   @Override
@@ -217,6 +220,11 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     if (periodNs != lane.periodNs()) {
       periodNs = lane.periodNs();
       reply(new Reply.Cadence(periodNs));
+    }
+    if (!nodes.equals(lane.nodes())) {
+      // An emitter asks for the directory only after a failure, when those it knows may be gone.
+      nodes = lane.nodes();
+      reply(lane.stay(handle));
     }
     lane.afterCommit(
         () -> client.send(reply.apply(lane.reading(stampNs, receivedNs)).encode()), awaited);

@@ -46,6 +46,7 @@ final class Adopter {
   /** Long enough for every other adopter to have looked. */
   private static final Duration STAND_BACK = Duration.ofSeconds(3);
 
+  private static final Duration STAY_INFORMED = Duration.ofSeconds(2);
   private static final int PEEK_BYTES = 64;
 
   /** Folders that were passed over are looked at again this often, since they may have expired. */
@@ -65,6 +66,7 @@ final class Adopter {
   private Duration patience = FIRST_PATIENCE;
   private long standsBackUntilScan;
   private long scans;
+  private long series;
   private volatile boolean stopped;
 
   Adopter(Sender sender, SpoolFiles spools, Duration interval, Consumer<String> report) {
@@ -75,22 +77,31 @@ final class Adopter {
   }
 
   void start() {
-    sender.platform().execute(this::scanLater);
+    sender.platform().afterErrors(this::startScanning);
+    sender.platform().execute(this::startScanning);
   }
 
   void stop() {
     stopped = true;
   }
 
-  private void scanLater() {
-    sender.platform().schedule(interval.toNanos(), this::scan);
+  /** Any earlier series of scans ends, if it still runs. */
+  private void startScanning() {
+    scanLater(++series);
   }
 
-  private void scan() {
-    if (stopped) {
+  private void scanLater(long ofSeries) {
+    sender.platform().schedule(interval.toNanos(), () -> scan(ofSeries));
+  }
+
+  private void scan(long ofSeries) {
+    if (stopped || ofSeries != series) {
       return;
     }
-    scanLater();
+    scanLater(ofSeries);
+    if (scans % STAY_INFORMED.dividedBy(interval) == 0) {
+      sender.stayInformed();
+    }
     Set<Path> folders = new HashSet<>();
     for (Path root : spools.rootsToScan()) {
       attempt(root, () -> folders.addAll(SpoolFiles.list(root)));
@@ -179,7 +190,7 @@ final class Adopter {
         return null;
       }
       Spool spool = Spool.open(SpoolFile.map(file, 0));
-      return sender.recognizes(spool) ? spool : null;
+      return sender.recognizes(spool, passedOver::clear) ? spool : null;
     } catch (WireException e) {
       Warnings.warn("deleting " + file + ": " + e.getMessage(), null);
       Files.delete(file);
@@ -189,13 +200,19 @@ final class Adopter {
     }
   }
 
-  /** A folder's age counts from when its process was first found dead. */
+  /**
+   * A folder's age counts from when its process was first found dead. Both ends are read from the
+   * file system's clock, since an adopter of another cluster may have a clock of its own.
+   */
   private static boolean hasExpired(Path folder) throws IOException {
     Path mark = folder.resolve("found-dead");
     if (!Files.exists(mark)) {
       Files.createFile(mark);
     }
-    return Files.getLastModifiedTime(mark).toInstant().plus(KEEP_ORPHANS).isBefore(Instant.now());
+    Path probe = folder.resolve("looked-at");
+    Files.deleteIfExists(probe);
+    Instant now = Files.getLastModifiedTime(Files.createFile(probe)).toInstant();
+    return Files.getLastModifiedTime(mark).toInstant().plus(KEEP_ORPHANS).isBefore(now);
   }
 
   private interface Io {

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.host;
 
+import java.util.concurrent.locks.LockSupport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -22,6 +23,8 @@ final class EventLoop {
   /** Tasks stop sooner if they have taken this long, as opening connections can. */
   private static final long TASKS_NS = 5_000_000;
 
+  private static final long AFTER_AN_ERROR_NS = 100_000_000;
+
   private record Timer(long dueNs, Runnable task) {}
 
   private record Signal(AtomicBoolean raised, Runnable task) {}
@@ -35,9 +38,11 @@ final class EventLoop {
   private final long startNs = System.nanoTime();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<Signal> signals = new CopyOnWriteArrayList<>();
+  private final List<Runnable> recoveries = new CopyOnWriteArrayList<>();
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs));
   private final Queue<Runnable> afterTask = new ArrayDeque<>();
+  private final Thread thread = new Thread(this::run, "slicewatch-sender");
 
   EventLoop() {
     try {
@@ -45,9 +50,13 @@ final class EventLoop {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Thread thread = new Thread(this::run, "slicewatch-sender");
+    Warnings.prepare();
     thread.setDaemon(true);
     thread.start();
+  }
+
+  boolean isCurrentThread() {
+    return Thread.currentThread().equals(thread);
   }
 
   /** Any thread. */
@@ -67,6 +76,11 @@ final class EventLoop {
     };
   }
 
+  /** Any thread. */
+  void afterErrors(Runnable recovery) {
+    recoveries.add(recovery);
+  }
+
   void schedule(long delayNs, Runnable task) {
     timers.add(new Timer(elapsedNs() + delayNs, task));
   }
@@ -80,14 +94,37 @@ final class EventLoop {
     return System.nanoTime() - startNs;
   }
 
+  /** The application's events depend on this thread, so it outlives even a lack of memory. */
   private void run() {
+    Error error = null;
     while (true) {
       try {
-        turn();
-      } catch (IOException | RuntimeException | Error e) {
-        // The application's events depend on this thread, so it outlives even a lack of memory.
-        Warnings.warn("the sender failed, and carries on", e);
+        if (error != null) {
+          recover(error);
+          error = null;
+        }
+        turnOrWarn();
+      } catch (RuntimeException bug) {
+        error = null;
+      } catch (Error e) {
+        error = e;
       }
+    }
+  }
+
+  private void recover(Error error) {
+    LockSupport.parkNanos(AFTER_AN_ERROR_NS);
+    for (Runnable recovery : recoveries) {
+      recovery.run();
+    }
+    Warnings.warn("the sender failed, and starts over", error);
+  }
+
+  private void turnOrWarn() {
+    try {
+      turn();
+    } catch (IOException | RuntimeException e) {
+      Warnings.warn("the sender failed, and carries on", e);
     }
   }
 
@@ -101,7 +138,7 @@ final class EventLoop {
       Thread.interrupted();
       selector.select(this::ready, waitNs / 1_000_000 + 1);
     }
-    perform(() -> {});
+    finishTask();
     for (Signal signal : signals) {
       if (signal.raised().getAndSet(false)) {
         perform(signal.task());
@@ -109,12 +146,28 @@ final class EventLoop {
     }
     long untilNs = elapsedNs() + TASKS_NS;
     for (int i = 0; i < BATCH && !tasks.isEmpty() && (i == 0 || elapsedNs() < untilNs); i++) {
-      perform(tasks.remove());
+      performNextTask();
     }
     long nowNs = elapsedNs();
     for (int i = 0; i < BATCH && !timers.isEmpty() && timers.element().dueNs() <= nowNs; i++) {
       perform(timers.remove().task());
     }
+  }
+
+  /** A task may be a source's start or its close, so one that lacked memory keeps its place. */
+  private void performNextTask() {
+    boolean isSpent = true;
+    try {
+      tasks.element().run();
+    } catch (OutOfMemoryError e) {
+      isSpent = false;
+      throw e;
+    } finally {
+      if (isSpent) {
+        tasks.remove();
+      }
+    }
+    finishTask();
   }
 
   private void ready(SelectionKey key) {
@@ -125,6 +178,10 @@ final class EventLoop {
 
   private void perform(Runnable task) {
     task.run();
+    finishTask();
+  }
+
+  private void finishTask() {
     while (!afterTask.isEmpty()) {
       afterTask.remove().run();
     }

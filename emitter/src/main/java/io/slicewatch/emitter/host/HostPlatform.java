@@ -77,6 +77,11 @@ final class HostPlatform implements Platform {
   }
 
   @Override
+  public void afterErrors(Runnable recovery) {
+    loop.afterErrors(recovery);
+  }
+
+  @Override
   public void schedule(long delayNs, Runnable task) {
     loop.schedule(delayNs, task);
   }

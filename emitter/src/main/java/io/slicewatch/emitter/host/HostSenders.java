@@ -42,6 +42,11 @@ public final class HostSenders {
     adopt(newSender(destination, () -> credentials), destination, ADOPTION_INTERVAL, message -> {});
   }
 
+  /** Returns whether the caller is on the thread that sends. */
+  public static boolean isSendingThread() {
+    return LOOP.isCurrentThread();
+  }
+
   /** Removes this process's spool folders if they hold no spool. */
   public static void tidyUp() {
     SpoolFiles.removeOwnFoldersIfEmpty();

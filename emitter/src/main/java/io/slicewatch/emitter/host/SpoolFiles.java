@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.host;
 
+import java.nio.channels.ClosedByInterruptException;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -98,7 +99,7 @@ final class SpoolFiles {
     List<String> failures = new ArrayList<>();
     for (Path root : roots) {
       try {
-        return createIn(root, bytes, likelyPeakBytes);
+        return createUninterruptiblyIn(root, bytes, likelyPeakBytes);
       } catch (IOException e) {
         failures.add(root + ": " + e);
       }
@@ -111,6 +112,26 @@ final class SpoolFiles {
     }
     String message = "no place for a spool; set SLICEWATCH_SPOOL_DIR. Tried " + failures;
     throw new UncheckedIOException(message, new IOException(message));
+  }
+
+  /** An interrupt closes a channel, and threads are often interrupted just as they last emit. */
+  private SpoolFile createUninterruptiblyIn(Path root, int bytes, long likelyPeakBytes)
+      throws IOException {
+    boolean interrupted = false;
+    try {
+      while (true) {
+        interrupted |= Thread.interrupted();
+        try {
+          return createIn(root, bytes, likelyPeakBytes);
+        } catch (ClosedByInterruptException again) {
+          interrupted = true;
+        }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   private SpoolFile createIn(Path root, int bytes, long likelyPeakBytes) throws IOException {

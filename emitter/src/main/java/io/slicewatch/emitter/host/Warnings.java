@@ -14,9 +14,17 @@ final class Warnings {
 
   private Warnings() {}
 
+  /** Loads this class while there is memory: one that fails to load can never be used. */
+  static void prepare() {}
+
+  /** It survives a broken logger, since callers are in the middle of their work. */
   static void warn(String message, @Nullable Throwable cause) {
     if (isNews(message)) {
-      LOG.log(System.Logger.Level.WARNING, "Slicewatch: " + message, cause);
+      try {
+        LOG.log(System.Logger.Level.WARNING, "Slicewatch: " + message, cause);
+      } catch (RuntimeException | LinkageError broken) {
+        // There is nowhere left to say so.
+      }
     }
   }
 

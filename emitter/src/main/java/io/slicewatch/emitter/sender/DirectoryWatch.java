@@ -22,6 +22,7 @@ final class DirectoryWatch {
   private static final int EAGER_POLLS = 40;
   private static final long DOUBT_LASTS_NS = 2 * Protocol.PERIOD_NS;
   private static final long GIVE_UP_NS = 5_000_000_000L;
+  private static final long OLDER_IS_BELIEVED_NS = 3_000_000_000L;
   private static final int ASKS_OF_ONE_NODE = 3;
   private static final int MOST_OPEN_QUERIES = 8;
 
@@ -32,6 +33,7 @@ final class DirectoryWatch {
   private List<String> addresses;
   private int nextAddress;
   private Reply.@Nullable Directory directory;
+  private @Nullable Long olderSinceNs;
   private String suspect = "";
   private long doubtedNs;
   private int polls;
@@ -77,6 +79,12 @@ final class DirectoryWatch {
     if (polls == 0) {
       poll();
     }
+  }
+
+  /** Forgets the questions under way, and the timer. */
+  void startOver() {
+    List.copyOf(queries).forEach(Query::close);
+    polls = 0;
   }
 
   private void poll() {
@@ -132,8 +140,9 @@ final class DirectoryWatch {
     }
     sender.observe(heard.clock());
     Reply.Directory before = directory;
-    if (directory == null || !same || heard.version() >= directory.version()) {
+    if (directory == null || !same || supersedes(heard, directory)) {
       directory = heard;
+      olderSinceNs = null;
       Set<String> known = new LinkedHashSet<>(seeds);
       known.addAll(heard.nodes());
       if (known.size() != addresses.size()) {
@@ -148,6 +157,20 @@ final class DirectoryWatch {
         && !heard.lanes().equals(before.lanes())) {
       sender.lanesMoved();
     }
+  }
+
+  /**
+   * An older directory comes from a node that is behind, unless nothing else has come for some
+   * seconds: then the cluster has been restored from a backup. If that is wrong, the newer one is
+   * taken again as soon as it is heard.
+   */
+  private boolean supersedes(Reply.Directory heard, Reply.Directory known) {
+    if (heard.version() >= known.version()) {
+      return true;
+    }
+    long nowNs = platform.monotonicNs();
+    olderSinceNs = olderSinceNs == null ? nowNs : olderSinceNs;
+    return nowNs - olderSinceNs > OLDER_IS_BELIEVED_NS;
   }
 
   /** One connection to one node's directory. */

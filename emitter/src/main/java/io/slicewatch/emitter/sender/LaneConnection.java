@@ -179,7 +179,7 @@ final class LaneConnection implements Platform.Listener {
   }
 
   private void watchForSilence() {
-    if (socket != null && socket.isCongested()) {
+    if (socket != null && (socket.isCongested() || isOwedAnswer())) {
       expectReply();
     }
     long silentNs = awaitsReply ? platform.monotonicNs() - awaitingSinceNs : 0;
@@ -190,6 +190,12 @@ final class LaneConnection implements Platform.Listener {
     } else if (silentNs >= SUSPECT_AFTER_NS) {
       sender.directory().refresh(address);
     }
+  }
+
+  /** A party that has said hello or closed sends nothing more until it has its own answer. */
+  private boolean isOwedAnswer() {
+    return parties.values().stream()
+        .anyMatch(party -> party.state == Party.State.GREETING || party.state == Party.State.CLOSING);
   }
 
   private void followPrimary() {

@@ -63,6 +63,12 @@ public interface Platform extends Spool.Allocator {
     return () -> execute(task);
   }
 
+  /**
+   * Names what to run after an {@link Error}, such as a lack of memory, has cut short any of the
+   * thread's work, and perhaps lost a timer. A task that lacked memory is then run again.
+   */
+  default void afterErrors(Runnable recovery) {}
+
   /** Runs a task later. Only the sender's thread calls this. */
   void schedule(long delayNs, Runnable task);
 

@@ -43,6 +43,12 @@ final class ReadingRequests {
     retrySoon();
   }
 
+  /** Forgets the sessions and the timer. */
+  void startOver() {
+    waiters.clear();
+    retryIsDue = false;
+  }
+
   private void retrySoon() {
     if (!retryIsDue && !waiters.isEmpty()) {
       retryIsDue = true;

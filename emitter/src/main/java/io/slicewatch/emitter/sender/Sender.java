@@ -25,12 +25,14 @@ import java.util.Set;
  */
 public final class Sender {
   private static final long DIRECTORY_FRESH_NS = 5_000_000_000L;
+  private static final long DIRECTORY_STALE_NS = 30_000_000_000L;
 
   private final Platform platform;
   private final List<String> seeds;
   private final ClusterTime time;
   private final ReadingRequests readings;
   private final DirectoryWatch directory;
+  private final Aliases aliases;
   private final Runnable hurry;
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final Set<Session> withoutLane = new LinkedHashSet<>();
@@ -49,6 +51,8 @@ public final class Sender {
     this.readings = new ReadingRequests(platform, time.history());
     this.directory = new DirectoryWatch(this, platform, this.seeds);
     this.hurry = platform.signal(() -> sessions.forEach(Session::hurry));
+    this.aliases = new Aliases(this, platform);
+    platform.afterErrors(this::startOver);
   }
 
   public Platform platform() {
@@ -60,7 +64,7 @@ public final class Sender {
   }
 
   /**
-   * Starts a new source. Any thread.
+   * Makes a new source, which takes events at once and sends them after {@link #start}. Any thread.
    *
    * @param ownErrorNs the error bound of its times, if it has its own
    */
@@ -71,7 +75,7 @@ public final class Sender {
     if (time.isKnown() && !source.ownTimes()) {
       spool.startAt(time.earliestNs());
     }
-    return start(newSession(spool, sharesConnection));
+    return newSession(spool, sharesConnection);
   }
 
   /** Returns a session that takes events and never sends them. Any thread. */
@@ -95,14 +99,23 @@ public final class Sender {
       spool.discardRecords();
     }
     SourceClock clock = new SourceClock(time, spool.source());
-    return start(new Session(this, spool, clock, null, true));
+    Session session = new Session(this, spool, clock, null, true);
+    start(session);
+    return session;
   }
 
-  /** Returns whether a spool was meant for the cluster as last heard of. */
-  public boolean recognizes(Spool spool) {
-    return spool.lane() == Spool.NO_LANE
-        ? !Collections.disjoint(normalized(spool.seeds()), normalized(directory.addresses()))
-        : spool.isBoundTo(clusterId());
+  /**
+   * Returns whether a spool was meant for the cluster as last heard of. One that never reached its
+   * cluster may know it by other addresses, which are then asked.
+   *
+   * @param lookAgain is run if one of those turns out to be this cluster's
+   */
+  public boolean recognizes(Spool spool, Runnable lookAgain) {
+    if (spool.lane() != Spool.NO_LANE) {
+      return spool.isBoundTo(clusterId());
+    }
+    return !Collections.disjoint(normalized(spool.seeds()), normalized(directory.addresses()))
+        || aliases.includeAny(spool.seeds(), lookAgain);
   }
 
   private static List<String> normalized(List<String> addresses) {
@@ -124,18 +137,45 @@ public final class Sender {
     return fresh;
   }
 
-  private Session start(Session session) {
+  /**
+   * Asks for the cluster's nodes if no source keeps them known, so that an adopter outlives those
+   * that it was given. Call it every few seconds.
+   */
+  public void stayInformed() {
+    if (sessions.isEmpty()
+        && (directory.current() == null || nowNs() - directoryHeardNs > DIRECTORY_STALE_NS)) {
+      time.forgetIfStale();
+      directory.refresh("");
+    }
+  }
+
+  /** Has a source contact the cluster. Any thread. */
+  public void start(Session session) {
     platform.execute(() -> {
       if (sessions.isEmpty()) {
         time.forgetIfStale();
       }
-      sessions.add(session);
+      if (session.ended().isDone() || !sessions.add(session)) {
+        return;
+      }
       confirmCluster();
       if (!place(session)) {
         awaitLane(session);
       }
     });
-    return session;
+  }
+
+  /** The spools hold all that matters, so connections and timers are simply made anew. */
+  private void startOver() {
+    directory.startOver();
+    readings.startOver();
+    placing = false;
+    for (Session session : List.copyOf(sessions)) {
+      if (session.startOver()) {
+        awaitLane(session);
+      }
+    }
+    sharedConnections.clear();
   }
 
   private void awaitLane(Session session) {

@@ -182,6 +182,18 @@ public final class Session extends Party {
     }
   }
 
+  /** Drops whatever an error may have left half done. Returns whether it needs its lane again. */
+  boolean startOver() {
+    disconnect();
+    awaitsReading = false;
+    if (state == State.CLOSED && spool.visits().otherLane() == Spool.NO_LANE) {
+      end(null);
+      return false;
+    }
+    state = State.APART;
+    return true;
+  }
+
   /** Finishes a move if it can, and sends what is due either way. */
   void moveOn(boolean tick) {
     if (other != null && other.swapIfDue()) {
@@ -215,6 +227,7 @@ public final class Session extends Party {
       warn(words.stream().map(String::valueOf).collect(Collectors.joining(" ")));
     }
     if (ring != null) {
+      ring.finishForWriters();
       ring.touchAhead();
     }
     outbox.tend();
@@ -373,7 +386,10 @@ public final class Session extends Party {
 
   private void startFlush(CompletableFuture<Totals> done) {
     if (ended.isDone()) {
-      done.complete(totals);
+      CompletableFuture<?> unused =
+          ended.handle(
+              (last, failure) ->
+                  failure == null ? done.complete(last) : done.completeExceptionally(failure));
       return;
     }
     flushes.add(done);
@@ -404,7 +420,10 @@ public final class Session extends Party {
     }
   }
 
-  /** An adopter never moves, since it cannot know what was sent before it. */
+  /**
+   * An adopter never moves, since it cannot know what was sent before it. A move to its own lane
+   * only brings a newer directory.
+   */
   private void onMove(int lane) {
     if (other == null && !wantsToClose && lane != spool.lane() && lane <= Visits.MAX_LANE) {
       spool.setVisits(spool.visits().approaching(lane));
@@ -480,12 +499,12 @@ public final class Session extends Party {
     }
     tend();
     disconnect();
-    sender.forget(this);
     spool.delete();
     welcomed.completeExceptionally(
         failure == null ? new IllegalStateException("the emitter was closed") : failure);
     flushes.add(ended);
     flushes.completeAll(totals, failure);
+    sender.forget(this);
   }
 
   private void warn(String message) {

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.spool;
 
+import org.jspecify.annotations.Nullable;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -64,6 +65,10 @@ public final class Ring {
 
   /** Whether a resting ring is to give its blind stretch so far a record. */
   private volatile boolean owesRecord;
+
+  /** A claim's numbers, its body and the next such array. Changes hold the pool's monitor. */
+  @SuppressWarnings("VolatileArrayField") // The arrays never change.
+  private volatile Object @Nullable [] unfinished;
 
   private int usableChunks;
   private int touchedChunks;
@@ -145,20 +150,29 @@ public final class Ring {
     return append(shape, stamp, origin, causeNs, keys, from, to);
   }
 
-  /** Appends a record whose body is {@code body[from..to)}. */
+  /**
+   * Appends a record whose body is {@code body[from..to)}. If this throws, as when the caller's
+   * stack overflows, the sender may finish the record, so the array must not be used again.
+   */
   public Outcome append(
       int shape, long stamp, long origin, long causeNs, byte[] body, int from, int to) {
-    int length = Records.HEADER_BYTES + to - from;
-    int claim = Records.align(length);
+    int claim = Records.align(Records.HEADER_BYTES + to - from);
     while (true) {
       long tail = spool.tail();
       if (Tail.offset(tail) <= limit) {
-        int at = claim(claim);
-        if (at >= 0) {
-          begin(at, length, shape, stamp, origin, causeNs);
-          Words.copy(body, from, to, buffer, at + Records.HEADER_BYTES);
-          Words.publishInt(buffer, at, length);
-          return Outcome.STORED;
+        long claimed = Words.getAndAdd(buffer, Spool.TAIL, claim);
+        try {
+          if (fill(claimed, shape, stamp, origin, causeNs, body, from, to)) {
+            return Outcome.STORED;
+          }
+        } catch (Error e) {
+          // The sender waits at a claim until it is filled. Any call, even of a constructor, could
+          // overflow the stack again.
+          long[] numbers = {claimed, shape, stamp, origin, causeNs, from, to};
+          synchronized (pool) {
+            unfinished = new Object[] {numbers, body, unfinished};
+          }
+          throw e;
         }
       } else if (Tail.has(tail, Tail.CLOSED)) {
         return Outcome.CLOSED;
@@ -170,14 +184,40 @@ public final class Ring {
     }
   }
 
-  /** Returns the address of the claimed bytes, or -1 if they do not fit in the last chunk. */
-  private int claim(int bytes) {
-    long tail = Words.getAndAdd(buffer, Spool.TAIL, bytes);
-    if (Tail.offset(tail) + bytes <= limit) {
-      return addressOf(tail);
+  /** Writes a record where the tail was, and returns false if it does not fit in that chunk. */
+  private boolean fill(
+      long claimed,
+      int shape,
+      long stamp,
+      long origin,
+      long causeNs,
+      byte[] body,
+      int from,
+      int to) {
+    int length = Records.HEADER_BYTES + to - from;
+    if (Tail.offset(claimed) + Records.align(length) > limit) {
+      markEnd(claimed);
+      return false;
     }
-    markEnd(tail);
-    return -1;
+    int at = addressOf(claimed);
+    begin(at, length, shape, stamp, origin, causeNs);
+    Words.copy(body, from, to, buffer, at + Records.HEADER_BYTES);
+    Words.publishInt(buffer, at, length);
+    return true;
+  }
+
+  /** For the sender: fills the claims of writers that an error stopped. */
+  public void finishForWriters() {
+    if (unfinished == null) {
+      return;
+    }
+    synchronized (pool) {
+      for (Object[] claim = unfinished; claim != null; claim = unfinished) {
+        long[] n = (long[]) claim[0];
+        fill(n[0], (int) n[1], n[2], n[3], n[4], (byte[]) claim[1], (int) n[5], (int) n[6]);
+        unfinished = (Object[]) claim[2];
+      }
+    }
   }
 
   private int addressOf(long tail) {

@@ -1,5 +1,7 @@
 package io.slicewatch.emitter.spool;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.WireException;
@@ -40,7 +42,7 @@ public final class RingReader {
     this.buffer = spool.buffer;
     this.writersAreDead = writersAreDead;
     this.headerBytes = spool.hasOrigins() ? Records.HEADER_BYTES : Records.V1_HEADER_BYTES;
-    chain.add(requireChunk(spool.headChunk()));
+    chain.add(requireChunk(spool.headChunk(), 0));
     acknowledged.enter(0);
     acknowledged.sequence = spool.headSequence();
     acknowledged.firstInChunk = acknowledged.sequence;
@@ -92,20 +94,22 @@ public final class RingReader {
   }
 
   private void extendChain(long tail) {
-    int known = chain.size();
-    int last = chain.get(known - 1);
+    int last = chain.get(chain.size() - 1);
+    if (Tail.chunk(tail) == last) {
+      return;
+    }
+    // They are added at once, so that a lack of memory leaves the chain as it was.
+    Deque<Integer> newer = new ArrayDeque<>();
     for (int chunk = Tail.chunk(tail); chunk != last; ) {
-      chain.add(requireChunk(chunk));
+      newer.addFirst(requireChunk(chunk, chain.size() + newer.size()));
       chunk = buffer.getInt(spool.chunkAddress(chunk));
     }
-    if (chain.size() > known) {
-      Collections.reverse(chain.subList(known, chain.size()));
-    }
+    chain.addAll(newer);
   }
 
-  private int requireChunk(int chunk) {
+  private int requireChunk(int chunk, int others) {
     int chunks = spool.layout().totalChunks();
-    if (chunk < 0 || chunk >= chunks || chain.size() >= chunks) {
+    if (chunk < 0 || chunk >= chunks || others >= chunks) {
       throw new WireException("the spool's chain of chunks is broken");
     }
     return chunk;

@@ -105,6 +105,11 @@ final class LaneRig implements Log {
     tell(new MapUpdate(map));
   }
 
+  void join(Member member) {
+    map = map.with(member);
+    tell(new MapUpdate(map));
+  }
+
   void decide(Change change) {
     map = map.with(change);
     tell(new MapUpdate(map));

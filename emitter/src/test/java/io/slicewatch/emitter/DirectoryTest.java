@@ -1,0 +1,40 @@
+package io.slicewatch.emitter;
+
+import static io.slicewatch.emitter.Holds.hold;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.emitter.sender.Sender;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How a sender keeps track of its cluster's nodes. */
+class DirectoryTest {
+  private final VirtualHost host = new VirtualHost(1);
+
+  @Test
+  void aClusterThatWasRestoredToAnOlderMapIsFollowed() {
+    host.lane.version = 9;
+    Emitter emitter = host.connect(Holds.source());
+    host.lane.version = 2;
+    host.lane.primary = "b:1";
+    host.resetConnections();
+
+    hold(emitter, "h").emit();
+    host.run(10_000);
+
+    assertThat(host.lane.only().texts()).containsExactly("h 1");
+  }
+
+  @Test
+  void aSenderWithoutSourcesOutlivesTheOneNodeThatItWasGiven() {
+    Sender adopter = new Sender(host, List.of("a:1"));
+    adopter.stayInformed();
+    host.run(10_000);
+    host.silent.add("a:1");
+
+    assertThat(adopter.confirmCluster()).isFalse();
+    host.run(1000);
+
+    assertThat(adopter.confirmCluster()).isTrue();
+  }
+}

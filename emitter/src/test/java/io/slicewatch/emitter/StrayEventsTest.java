@@ -1,0 +1,57 @@
+package io.slicewatch.emitter;
+
+import static io.slicewatch.emitter.Holds.hold;
+import static io.slicewatch.emitter.VirtualHost.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Events that an emitter cannot take, and what its callers hear of gaps. */
+class StrayEventsTest {
+  private static final EventType OTHER = EventType.named("other").key("id");
+
+  private final VirtualHost host = new VirtualHost(1);
+
+  @Test
+  void aBridgesStrayIsAGapAtItsOwnTimeAndItsPromisesGoOn() {
+    Emitter bridge = host.connect(Holds.source().ownTimes());
+    long happenedNs = host.trueTimeNs();
+    host.run(6000);
+    assertThat(bridge.event(OTHER).at(happenedNs).set("id", "k").emit())
+        .isEqualTo(EmitStatus.UNDECLARED);
+    bridge.promise(happenedNs + 5 * MS);
+    host.run(600);
+
+    FakeLane.Source second = host.lane.sources().get(1);
+    assertThat(second.texts()).containsExactly("MALFORMED k");
+    assertThat(second.records.get(0).timeNs()).isEqualTo(happenedNs);
+    assertThat(second.promiseNs).isEqualTo(happenedNs + 5 * MS);
+  }
+
+  @Test
+  void aFlushWaitsForStraysAndTellsOfThem() {
+    Emitter emitter = host.connect(Holds.source());
+    emitter.event(OTHER).set("id", "k").emit();
+    CompletableFuture<Delivery> flushed = emitter.flushAsync();
+    assertThat(flushed).isNotDone();
+    host.run(10);
+    assertThat(flushed).isCompletedWithValue(Delivery.WITH_GAPS);
+    assertThat(host.lane.sources().get(1).texts()).containsExactly("MALFORMED k");
+    assertThat(emitter.stats().dropped()).isOne();
+  }
+
+  @Test
+  void aThreadHearsOfItsGapEvenIfAnotherFlushedFirst() throws InterruptedException {
+    Emitter emitter = host.connect(Holds.source());
+    assertThat(hold(emitter, "").emit()).isEqualTo(EmitStatus.MALFORMED);
+    Thread other = new Thread(emitter::flushAsync);
+    other.start();
+    other.join();
+    host.run(10);
+
+    CompletableFuture<Delivery> flushed = emitter.flushAsync();
+    host.run(10);
+    assertThat(flushed).isCompletedWithValue(Delivery.WITH_GAPS);
+  }
+}

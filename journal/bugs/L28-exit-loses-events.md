@@ -1,0 +1,40 @@
+# L28: a clean exit of a busy Java service lost events and left sources open
+
+State: partly fixed
+
+**Found by** a model testing the emitters on real processes.
+
+**How it showed.** SIGTERM on a service with 8 busy threads gave 38 false violations in 6 exits, with no gap, where SIGKILL gave none. With no
+adopter, each thread left a source open for good, and so did a stopped `send`. An event from the application's own hook was stamped after a wait of
+up to 5 s for the cluster. A bridge's `CLOSED` or `UNDECLARED` event was a gap at the present, and not at its own time.
+
+**Cause.** Our hook closed the source while the application's hooks and threads still ran. Each later event opened a source of its own, and waited
+for its welcome before it was written. The JVM halted in those waits.
+
+**Fix.** Sources stay open until the application's hooks are done (`LastHook`). From then on a thread that emits is stopped after its event is
+in the spool, so busy threads come to rest before the close. An event that still finds its source closed goes to one shared successor, without a wait,
+and the hook closes that too. After three rounds a successor no longer contacts the cluster, and is left for an adopter. Second sources
+of a bridge have own times and follow its promises, and are closed at exit even with `closeOnExit(false)`.
+
+Java has no way to run after the other hooks. These were dropped on paper:
+
+| Option | Why not |
+|---|---|
+| Only flush, and let an adopter close | Without one, every exit is a gap for good |
+| One successor, opened before the close | Nothing closes it, since nobody knows when the JVM halts |
+| Guess which threads are hooks, by their age | A young worker would hold up the exit, and an old hook be missed |
+| Have the lane close a source when its socket ends | A proxy's end looks the same |
+
+So `LastHook` holds the monitor of `java.io.DeleteOnExitHook`, which the exiting thread takes after the hooks. That is a detail of the JDK, the same in 17 and 25.
+If it changes, the exit is like a kill after a flush, and `ProcessTest` fails.
+
+**Wrong guess.** A hook that calls `deleteOnExit` needs that monitor. Letting go of it for 1 ms was enough for the hook to end and the JVM to halt,
+in the first test. It is now taken back as soon as the caller has it.
+
+**Tests.** `ProcessTest.anExitWithBusyThreadsLosesNoEventAndLeavesNoSourceOpen`, `anEventFromTheApplicationsOwnShutdownHookIsNotLost`, `StrayEventsTest`.
+
+**Cost.** One more volatile read in `emit`. The close now follows the application's hooks. A hook that ends in `Runtime.halt` leaves the source to an
+adopter, as a kill does, and so may one whose very last act is `deleteOnExit`.
+
+**Left.** A bridge that is behind, and relays a type that it never declared, still gets a violation that is then withdrawn. The gap is now at the right time, but no lane has
+held that type's frontier, so the drop is late, and the engine takes a late drop at the frontier even if the rule has not got that far.
