@@ -1,6 +1,5 @@
 package io.slicewatch.emitter;
 
-import java.util.function.Function;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.sender.Totals;
@@ -10,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * One source of events. Create one for each service instance, and share it between threads.
@@ -181,7 +181,9 @@ public final class Emitter implements AutoCloseable {
     if (!await(answered, limit)) {
       return Delivery.PENDING;
     }
-    return answered.isCompletedExceptionally() ? Delivery.WITH_GAPS : judge().apply(answered.join());
+    return answered.isCompletedExceptionally()
+        ? Delivery.WITH_GAPS
+        : judge().apply(answered.join());
   }
 
   /** Returns what tells the calling thread of the gaps that it has not been told of. */

@@ -1,23 +1,19 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.emitter.SourcePlan.AtExit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.emitter.SourcePlan.AtExit;
 import io.slicewatch.emitter.host.Destination;
 import io.slicewatch.emitter.host.HostSenders;
-import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.Session;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.wire.Protocol;
-import io.slicewatch.wire.SourceInfo;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Describes an {@link Emitter}. A wrong setting throws {@link IllegalArgumentException}. */

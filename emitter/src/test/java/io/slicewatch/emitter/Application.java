@@ -1,13 +1,12 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.host.Destination;
-import io.slicewatch.emitter.host.HostSenders;
-import java.util.concurrent.CompletableFuture;
-import java.io.File;
 import static io.slicewatch.emitter.Holds.HOLD;
 import static io.slicewatch.emitter.Holds.hold;
 
+import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.HostSenders;
+import io.slicewatch.emitter.sender.Sender;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +25,8 @@ final class Application {
   private Application() {}
 
   public static void main(String[] args) throws Exception {
-    EmitterBuilder builder = Emitter.builder("app").declare(HOLD).connectWait(Duration.ofMinutes(1));
+    EmitterBuilder builder =
+        Emitter.builder("app").declare(HOLD).connectWait(Duration.ofMinutes(1));
     Emitter emitter = args[0].equals("die") ? builder.start() : builder.connect();
     switch (args[0]) {
       case "die" -> {
@@ -85,7 +85,8 @@ final class Application {
             LockSupport.parkNanos(20_000_000);
           }
         };
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> sender.platform().execute(throughTheClose)));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> sender.platform().execute(throughTheClose)));
     Thread.sleep(200);
     System.exit(0);
   }
@@ -98,6 +99,7 @@ final class Application {
   }
 
   /** Emits at each depth on the way back, so that the error strikes at each call within it. */
+  @SuppressWarnings("InfiniteRecursion")
   private static void overflowTheStack(Emitter emitter) {
     try {
       overflowTheStack(emitter);

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.List;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
@@ -10,6 +9,7 @@ import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.slicewatch.emitter.host;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
-import java.util.Map;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a task after all of the application's shutdown hooks, and before the JVM halts.
@@ -111,9 +111,7 @@ public final class LastHook extends Thread {
 
   private static boolean isIn(StackTraceElement[] stack, String method) {
     return Stream.of(stack)
-        .anyMatch(
-            frame ->
-                frame.getClassName().equals(FILES_TO_DELETE)
-                    && frame.getMethodName().equals(method));
+        .anyMatch(frame ->
+            frame.getClassName().equals(FILES_TO_DELETE) && frame.getMethodName().equals(method));
   }
 }

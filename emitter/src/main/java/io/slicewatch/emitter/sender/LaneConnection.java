@@ -195,7 +195,8 @@ final class LaneConnection implements Platform.Listener {
   /** A party that has said hello or closed sends nothing more until it has its own answer. */
   private boolean isOwedAnswer() {
     return parties.values().stream()
-        .anyMatch(party -> party.state == Party.State.GREETING || party.state == Party.State.CLOSING);
+        .anyMatch(
+            party -> party.state == Party.State.GREETING || party.state == Party.State.CLOSING);
   }
 
   private void followPrimary() {

@@ -387,9 +387,8 @@ public final class Session extends Party {
   private void startFlush(CompletableFuture<Totals> done) {
     if (ended.isDone()) {
       CompletableFuture<?> unused =
-          ended.handle(
-              (last, failure) ->
-                  failure == null ? done.complete(last) : done.completeExceptionally(failure));
+          ended.handle((last, failure) ->
+              failure == null ? done.complete(last) : done.completeExceptionally(failure));
       return;
     }
     flushes.add(done);

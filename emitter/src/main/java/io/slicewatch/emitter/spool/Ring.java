@@ -1,11 +1,11 @@
 package io.slicewatch.emitter.spool;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writers' side of a spool. Any number of threads append, and none ever waits for another.

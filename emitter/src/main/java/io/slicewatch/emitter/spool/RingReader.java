@@ -1,13 +1,12 @@
 package io.slicewatch.emitter.spool;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.WireException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.IntConsumer;
 
