@@ -8,6 +8,7 @@ import io.slicewatch.emitter.SpoolAgent;
 import io.slicewatch.server.Membership;
 import io.slicewatch.server.Node;
 import io.slicewatch.server.NodeSettings;
+import io.slicewatch.server.StoredState;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
@@ -139,7 +140,7 @@ final class NodeCommand implements Callable<Integer> {
       } catch (IllegalArgumentException e) {
         throw CommandFailure.badInput(String.valueOf(e.getMessage()));
       }
-      node.start(entry(Membership.read(path), settings, key));
+      node.start(entry(Membership.read(path), StoredState.of(folder), settings, key));
       SpoolAgent.startInNode(
           settings.endpoint(),
           key == null ? null : Credentials.parse(key.clientFile(ClusterKey.newToken(Role.EMIT))));
@@ -198,7 +199,10 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private Node.Entry entry(
-      @Nullable Membership stored, NodeSettings settings, @Nullable ClusterKey key)
+      @Nullable Membership stored,
+      StoredState state,
+      NodeSettings settings,
+      @Nullable ClusterKey key)
       throws IOException {
     LocalCluster.Place place = local == null ? null : LocalCluster.Place.parse(local);
     if (place != null && join == null) {
@@ -208,11 +212,17 @@ final class NodeCommand implements Callable<Integer> {
       return new Node.Entry(stored, null, false);
     }
     if (join != null) {
+      state.requireKnown();
       return new Node.Entry(
-          join(ClusterOption.parse(join), settings.asMember(0, requireNonNull(data)), key),
+          join(
+              ClusterOption.parse(join),
+              state.clusterId(),
+              settings.asMember(0, requireNonNull(data)),
+              key),
           null,
           false);
     }
+    state.requireEmpty();
     long clusterId = new SecureRandom().nextLong();
     return new Node.Entry(
         new Membership(clusterId, 0, Map.of(0, settings.endpoint()), Set.of()),
@@ -242,19 +252,24 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** Asks until the cluster answers, since its first node may still be starting. */
-  private static Membership join(List<String> cluster, Member self, @Nullable ClusterKey key)
+  private static Membership join(
+      List<String> cluster, @Nullable Long expected, Member self, @Nullable ClusterKey key)
       throws IOException {
     ClusterClient client = ClusterClient.ofNode(cluster, key);
     Map<String, Object> request =
-        Map.of(
-            "endpoint",
-            self.endpoint(),
-            "machine",
-            self.machine(),
-            "cores",
-            self.cores(),
-            "memory_bytes",
-            self.memoryBytes());
+        new TreeMap<>(
+            Map.of(
+                "endpoint",
+                self.endpoint(),
+                "machine",
+                self.machine(),
+                "cores",
+                self.cores(),
+                "memory_bytes",
+                self.memoryBytes()));
+    if (expected != null) {
+      request.put("cluster", HexFormat.of().toHexDigits(expected));
+    }
     JsonNode joined = client.call("POST", "/v1/nodes/join", request);
     Map<Integer, String> seeds = new TreeMap<>();
     joined
