@@ -45,7 +45,7 @@ class StrayEventsTest {
   void aThreadHearsOfItsGapEvenIfAnotherFlushedFirst() throws InterruptedException {
     Emitter emitter = host.connect(Holds.source());
     assertThat(hold(emitter, "").emit()).isEqualTo(EmitStatus.MALFORMED);
-    Thread other = new Thread(emitter::flushAsync);
+    Thread other = new Thread(() -> assertThat(emitter.flushAsync()).isNotDone());
     other.start();
     other.join();
     host.run(10);
