@@ -106,7 +106,7 @@ final class RacingShards {
     Shard(PositionRange range, int firstEntry) {
       Sources table = new Sources();
       SourceNames names = new SourceNames();
-      sources.forEach(name -> names.put(sources.indexOf(name), name, name.hashCode()));
+      sources.forEach(name -> names.put(sources.indexOf(name), name, Stamped.incarnationOf(name)));
       this.range = range;
       this.engine = Engine.create(program, range, table, verdicts::add);
       this.inbox = new Inbox(program, table, null);

@@ -14,8 +14,11 @@ record Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
   }
 
   long incarnation() {
-    long hash = event.source().hashCode();
-    return event.source().equals(MANY) ? Sources.unordered(hash) : hash;
+    return incarnationOf(event.source());
+  }
+
+  static long incarnationOf(String source) {
+    return source.equals(MANY) ? Sources.unordered(source.hashCode()) : source.hashCode();
   }
 
   /** A tag that this event's source hands out after it. */
