@@ -1,16 +1,24 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Sources;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.wire.Tags;
 
 /** An event with its effective time, which may be {@code earlyNs} late or {@code lateNs} early. */
 record Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
+  /** The source that stands for many senders. */
+  static final String MANY = "many";
+
   long timeNs() {
     return event.timeNs();
   }
 
   long incarnation() {
-    return event.source().hashCode();
+    return incarnationOf(event.source());
+  }
+
+  static long incarnationOf(String source) {
+    return source.equals(MANY) ? Sources.unordered(source.hashCode()) : source.hashCode();
   }
 
   /** A tag that this event's source hands out after it. */
