@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.feed;
 
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;
@@ -41,7 +43,6 @@ public final class Feed {
 
   private static final int MAX_DELIVERY_BYTES = 4 << 20;
   private static final int DELIVERY_BYTES_PER_SUBSCRIBER = 8 << 10;
-  private static final int QUEUE_MEMORY_PARTS = 32;
   private static final int READ_BYTES = 2 << 20;
   private static final long MAX_RECENT_BYTES = 12 << 20;
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -87,7 +88,7 @@ public final class Feed {
     this.liveOffset = log.committedEnd();
     this.countedOffset = liveOffset;
     this.recent =
-        new RecentEntries(liveOffset, Math.min(MAX_RECENT_BYTES, services.memoryBytes() / 256));
+        new RecentEntries(liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
     this.takenAtNs = context.monotonicNs();
     this.upkeep = context.every(IDLE_NS, this::keepUp);
   }
@@ -175,14 +176,20 @@ public final class Feed {
   }
 
   private NavigableMap<Long, List<Subscriber>> waiting() {
-    int lanesHere = Math.ceilDiv(map.lanes().size(), map.members().size());
-    long queueBytes = services.memoryBytes() / QUEUE_MEMORY_PARTS / Math.max(1, lanesHere);
     return subscribers.waiting(
         map.inForce().number(),
         map.log(lane).trimOffset(),
         recent.endOffset(),
-        queueBytes,
+        shareOf(HeapShare.FEED_QUEUES),
         context.monotonicNs());
+  }
+
+  private long shareOf(HeapShare share) {
+    int lanesHere = 0;
+    for (LogChain each : map.lanes()) {
+      lanesHere += each.primary().node() == context.self().node() ? 1 : 0;
+    }
+    return share.bytes(services.memoryBytes(), lanesHere);
   }
 
   private void catchUpAfter(long delayNs) {

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.wire.Reply;
 import java.util.function.LongSupplier;
@@ -21,8 +24,10 @@ final class Admission {
   /** After an outage the shards are far behind in time but not in work, so this much is let in. */
   private static final long STARTING_BYTES = 8L << 20;
 
-  private static final long SLOW_LOG_BYTES = 24L << 20;
-  private static final long STALLED_LOG_BYTES = 48L << 20;
+  /** A log has stalled when its tail has filled its share, and is slow at half of that. */
+  private static final long MOST_TAIL_BYTES = 48L << 20;
+
+  private static final long LEAST_TAIL_BYTES = 2L << 20;
 
   /** A slow log halves the window that it allows, once a second, and then regains it steadily. */
   private static final long HALVE_EVERY_NS = 1_000_000_000;
@@ -41,6 +46,7 @@ final class Admission {
   private final LongSupplier takenNs;
   private final long termStartNs;
   private LaneStatus.Pressure pressure = LaneStatus.Pressure.NONE;
+  private long tailBytes = MOST_TAIL_BYTES;
   private long horizonNs;
   private long logWindowNs = SHARD_WINDOW_NS;
   private long halvedNs;
@@ -55,9 +61,25 @@ final class Admission {
     this.termStartNs = termStartNs;
   }
 
+  /**
+   * Fits the tail to the heaps of the lane's pair. Each holds the tails of all its lanes, and more
+   * than once while they fail over.
+   */
+  void follow(ClusterMap map, int lane) {
+    long bytes = MOST_TAIL_BYTES;
+    for (int node : map.log(lane).open().holders()) {
+      Member member = map.member(node);
+      long lanes = map.lanes().stream().filter(each -> each.open().holders().contains(node)).count();
+      if (member != null) {
+        bytes = Math.min(bytes, HeapShare.LOG_TAILS.bytes(member.memoryBytes(), lanes));
+      }
+    }
+    tailBytes = Math.max(LEAST_TAIL_BYTES, bytes);
+  }
+
   /** The latest time that is admitted. */
   long horizonNs() {
-    hasStalled |= log.uncommittedBytes() > STALLED_LOG_BYTES;
+    hasStalled |= log.uncommittedBytes() > tailBytes;
     return hasStalled ? 0 : horizonNs;
   }
 
@@ -74,7 +96,7 @@ final class Admission {
   /** Takes stock, given how many bytes the lane has written in this term. */
   void update(LaneState state, long writtenBytes, long nowNs) {
     long commonNs = state.frontier().commonNs();
-    boolean isSlow = log.uncommittedBytes() > SLOW_LOG_BYTES;
+    boolean isSlow = log.uncommittedBytes() > tailBytes / 2;
     resizeLogWindow(isSlow, nowNs);
     if (log.freeBytes() < DISK_RESERVE_BYTES) {
       // Finish the stretch of time that is partly in the log, so that all of it can be judged.

@@ -115,6 +115,7 @@ final class Primary implements ClientListener {
     admission =
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
+    admission.follow(map, lane);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     advancedAtNs = context.monotonicNs() - QUIET_TICKS * TICK_NS;
     stopListening = context.listen(lane, this);
@@ -281,6 +282,7 @@ final class Primary implements ClientListener {
       committed.forget(draft.state().trim(trimOffset));
     }
     map = newer;
+    admission.follow(map, lane);
     nodes = Directory.endpoints(newer).equals(nodes) ? nodes : Directory.endpoints(newer);
     marks.report(map, committed);
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.log;
 
+import java.util.Map;
 import io.slicewatch.cluster.log.RecordFormat.Header;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
@@ -145,8 +146,49 @@ final class Chunk {
     }
   }
 
-  void readWhole(Consumer<byte[]> done) {
-    readBytes(0, closed ? 0 : Math.toIntExact(endBytes()), done);
+  /** Finds every valid header, also after damage. It holds one block of the file at a time. */
+  void salvage(Consumer<List<Header>> done) {
+    salvageFrom(0, new ArrayList<>(), done);
+  }
+
+  private void salvageFrom(int position, List<Header> found, Consumer<List<Header>> done) {
+    readBytes(
+        position,
+        WALK_BYTES,
+        bytes -> {
+          // A header that the block cuts short is found in the next.
+          int next = bytes.length - RecordFormat.HEADER_BYTES + 1;
+          for (Header header : format.salvage(bytes)) {
+            found.add(header.movedTo(position + header.at()));
+            next = Math.max(next, header.end());
+          }
+          if (bytes.length < WALK_BYTES) {
+            done.accept(found);
+          } else {
+            salvageFrom(position + next, found, done);
+          }
+        });
+  }
+
+  /** Adds the intact entries of some {@linkplain #salvage salvaged} headers, by offset. */
+  void readInto(Map<Long, byte[]> entries, List<Header> headers, Runnable done) {
+    if (headers.isEmpty()) {
+      done.run();
+    }
+    for (Header header : headers) {
+      readBytes(
+          header.at(),
+          header.end() - header.at(),
+          bytes -> {
+            byte[] entry = header.movedTo(0).entryIn(bytes);
+            if (entry != null) {
+              entries.put(header.offset(), entry);
+            }
+            if (header.equals(headers.getLast())) {
+              done.run();
+            }
+          });
+    }
   }
 
   /** Called every second. Gives back the file and the positions of a chunk that nobody uses. */

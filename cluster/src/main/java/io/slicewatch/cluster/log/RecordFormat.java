@@ -31,6 +31,10 @@ public final class RecordFormat {
       return at + HEADER_BYTES + length;
     }
 
+    Header movedTo(int otherAt) {
+      return new Header(otherAt, length, offset, committed, checksum);
+    }
+
     /** The entry, or null if it is cut short or damaged. */
     public byte @Nullable [] entryIn(byte[] bytes) {
       int start = at + HEADER_BYTES;

@@ -149,16 +149,12 @@ final class SegmentFiles {
       done.accept(tail);
       return;
     }
-    chunk.readWhole(bytes -> {
-      List<Header> headers = format.salvage(bytes);
+    chunk.salvage(headers -> {
       long known = headers.stream().mapToLong(Header::committed).reduce(committed, Math::max);
-      for (Header header : headers) {
-        byte[] entry = header.offset() < known ? null : header.entryIn(bytes);
-        if (entry != null) {
-          found.put(header.offset(), entry);
-        }
-      }
-      recoverBelow(chunk.firstOffset(), known, found, done);
+      chunk.readInto(
+          found,
+          headers.stream().filter(header -> header.offset() >= known).toList(),
+          () -> recoverBelow(chunk.firstOffset(), known, found, done));
     });
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -19,9 +20,6 @@ import java.util.stream.Stream;
 
 /** What all the parts of one copy share: who it is, where it runs, and the newest map. */
 final class Home implements VerdictSink {
-  /** The part of a node's memory for verdicts that wait, which its copies share. */
-  private static final int VERDICT_MEMORY_PARTS = 32;
-
   final Context context;
   final NodeServices services;
   final ShardCopy copy;
@@ -106,8 +104,16 @@ final class Home implements VerdictSink {
   }
 
   private void limitVerdicts() {
-    long copies = map.shards().stream().filter(each -> each.node() == copy.node()).count();
-    publisher.limitTo(services.memoryBytes() / VERDICT_MEMORY_PARTS / Math.max(1, copies));
+    publisher.limitTo(shareOf(HeapShare.VERDICTS));
+  }
+
+  /** This copy's part of what the node's copies share. */
+  long shareOf(HeapShare share) {
+    return share.bytes(services.memoryBytes(), copiesHere());
+  }
+
+  long copiesHere() {
+    return map.shards().stream().filter(each -> each.node() == copy.node()).count();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -15,11 +16,13 @@ import java.util.function.IntToLongFunction;
 
 /** A copy's input: its subscriptions to all the lanes, and the inbox that they fill. */
 final class Intake {
-  /**
-   * The copies' shares add up to this part of a node's memory, of which the heap has 16. When all
-   * are behind at once, inboxes, lanes' windows and sorting take up to 3 parts each, and spills 1.
-   */
-  private static final int MEMORY_PARTS = 64;
+  /** A busy copy's inbox and its lanes' windows take up to 3 shares each, and its spills 1. */
+  private static final int SHARES = 7;
+
+  /** A limit that is met gives a gap, so this is a last resort and far above a window's share. */
+  private static final int CROWD_MEMORY_PARTS = 8;
+
+  private static final long LEAST_CROWD_BYTES = 16 << 20;
 
   private static final int BUSY_SHARES = 2;
 
@@ -29,7 +32,6 @@ final class Intake {
   /** Lanes take turns at being the slowest. Only one that stands still this long excuses a copy. */
   private static final long BLOCKED_NS = 2 * SECOND_NS;
 
-  private static final long LEAST_CROWD_BYTES = 16 << 20;
   private static final long MIN_WINDOW_BYTES = 4 << 10;
   private static final long MAX_WINDOW_BYTES = 16 << 20;
 
@@ -73,9 +75,9 @@ final class Intake {
       long offset = offsets.getOrDefault(lane.id(), 0L);
       lanes.computeIfAbsent(lane.id(), _ -> new LaneInput(lane, offset, home.context.random()));
     }
-    long copies = map.shards().stream().filter(each -> each.node() == home.copy.node()).count();
-    shareBytes = home.services.memoryBytes() / MEMORY_PARTS / Math.max(1, copies);
-    crowdBytes = Math.max(LEAST_CROWD_BYTES, home.services.memoryBytes() / 8 / Math.max(2, copies));
+    shareBytes = home.shareOf(HeapShare.INPUT) / SHARES;
+    long crowdsBytes = home.services.memoryBytes() / CROWD_MEMORY_PARTS;
+    crowdBytes = Math.max(LEAST_CROWD_BYTES, crowdsBytes / Math.max(2, home.copiesHere()));
     inbox.limitCrowds(crowdBytes);
     if (lanes.values().stream().anyMatch(LaneInput::isUrgent)) {
       follow();
