@@ -23,7 +23,7 @@ final class FoundingOptions {
   @Option(
       names = "--keep-verdicts",
       paramLabel = "TIME",
-      converter = Units.Time.class,
+      converter = Units.Age.class,
       description =
           "For a new cluster: how long verdicts are stored. Default: 30d. 'slicewatch retention' changes it.")
   @Nullable Duration keepVerdicts;

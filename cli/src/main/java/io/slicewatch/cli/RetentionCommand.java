@@ -26,7 +26,7 @@ final class RetentionCommand implements Callable<Integer> {
   @Option(
       names = "--keep-verdicts",
       paramLabel = "TIME",
-      converter = Units.Time.class,
+      converter = Units.Age.class,
       description = "Drop the verdicts that are older than this.")
   @Nullable Duration age;
 

@@ -52,6 +52,17 @@ final class Units {
     }
   }
 
+  /** A duration that must show its unit, for an option where the wrong unit would drop data. */
+  static final class Age implements CommandLine.ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      if (text.matches("[0-9]+")) {
+        throw new CommandLine.TypeConversionException("give a unit too, such as " + text + "d");
+      }
+      return new Time().convert(text);
+    }
+  }
+
   /** A duration as rules write it, such as {@code 30s}. A bare number is seconds. */
   static final class Time implements CommandLine.ITypeConverter<Duration> {
     @Override

@@ -99,7 +99,7 @@ final class Handover {
       return true;
     }
     long freeBytes = primary.freeBytes();
-    if (freeBytes < LOW_DISK_BYTES) {
+    if (freeBytes < Math.max(LOW_DISK_BYTES, primary.owner().wantedFreeBytes())) {
       long enoughBytes = (2 * freeBytes / ROOM_TO_GAIN_BYTES + 2) * ROOM_TO_GAIN_BYTES;
       List<Integer> nodes = without(freeBytes < primary.backupFreeBytes());
       look(Reason.FULL_DISK, new Wish(nodes, Long.MAX_VALUE, enoughBytes));

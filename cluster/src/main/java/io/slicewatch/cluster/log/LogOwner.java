@@ -26,6 +26,11 @@ public interface LogOwner {
   /** Takes a message that is not the log's own, and every {@link MapUpdate}. */
   void receive(Address from, Message message);
 
+  /** With less free on either disk than this, the log moves to a roomier one if it can. */
+  default long wantedFreeBytes() {
+    return 0;
+  }
+
   /** The term is over. Entries that were not applied may or may not survive. */
   void resign();
 }

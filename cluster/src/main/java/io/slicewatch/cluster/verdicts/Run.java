@@ -39,6 +39,10 @@ public record Run(
         Math.max(storedNs, later.storedNs));
   }
 
+  Run storedAt(long timeNs) {
+    return new Run(firstOffset, end, verdicts, bytes, minTimeNs, maxTimeNs, timeNs);
+  }
+
   /** What is left from an offset on. Its counts and times stay, and so are only bounds. */
   Run from(long offset) {
     return new Run(offset, end, verdicts, bytes, minTimeNs, maxTimeNs, storedNs);

@@ -16,10 +16,18 @@ final class Trimming {
   /** Entries that hold no verdict are trimmed once this many lead the log. */
   private static final long IDLE_ENTRIES = 1 << 16;
 
+  /** The log gets this long to move to a roomier disk, before a short one costs any verdict. */
+  private static final int PATIENCE_TICKS = 20;
+
+  /** A disk that has cost verdicts is known to be short for this long after. */
+  private static final int REMEMBERED_TICKS = 120;
+
   private final Log log;
   private final Runs runs;
   private long bytesNotYetFreed;
   private boolean isCutByDisk;
+  private int shortTicks;
+  private int ticksSinceCut = REMEMBERED_TICKS;
 
   Trimming(Log log, Runs runs) {
     this.log = log;
@@ -30,6 +38,11 @@ final class Trimming {
   long diskLimitBytes() {
     long shared = runs.bytes() / 2 + bytesNotYetFreed / 2 + (log.freeBytes() - RESERVE_BYTES) / 2;
     return Math.max(Retention.LEAST_BYTES, shared);
+  }
+
+  /** The free room that keeps the log clear of its limit, with a quarter to spare. */
+  long wantedFreeBytes() {
+    return RESERVE_BYTES + runs.bytes() * 5 / 4;
   }
 
   boolean mustWaitForRoom() {
@@ -44,6 +57,10 @@ final class Trimming {
   /** The offset from which the log should be kept. Call it twice a second. */
   long keptFrom(long trimOffset, Retention retention, long nowNs) {
     long diskLimitBytes = diskLimitBytes();
+    shortTicks = runs.bytes() > diskLimitBytes ? shortTicks + 1 : 0;
+    if (shortTicks <= PATIENCE_TICKS && ticksSinceCut >= REMEMBERED_TICKS) {
+      diskLimitBytes = Long.MAX_VALUE;
+    }
     bytesNotYetFreed -= bytesNotYetFreed / 4;
     isCutByDisk = false;
     long bytes = runs.bytes();
@@ -60,6 +77,7 @@ final class Trimming {
       bytes -= run.bytes();
       keptFrom = run.end();
     }
+    ticksSinceCut = isCutByDisk ? 0 : Math.min(REMEMBERED_TICKS, ticksSinceCut + 1);
     return firstVerdict - keptFrom > IDLE_ENTRIES ? firstVerdict : keptFrom;
   }
 

@@ -77,6 +77,7 @@ public final class VerdictStore implements LogOwner {
   private final NodeServices services;
   private final Runs runs = new Runs();
   private final StoredValues values = new StoredValues();
+  private final Downtime downtime = new Downtime(values, runs);
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
   private Retention retention;
   private long trimOffset;
@@ -109,7 +110,7 @@ public final class VerdictStore implements LogOwner {
   public void apply(long offset, byte[] entry) {
     appliedEnd = offset + 1;
     if (StoredValues.isPut(entry)) {
-      values.apply(entry);
+      downtime.applyPut(entry);
     } else if (VerdictBatch.isBatch(entry)) {
       long longestNs = Math.min(LONGEST_RUN_NS, retention.ageNs() / 8);
       runs.add(Run.of(offset, entry, services.clock().nowNs()), longestNs);
@@ -166,6 +167,11 @@ public final class VerdictStore implements LogOwner {
   }
 
   @Override
+  public long wantedFreeBytes() {
+    return term == null ? 0 : term.trimming().wantedFreeBytes();
+  }
+
+  @Override
   public void resign() {
     if (term != null) {
       term.ticker().cancel();
@@ -216,7 +222,11 @@ public final class VerdictStore implements LogOwner {
   private void tick() {
     term().appender().advance();
     long nowNs = services.clock().nowNs();
-    long keptFrom = term().trimming().keptFrom(trimOffset, retention, nowNs);
+    byte[] mark = downtime.dueEntry(retention, nowNs);
+    if (mark != null) {
+      term().log().append(mark);
+    }
+    long keptFrom = term().trimming().keptFrom(trimOffset, retention, downtime.ageingNs(nowNs));
     cutByDiskNs = term().trimming().isCutByDisk() ? nowNs : cutByDiskNs;
     if (keptFrom > trimOffset) {
       context.send(
