@@ -85,6 +85,8 @@ class StoredVerdictsTest {
 
     assertThat(slicewatch("retention", "--max-size", "1m", "--cluster", node).status())
         .isEqualTo(2);
+    assertThat(slicewatch("retention", "--keep-verdicts", "90", "--cluster", node).status())
+        .isEqualTo(2);
     slicewatch("retention", "--keep-verdicts", "1s", "--max-size", "1g", "--cluster", node)
         .outIfOk();
     JsonNode report =

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.function.IntConsumer;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
 import java.nio.ByteBuffer;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointFile {
   private static final String SUFFIX = ".checkpoint";
   private static final int HEAD_BYTES = 8;
+
+  /** A damaged length could ask for more than the heap, so a longer chunk is checked first. */
+  private static final int TRUSTED_BYTES = 1 << 20;
 
   private final long copy;
   private final long number;
@@ -76,8 +80,34 @@ final class CheckpointFile {
             done.accept(null);
             return;
           }
-          file.read(position + HEAD_BYTES, length, chunk -> done.accept(verify(head, chunk)));
+          Runnable readChunk =
+              () -> file.read(position + HEAD_BYTES, length, all -> done.accept(verify(head, all)));
+          if (length <= TRUSTED_BYTES) {
+            readChunk.run();
+          } else {
+            int expected = ByteBuffer.wrap(head).getInt(Integer.BYTES);
+            sum(newChecksum(), position + HEAD_BYTES, length, found -> {
+              if (found == expected) {
+                readChunk.run();
+              } else {
+                done.accept(null);
+              }
+            });
+          }
         });
+  }
+
+  /** Adds a stretch of the file to a checksum, a block at a time. */
+  private void sum(CRC32C crc, long at, int left, IntConsumer done) {
+    int length = Math.min(left, TRUSTED_BYTES);
+    file.read(at, length, block -> {
+      crc.update(block);
+      if (length == left) {
+        done.accept((int) crc.getValue());
+      } else {
+        sum(crc, at + length, left - length, done);
+      }
+    });
   }
 
   private byte @Nullable [] verify(byte[] head, byte[] chunk) {
@@ -88,10 +118,15 @@ final class CheckpointFile {
   }
 
   private int checksum(byte[] chunk) {
-    CRC32C crc = new CRC32C();
-    crc.update(ByteBuffer.allocate(24).putLong(copy).putLong(number).putLong(position).array());
+    CRC32C crc = newChecksum();
     crc.update(chunk);
     return (int) crc.getValue();
+  }
+
+  private CRC32C newChecksum() {
+    CRC32C crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(24).putLong(copy).putLong(number).putLong(position).array());
+    return crc;
   }
 
   /** The length of the whole file. */

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.PositionRange;
@@ -50,6 +51,9 @@ final class StateReader {
   }
 
   private StateHeader check(StateHeader read) {
+    if (read.version() > StateHeader.VERSION) {
+      throw new NewerFormatException("a checkpoint", read.version());
+    }
     if (read.version() != StateHeader.VERSION) {
       throw new IllegalArgumentException("it has format version " + read.version());
     }

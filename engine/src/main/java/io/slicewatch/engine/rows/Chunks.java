@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import java.util.zip.CRC32C;
@@ -54,7 +55,9 @@ final class Chunks {
     }
     ByteReader in = new ByteReader(chunk, 0, length);
     int version = in.readByte();
-    if (version > VERSION || version < WITHOUT_RACES) {
+    if (version > VERSION) {
+      throw new NewerFormatException("a snapshot", version);
+    } else if (version < WITHOUT_RACES) {
       throw new IllegalArgumentException("a snapshot has the unknown format " + version);
     }
     return in;

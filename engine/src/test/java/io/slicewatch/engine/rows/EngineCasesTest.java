@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.NewerFormatException;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -138,6 +140,17 @@ class EngineCasesTest {
     assertRefused(SETTLED.replace("30s", "5s"), chunks, "program lacks");
     chunks.get(1)[4] ^= 1;
     assertRefused(SETTLED, chunks, "damaged");
+  }
+
+  @Test
+  void aSnapshotOfANewerReleaseIsNotTakenForADamagedOne() {
+    byte[] head = new Rig(SETTLED).snapshot().getFirst();
+    ByteWriter newer = new ByteWriter(head.length);
+    newer.writeByte(Chunks.VERSION + 1);
+    newer.writeRaw(head, 1, head.length - 1 - Long.BYTES);
+
+    assertThatThrownBy(() -> new Rig(SETTLED).restore(List.of(Chunks.seal(newer))))
+        .isInstanceOf(NewerFormatException.class);
   }
 
   @Test

@@ -1,5 +1,10 @@
 package io.slicewatch.server.disk;
 
+import static java.util.Objects.requireNonNull;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.Predicate;
+import java.util.List;
 import io.slicewatch.engine.ColdStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +35,7 @@ import org.rocksdb.WriteOptions;
  * start. RocksDB checks a page's checksum when it is read, and a failure stops the node.
  */
 final class ColdPages implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ColdPages.class);
   private static final long WRITE_BUFFER_BYTES = 16 << 20;
   private static final long CACHE_BYTES = 8 << 20;
   private static final int OPEN_FILES = 500;
@@ -43,13 +49,36 @@ final class ColdPages implements AutoCloseable {
 
   private final Path folder;
   private final LongSupplier freeBytes;
+
+  /** Where to unpack the library, until that has been tried. */
+  private @Nullable Path libraryFolder;
+
   private @Nullable Database database;
   private final AtomicInteger puts = new AtomicInteger();
   private int stores;
 
   ColdPages(Path folder, LongSupplier freeBytes) throws IOException {
+    this(folder, freeBytes, ColdPages::allowsPrograms);
+  }
+
+  ColdPages(Path folder, LongSupplier freeBytes, Predicate<Path> allowsPrograms)
+      throws IOException {
     this.folder = folder;
     this.freeBytes = freeBytes;
+    deleteAll(folder);
+    List<Path> choices =
+        List.of(requireNonNull(folder.getParent()), Path.of(System.getProperty("java.io.tmpdir")));
+    this.libraryFolder = choices.stream().filter(allowsPrograms).findFirst().orElse(null);
+    if (libraryFolder == null) {
+      LOG.warn(
+          "No library can be loaded from {}, so idle instances cannot go to disk, and events will be"
+              + " refused when they fill the memory. Name a folder that is not mounted noexec with"
+              + " SLICEWATCH_JAVA_OPTS=-Djava.io.tmpdir=DIR",
+          choices);
+    }
+  }
+
+  private static void deleteAll(Path folder) throws IOException {
     if (Files.exists(folder)) {
       try (Stream<Path> stale = Files.walk(folder)) {
         for (Path path : stale.sorted(Comparator.reverseOrder()).toList()) {
@@ -59,11 +88,43 @@ final class ColdPages implements AutoCloseable {
     }
   }
 
-  synchronized ColdStore newStore() {
-    if (database == null) {
-      database = open();
+  /** Whether a folder is not mounted {@code noexec}. A full disk is given the benefit of doubt. */
+  private static boolean allowsPrograms(Path place) {
+    try {
+      Path probe = Files.createTempFile(place, "probe", FileOperations.DRAFT_SUFFIX);
+      boolean allows = probe.toFile().setExecutable(true) && Files.isExecutable(probe);
+      Files.delete(probe);
+      return allows;
+    } catch (IOException e) {
+      return Files.isWritable(place);
     }
-    return new Store(database, stores++);
+  }
+
+  /** Leaves no file behind, so that copies do not pile up when nodes are killed. */
+  private void loadLibrary(Path place) throws IOException {
+    Path unpacked =
+        folder.startsWith(place)
+            ? Files.createDirectories(folder.resolve("library"))
+            : Files.createTempDirectory(place, "slicewatch");
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+      RocksDB.loadLibrary();
+    } finally {
+      deleteAll(unpacked);
+    }
+  }
+
+  synchronized ColdStore newStore() {
+    return new Store(stores++);
+  }
+
+  /** Null if the database cannot be opened. Stores then take no page, as on a full disk. */
+  private synchronized @Nullable Database opened() {
+    if (libraryFolder != null) {
+      database = open(libraryFolder);
+      libraryFolder = null;
+    }
+    return database;
   }
 
   /** No store may be used after this. */
@@ -74,12 +135,10 @@ final class ColdPages implements AutoCloseable {
     }
   }
 
-  private Database open() {
+  private @Nullable Database open(Path place) {
     try {
       Files.createDirectories(folder);
-      // Unpacked here, the library does not pile up in the temporary folder when nodes are killed.
-      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-      RocksDB.loadLibrary();
+      loadLibrary(place);
       Options options =
           new Options()
               .setCreateIfMissing(true)
@@ -95,8 +154,9 @@ final class ColdPages implements AutoCloseable {
                   new BlockBasedTableConfig().setBlockCache(new LRUCache(CACHE_BYTES)));
       RocksDB rocks = RocksDB.open(options, folder.toString());
       return new Database(rocks, new WriteOptions().setDisableWAL(true));
-    } catch (IOException | RocksDBException e) {
-      throw failure("open", e);
+    } catch (IOException | RocksDBException | UnsatisfiedLinkError e) {
+      LOG.error("Cannot open the store of idle rows in {}, so they stay in memory", folder, e);
+      return null;
     }
   }
 
@@ -117,17 +177,20 @@ final class ColdPages implements AutoCloseable {
   }
 
   private final class Store implements ColdStore {
-    private final Database database;
     private final int number;
+    private @Nullable Database database;
 
-    Store(Database database, int number) {
-      this.database = database;
+    Store(int number) {
       this.number = number;
     }
 
     @Override
     public boolean put(int page, byte[] bytes) {
       if (freeBytes.getAsLong() < RESERVED_DISK_BYTES) {
+        return false;
+      }
+      database = database == null ? opened() : database;
+      if (database == null) {
         return false;
       }
       try {
@@ -144,7 +207,7 @@ final class ColdPages implements AutoCloseable {
     @Override
     public void get(int page, byte[] bytes) {
       try {
-        if (database.rocks().get(key(page), bytes) != bytes.length) {
+        if (requireNonNull(database).rocks().get(key(page), bytes) != bytes.length) {
           throw new RocksDBException("page " + page + " is missing or has the wrong size");
         }
       } catch (RocksDBException e) {
@@ -155,7 +218,7 @@ final class ColdPages implements AutoCloseable {
     @Override
     public void delete(int page) {
       try {
-        database.rocks().delete(database.writes(), key(page));
+        requireNonNull(database).rocks().delete(database.writes(), key(page));
       } catch (RocksDBException e) {
         throw failure("write", e);
       }
@@ -164,7 +227,9 @@ final class ColdPages implements AutoCloseable {
     @Override
     public void close() {
       try {
-        database.rocks().deleteRange(database.writes(), key(0), key(Integer.MAX_VALUE));
+        if (database != null) {
+          database.rocks().deleteRange(database.writes(), key(0), key(Integer.MAX_VALUE));
+        }
       } catch (RocksDBException e) {
         throw failure("write", e);
       }

@@ -1,5 +1,6 @@
 package io.slicewatch.server.disk;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.engine.ColdStore;
@@ -43,15 +44,19 @@ public final class FileDisk implements AutoCloseable {
   private final AtomicLong freeCheckedNs = new AtomicLong(System.nanoTime());
   private volatile long freeBytes;
 
-  /** Reads the names under {@code root}. {@code onFailure} must not let the node go on. */
-  public FileDisk(Path root, BiConsumer<String, Throwable> onFailure) throws IOException {
-    this.root = root;
+  /** Reads the names under {@code folder}, which may be a link. {@code onFailure} must not let the node go on. */
+  public FileDisk(Path folder, BiConsumer<String, Throwable> onFailure) throws IOException {
+    this.root = Files.exists(folder) ? folder.toRealPath() : folder;
     this.operations = new FileOperations(root, onFailure);
     operations.createFolders(root);
     this.coldPages = new ColdPages(root.resolve("cold"), this::freeBytes);
     try (Stream<Path> files = Files.walk(root)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        if (file.toString().endsWith(FileOperations.DRAFT_SUFFIX)) {
+      for (Path file : files.filter(path -> !Files.isDirectory(path, NOFOLLOW_LINKS)).toList()) {
+        if (Files.isSymbolicLink(file)) {
+          // What is behind it would be missed, and its disk's room would not be watched.
+          throw new DataFolder.Unusable(
+              file + " is a link. Put what it leads to in its place, and link all of " + folder);
+        } else if (file.toString().endsWith(FileOperations.DRAFT_SUFFIX)) {
           Files.delete(file);
         } else {
           sizes.put(root.relativize(file).toString(), new AtomicLong(Files.size(file)));

@@ -47,6 +47,21 @@ class ColdPagesTest {
     }
   }
 
+  @Test
+  void theLibraryIsLoadedFromElsewhereIfTheDataDiskAllowsNoPrograms() throws IOException {
+    try (ColdPages pages =
+        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, at -> !at.equals(folder))) {
+      assertThat(pages.newStore().put(1, contents(1))).isTrue();
+    }
+  }
+
+  @Test
+  void withNowhereToLoadTheLibraryFromAStoreTakesNoPage() throws IOException {
+    try (ColdPages pages = new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, _ -> false)) {
+      assertThat(pages.newStore().put(1, contents(1))).isFalse();
+    }
+  }
+
   private static byte[] contents(int seed) {
     byte[] bytes = new byte[4096];
     new SplittableRandom(seed).nextBytes(bytes);

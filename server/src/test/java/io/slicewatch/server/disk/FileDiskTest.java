@@ -57,6 +57,21 @@ class FileDiskTest {
   }
 
   @Test
+  void aFolderThatIsALinkIsReadAndALinkInsideItIsRefused() throws IOException {
+    Path real = Files.createDirectories(root.resolve("large/log"));
+    Files.writeString(real.resolve("head"), "stored");
+    Path link = Files.createSymbolicLink(root.resolve("state"), root.resolve("large"));
+    try (FileDisk files = new FileDisk(link, (what, _) -> failures.add(what))) {
+      assertThat(files.viewFor(Runnable::run).list("log")).containsExactly("head");
+    }
+
+    Files.createSymbolicLink(link.resolve("shard"), real);
+    assertThatThrownBy(() -> new FileDisk(link, (what, _) -> failures.add(what)).close())
+        .isInstanceOf(DataFolder.Unusable.class)
+        .hasMessageContaining("shard is a link");
+  }
+
+  @Test
   void aRestartFindsNamesSizesAndContents() throws IOException {
     byte[] large = new byte[20 << 20];
     new Random(1).nextBytes(large);

@@ -34,6 +34,7 @@ public final class FakeDisk {
   private final Map<String, StoredFile> deletedSinceSync = new TreeMap<>();
   private final Map<String, Queue> queues = new HashMap<>();
   private long syncNs = 1_000_000;
+  private int longestRead;
   private long capacityBytes = 100L << 30;
 
   FakeDisk(World world, RandomGenerator random) {
@@ -49,6 +50,13 @@ public final class FakeDisk {
   /** Sets the disk's size. Below {@link #usedBytes}, it is full. */
   public void setCapacity(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** The most bytes that one read of part of a file has put on the heap since this was asked. */
+  public int takeLongestRead() {
+    int bytes = longestRead;
+    longestRead = 0;
+    return bytes;
   }
 
   public long usedBytes() {
@@ -276,6 +284,7 @@ public final class FakeDisk {
           false,
           () -> {
             byte[] bytes = file.read(position, length);
+            longestRead = Math.max(longestRead, bytes.length);
             turns.accept(() -> done.accept(bytes));
           });
     }

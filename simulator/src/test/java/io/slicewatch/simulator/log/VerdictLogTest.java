@@ -266,6 +266,22 @@ class VerdictLogTest {
     assertThat(rig.chain().trimOffset()).isPositive();
   }
 
+  /** To the verdict log, a cluster whose time was put forward looks like one that was down. */
+  @Test
+  void verdictsDoNotAgeWhileTheClusterIsDown() {
+    publish(shard, "r", 0, 10);
+    rig.run(30_000);
+    List<Host> hosts = rig.nodes().stream().map(rig.world::host).toList();
+    hosts.forEach(Host::pause);
+    rig.world.runFor(RETENTION.multipliedBy(2));
+    hosts.forEach(Host::resume);
+
+    rig.run(60_000);
+    assertThat(list()).hasSize(10);
+    rig.run(60_000);
+    assertThat(list()).isEmpty();
+  }
+
   @Test
   void smallValuesSurviveFailoverAndLargeOnesAreRefused() {
     ask(new Put("cursor", new byte[] {4, 2}), Value.class);
