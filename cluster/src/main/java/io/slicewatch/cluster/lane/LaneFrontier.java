@@ -36,7 +36,16 @@ public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change,
     return new LaneFrontier(commonNs, held, change, markNs);
   }
 
-  long leastNs() {
+  /** How far both this lane's log and another's are complete. */
+  public LaneFrontier and(LaneFrontier other) {
+    long bothNs = Math.min(commonNs, other.commonNs);
+    Map<String, Long> behind = new TreeMap<>(lagging);
+    other.lagging.forEach((type, timeNs) -> behind.merge(type, timeNs, Math::min));
+    behind.values().removeIf(timeNs -> timeNs >= bothNs);
+    return new LaneFrontier(bothNs, behind, 0, 0);
+  }
+
+  public long leastNs() {
     return lagging.values().stream().reduce(commonNs, Math::min);
   }
 

@@ -53,8 +53,17 @@ public interface LaneMessage extends Message {
     }
   }
 
-  /** Dismisses one gap, or {@link Gap#ALL}. The answer is {@link Dismissed}. */
-  record Dismiss(long gapId) implements LaneMessage {}
+  /**
+   * Dismisses one gap, or {@link Gap#ALL}. The answer is {@link Dismissed}.
+   *
+   * @param logged for all gaps, a frontier that every lane has committed. It is null for this
+   *     lane's
+   */
+  record Dismiss(long gapId, @Nullable LaneFrontier logged) implements LaneMessage {
+    public Dismiss(long gapId) {
+      this(gapId, null);
+    }
+  }
 
   /** The dismissal is committed. */
   record Dismissed() implements LaneMessage {}

@@ -18,6 +18,7 @@ import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Reply;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A lane during one term as primary: it serves emitters, and decides when to write an entry.
@@ -139,7 +140,8 @@ final class Primary implements ClientListener {
         afterCommit(() -> context.send(from, retired));
       }
       case LaneMessage.Dismiss dismiss -> {
-        gaps.dismiss(dismiss.gapId());
+        gaps.dismiss(
+            dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
       case LaneMessage.Shed shed -> shedder.plan(shed);

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -157,9 +158,22 @@ final class SourceGaps {
     end(source, phase);
   }
 
-  void dismiss(long gapId) {
+  /**
+   * Dismisses one gap, or all so far. A later gap may yet be placed anywhere after {@code logged},
+   * so those that are there already are dismissed by their IDs.
+   */
+  void dismiss(long gapId, LaneFrontier logged) {
     sharedByTypes.clear();
-    draft.gap(new GapNotice.Dismissed(Math.max(clock.nowNs(), commonNs()) + 1, gapId));
+    long atNs = Math.max(clock.nowNs(), commonNs()) + 1;
+    Set<Long> ids = new TreeSet<>();
+    if (gapId == Gap.ALL) {
+      draft.gap(new GapNotice.Dismissed(atNs, gapId, logged.commonNs(), logged.lagging()));
+      ids.addAll(sourcesByOpenGap.keySet());
+      ids.addAll(draft.stretchesAfter(logged.leastNs()));
+    } else {
+      ids.add(gapId);
+    }
+    ids.forEach(id -> draft.gap(new GapNotice.Dismissed(atNs, id)));
     for (Source source : draft.state().sources()) {
       if (source.phase == Note.Phase.SILENT && (gapId == Gap.ALL || gapId == source.gapId)) {
         draft.note(

@@ -52,11 +52,11 @@ final class Abandoned {
     }
   }
 
-  void dismiss(long gapId) {
-    for (Binding binding : gapId == Gap.ALL ? List.<Binding>of() : dropsByBinding.bindings()) {
-      put(binding, Drops.without(drops(binding), gapId));
+  void dismiss(Predicate<Stretch> covered) {
+    for (Binding binding : dropsByBinding.bindings()) {
+      put(binding, Drops.without(drops(binding), covered));
     }
-    if (gapId == Gap.ALL || isEmpty()) {
+    if (isEmpty()) {
       clear();
     }
   }

@@ -6,6 +6,7 @@ import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,11 +143,11 @@ final class Case {
   }
 
   /** Once no dropped event is left to blame, what is still uncertain gives way to the rows. */
-  void dismiss(long gapId) {
+  void dismiss(Predicate<Stretch> covered) {
     if (drops.isEmpty()) {
       return;
     }
-    drops = Drops.without(drops, gapId);
+    drops = Drops.without(drops, covered);
     for (int level = 0; level < possible.length && drops.isEmpty(); level++) {
       if (!possible[level].keeping(_ -> false).isExact()) {
         possible[level] = base[level].join(possible[level].hidden());

@@ -153,7 +153,8 @@ public final class Doubts implements GapHooks {
       case Opened opened -> open(rule, new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN));
       case Stretch stretch -> open(rule, stretch);
       case Ended ended when tracker != null -> tracker.end(ended);
-      case Dismissed word when tracker != null -> tracker.dismiss(word.gapId(), word.atNs());
+      case Dismissed word when tracker != null ->
+          tracker.dismiss(word.covering(rule.eventNames()), word.atNs());
       case Ended _, Dismissed _ -> {}
     }
   }

@@ -7,6 +7,7 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Describes dropped events as gaps. All that one source drops in one second of event time is one
@@ -44,16 +45,18 @@ final class Drops {
             first.types(),
             first.fromNs(),
             first.reason());
-    return new Stretch(rest.atNs(), both, Math.max(rest.untilNs(), lastOfSecond(drop.untilNs())));
+    return new Stretch(
+        Math.max(rest.atNs(), drop.atNs()),
+        both,
+        Math.max(rest.untilNs(), lastOfSecond(drop.untilNs())));
   }
 
   private static long lastOfSecond(long timeNs) {
     return Value.later(timeNs - Math.floorMod(timeNs, SECOND_NS), SECOND_NS - 1);
   }
 
-  /** Takes out the drops of one gap, or of {@link Gap#ALL}. */
-  static List<Stretch> without(List<Stretch> drops, long gapId) {
-    return drops.stream().filter(drop -> gapId != Gap.ALL && drop.gapId() != gapId).toList();
+  static List<Stretch> without(List<Stretch> drops, Predicate<Stretch> dismissed) {
+    return drops.stream().filter(dismissed.negate()).toList();
   }
 
   /** The instant of one lost or late event. */

@@ -11,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** The binary form of a notice: a version, a kind, its place in time, then its own fields. */
 final class GapCodec {
@@ -24,6 +26,10 @@ final class GapCodec {
   private static final int STRETCH = 1;
   private static final int ENDED = 2;
   private static final int DISMISSED = 3;
+
+  /** A dismissal that says how far the logs were complete. It sorts as any other. */
+  private static final int DISMISSED_AS_LOGGED = 4;
+
   private static final int MAX_FIXED_BYTES = 48;
   private static final int MAX_UTF8_BYTES = 3;
   private static final List<Gap.Reason> REASONS = List.of(Gap.Reason.values());
@@ -46,6 +52,9 @@ final class GapCodec {
           case Stretch stretch -> stretch.gap();
           case Ended _, Dismissed _ -> null;
         };
+    if (notice instanceof Dismissed word && word.loggedNs() != Long.MAX_VALUE) {
+      return encodeAsLogged(word);
+    }
     ByteBuffer out = ByteBuffer.allocate(MAX_FIXED_BYTES + (gap == null ? 0 : maxTextBytes(gap)));
     out.put((byte) VERSION).put((byte) kind(notice)).putLong(notice.atNs());
     switch (notice) {
@@ -57,6 +66,30 @@ final class GapCodec {
       case Dismissed dismissed -> out.putLong(dismissed.gapId());
     }
     return Arrays.copyOf(out.array(), out.position());
+  }
+
+  private static byte[] encodeAsLogged(Dismissed word) {
+    int typeBytes =
+        word.lagging().keySet().stream()
+            .mapToInt(type -> Integer.BYTES + MAX_UTF8_BYTES * type.length() + Long.BYTES)
+            .sum();
+    ByteBuffer out = ByteBuffer.allocate(MAX_FIXED_BYTES + typeBytes);
+    out.put((byte) VERSION).put((byte) DISMISSED_AS_LOGGED).putLong(word.atNs());
+    out.putLong(word.gapId()).putLong(word.loggedNs()).putInt(word.lagging().size());
+    new TreeMap<>(word.lagging())
+        .forEach((type, timeNs) -> {
+          writeText(out, type);
+          out.putLong(timeNs);
+        });
+    return Arrays.copyOf(out.array(), out.position());
+  }
+
+  private static Map<String, Long> readLagging(ByteBuffer in) {
+    Map<String, Long> lagging = new TreeMap<>();
+    for (int left = in.getInt(); left > 0; left--) {
+      lagging.put(readText(in), in.getLong());
+    }
+    return lagging;
   }
 
   static GapNotice decode(byte[] bytes, int offset, int length) {
@@ -75,6 +108,8 @@ final class GapCodec {
                 atNs, readGap(in), in.getLong(), version == FIRST_VERSION ? 0 : in.getLong());
         case ENDED -> new Ended(atNs, in.getLong(), in.getLong(), in.get() != 0);
         case DISMISSED -> new Dismissed(atNs, in.getLong());
+        case DISMISSED_AS_LOGGED ->
+            new Dismissed(atNs, in.getLong(), in.getLong(), readLagging(in));
         default -> throw new IllegalArgumentException("a gap notice has the unknown kind " + kind);
       };
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {

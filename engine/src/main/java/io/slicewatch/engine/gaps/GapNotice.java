@@ -1,6 +1,9 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * News about a gap whose keys are not known. Lanes log notices, and every shard applies all of
@@ -83,7 +86,27 @@ public sealed interface GapNotice {
   /**
    * An operator's word that a gap, open or not, held nothing that matters.
    *
+   * <p>A gap that is logged later may be placed earlier than this notice. So a dismissal of all
+   * gaps says how far every lane's log was complete, and covers only what is placed up to there.
+   *
    * @param gapId the gap, or {@link Gap#ALL}
+   * @param loggedNs how far the logs were complete for most event types
+   * @param lagging the types for which they had not got as far
    */
-  record Dismissed(long atNs, long gapId) implements GapNotice {}
+  record Dismissed(long atNs, long gapId, long loggedNs, Map<String, Long> lagging)
+      implements GapNotice {
+    /** Makes one for which nothing can still be logged at an earlier place. */
+    public Dismissed(long atNs, long gapId) {
+      this(atNs, gapId, Long.MAX_VALUE, Map.of());
+    }
+
+    /** Tells which gaps and drops it covers, for a rule of these event types. */
+    public Predicate<Stretch> covering(Collection<String> types) {
+      long throughNs =
+          types.stream()
+              .mapToLong(type -> lagging.getOrDefault(type, loggedNs))
+              .reduce(loggedNs, Math::min);
+      return gap -> gapId == Gap.ALL ? gap.atNs() <= throughNs : gap.gapId() == gapId;
+    }
+  }
 }

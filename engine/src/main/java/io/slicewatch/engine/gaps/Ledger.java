@@ -53,21 +53,21 @@ final class Ledger {
       }
       switch (notice) {
         case Opened opened ->
-            gaps.put(opened.gapId(), new Stretch(timeNs, opened.gap(), Timeline.OPEN));
-        case Stretch stretch ->
-            gaps.put(
-                stretch.gapId(),
-                new Stretch(timeNs, stretch.gap(), stretch.untilNs(), stretch.lostEvents()));
+            gaps.put(opened.gapId(), new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN));
+        case Stretch stretch -> gaps.put(stretch.gapId(), stretch);
         case Ended ended ->
             gaps.computeIfPresent(
                 ended.gapId(),
                 (_, open) ->
-                    ended.known() ? null : new Stretch(timeNs, open.gap(), ended.untilNs()));
+                    ended.known() ? null : new Stretch(open.atNs(), open.gap(), ended.untilNs()));
         case Dismissed dismissed ->
-            gaps.keySet().removeIf(id -> dismissed.gapId() == Gap.ALL || id == dismissed.gapId());
+            gaps.values().removeIf(dismissed.covering(dismissed.lagging().keySet()));
       }
     }
-    return gaps.values().stream().filter(stretch -> stretch.untilNs() >= timeNs).toList();
+    return gaps.values().stream()
+        .filter(stretch -> stretch.untilNs() >= timeNs)
+        .map(stretch -> new Stretch(timeNs, stretch.gap(), stretch.untilNs(), stretch.lostEvents()))
+        .toList();
   }
 
   void write(ByteWriter out) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +111,8 @@ final class Timeline {
         second.stretch.isMassLoss()
             ? Math.max(first.stretch.lostEvents(), second.stretch.lostEvents())
             : 0;
-    return new Entry(new Stretch(second.stretch.atNs(), both, reach.untilNs(), lostEvents), reach);
+    long atNs = Math.max(first.stretch.atNs(), second.stretch.atNs());
+    return new Entry(new Stretch(atNs, both, reach.untilNs(), lostEvents), reach);
   }
 
   /** Gives an open gap an end. */
@@ -118,7 +120,7 @@ final class Timeline {
     Entry entry = removeOpen(gapId, Math.max(atNs, untilNs));
     if (entry != null && untilNs >= entry.reach.fromNs()) {
       addWindow(new Cause(entry.reach.types(), atNs, untilNs));
-      add(new Stretch(atNs, entry.stretch.gap(), untilNs), entry.reach.types());
+      add(new Stretch(entry.stretch.atNs(), entry.stretch.gap(), untilNs), entry.reach.types());
     }
   }
 
@@ -127,10 +129,11 @@ final class Timeline {
     removeOpen(gapId, atNs);
   }
 
-  /** Forgets a gap of any kind, or {@link Gap#ALL}. */
-  void dismiss(long gapId, long atNs) {
-    (gapId == Gap.ALL ? List.copyOf(open.keySet()) : List.of(gapId)).forEach(id -> clear(id, atNs));
-    closed.removeIf(entry -> gapId == Gap.ALL || entry.id() == gapId);
+  /** Forgets gaps of any kind. */
+  void dismiss(Predicate<Stretch> covered, long atNs) {
+    List<Stretch> wereOpen = open.values().stream().map(Entry::stretch).filter(covered).toList();
+    wereOpen.forEach(stretch -> clear(stretch.gapId(), atNs));
+    closed.removeIf(entry -> covered.test(entry.stretch));
   }
 
   /**
@@ -138,10 +141,14 @@ final class Timeline {
    * in it. That instance may have been accepted, and have left no mark because the overflow stood
    * for it: see {@link Marker}.
    */
-  void bequeath(long gapId, RuleShape shape) {
-    Entry leaving = closed.stream().filter(entry -> entry.id() == gapId).findFirst().orElse(null);
-    if (leaving == null
-        || leaving.stretch.gap().reason() != Gap.Reason.OVERFLOW
+  void bequeath(Predicate<Stretch> covered, RuleShape shape) {
+    for (Entry leaving : closed.stream().filter(entry -> covered.test(entry.stretch)).toList()) {
+      bequeath(leaving, covered, shape);
+    }
+  }
+
+  private void bequeath(Entry leaving, Predicate<Stretch> covered, RuleShape shape) {
+    if (leaving.stretch.gap().reason() != Gap.Reason.OVERFLOW
         || shape.longestStayNs() == 0
         || !shape.mayCreate(leaving.reach.types())) {
       return;
@@ -149,7 +156,9 @@ final class Timeline {
     long untilNs = Value.later(leaving.reach.untilNs(), shape.longestStayNs());
     Cause lives = new Cause(Cause.ALL_TYPES, leaving.reach.fromNs(), untilNs);
     closed.replaceAll(heir ->
-        heir.id() != gapId && heir.reach.overlaps(lives) ? merge(leaving, heir, heir.id()) : heir);
+        !covered.test(heir.stretch) && heir.reach.overlaps(lives)
+            ? merge(leaving, heir, heir.id())
+            : heir);
     closed.sort(Entry.BY_END);
   }
 

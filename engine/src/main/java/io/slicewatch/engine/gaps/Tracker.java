@@ -383,15 +383,15 @@ final class Tracker {
     }
   }
 
-  void dismiss(long gapId, long atNs) {
+  void dismiss(Predicate<Stretch> covered, long atNs) {
     reachNotice(atNs);
     List<Cause> before = timeline.coverage();
     judge.heldBack.expire(atNs);
-    timeline.bequeath(gapId, cases.shape());
+    timeline.bequeath(covered, cases.shape());
     judge.forgetWordings();
-    timeline.dismiss(gapId, atNs);
-    cases.abandoned.dismiss(gapId);
-    cases.sweep(atNs, judge, doubt -> doubt.dismiss(gapId));
+    timeline.dismiss(covered, atNs);
+    cases.abandoned.dismiss(covered);
+    cases.sweep(atNs, judge, doubt -> doubt.dismiss(covered));
     gapsShrank(before, atNs);
   }
 

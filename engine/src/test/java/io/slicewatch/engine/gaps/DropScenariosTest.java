@@ -113,6 +113,16 @@ class DropScenariosTest extends Scenarios {
   }
 
   @Test
+  void dismissingAllLeavesADropThatWasLoggedLaterAtAnEarlierPlace() {
+    trace.hold(0, "a", "h").capture(5, "h", 1).lost();
+    trace.notice(new Dismissed(at(10), Gap.ALL, at(4), Map.of()));
+
+    assertThat(verdicts(SETTLED))
+        .contains("h 30 inconclusive")
+        .allMatch(v -> v.endsWith("inconclusive"));
+  }
+
+  @Test
   void aRunningTotalIsInDoubtFromALostAmountUntilThatIsDismissed() {
     String rule =
         """

@@ -117,6 +117,27 @@ class GapScenariosTest extends Scenarios {
   }
 
   @Test
+  void dismissingAllLeavesAGapThatWasLoggedLaterAtAnEarlierPlace() {
+    trace
+        .hold(0, "a", "h")
+        .notice(new Opened(at(5), silent(5, "capture")))
+        .notice(new Dismissed(at(10), Gap.ALL, at(9), Map.of("capture", at(5) - 1)));
+
+    assertThat(verdicts(SETTLED)).containsExactly("* 5 inconclusive", "h 30 inconclusive");
+  }
+
+  @Test
+  void dismissingAllCoversAnOldGapThatHasJustEnded() {
+    trace
+        .hold(0, "a", "h")
+        .notice(new Opened(at(5), silent(5, "capture")))
+        .notice(new Ended(at(98), GAP, at(97), false))
+        .notice(new Dismissed(at(99), Gap.ALL, at(97), Map.of("login", at(1))));
+
+    assertThat(verdicts(SETTLED)).contains("h 30 neither captured nor released");
+  }
+
+  @Test
   void dismissingAnOverflowRaisesNoAlertForTheEventsThatItLost() {
     Gap overflow = new Gap(GAP, "pay-3", List.of("capture"), at(5), Gap.Reason.OVERFLOW);
     trace.hold(0, "a", "h").notice(new Stretch(at(5), overflow, at(6)));

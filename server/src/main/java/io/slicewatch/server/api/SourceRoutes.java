@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.lane.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.engine.gaps.Gap;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Lists sources, retires the dead ones, and lists and dismisses gaps. */
@@ -17,6 +19,9 @@ final class SourceRoutes {
   record Retire(@Nullable Set<String> names, @Nullable Set<String> liveHosts) {}
 
   record Dismiss(@Nullable String gap, boolean all) {}
+
+  private static final int LOOKS_AT_LANES = 15;
+  private static final long NS_BETWEEN_LOOKS = 150_000_000;
 
   private final ClusterAccess cluster;
   private final GapList gaps;
@@ -64,12 +69,13 @@ final class SourceRoutes {
       throw HttpFailure.badRequest(
           "a gap's ID is 16 hex digits, as an inconclusive verdict gives it");
     }
-    long id = gap == null ? Gap.ALL : Gap.parseId(gap);
-    GapSearch.Finding finding =
-        gap == null ? GapSearch.Finding.KNOWN : new GapSearch(cluster, id).run();
+    if (gap == null) {
+      return dismissAll();
+    }
+    long id = Gap.parseId(gap);
     String message =
-        switch (finding) {
-          case KNOWN -> gap == null ? "Dismissed every gap so far." : "Dismissed gap " + gap + ".";
+        switch (new GapSearch(cluster, id).run()) {
+          case KNOWN -> "Dismissed gap " + gap + ".";
           case CANNOT_TELL ->
               "Dismissed gap " + gap + ", if there is one. Not every verdict could be searched.";
           case NO_SUCH_GAP ->
@@ -81,5 +87,31 @@ final class SourceRoutes {
         };
     cluster.askLanes(new LaneMessage.Dismiss(id), LaneMessage.Dismissed.class);
     return Answer.json(Map.of("message", message));
+  }
+
+  /** It covers what rules can have judged, so it gives them a moment to get as far as the call. */
+  private Answer dismissAll() {
+    List<LaneStatus> lanes = askLanes();
+    long calledNs = lanes.stream().mapToLong(LaneStatus::nowNs).max().orElseThrow();
+    for (int i = 0; i < LOOKS_AT_LANES && loggedBy(lanes).leastNs() < calledNs; i++) {
+      LockSupport.parkNanos(NS_BETWEEN_LOOKS);
+      lanes = askLanes();
+    }
+    LaneFrontier logged = loggedBy(lanes);
+    cluster.askLanes(new LaneMessage.Dismiss(Gap.ALL, logged), LaneMessage.Dismissed.class);
+    String waiting =
+        " Some rules are waiting for a source, and may keep the gaps that they have yet to reach.";
+    return Answer.json(
+        Map.of(
+            "message",
+            "Dismissed every gap so far." + (logged.leastNs() < calledNs ? waiting : "")));
+  }
+
+  private List<LaneStatus> askLanes() {
+    return cluster.askLanes(new LaneMessage.Query(false), LaneStatus.class);
+  }
+
+  private static LaneFrontier loggedBy(List<LaneStatus> lanes) {
+    return lanes.stream().map(LaneStatus::frontier).reduce(LaneFrontier::and).orElseThrow();
   }
 }

@@ -4,6 +4,7 @@ import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
@@ -166,6 +167,20 @@ class OwnTimesTest {
 
     assertThat(rig.notices.getLast())
         .isInstanceOfSatisfying(GapNotice.Ended.class, end -> assertThat(end.known()).isTrue());
+  }
+
+  @Test
+  void dismissingAllDoesNotCoverTheGapOfASourceThatIsOnlyOverdue() {
+    promise(rig.nowNs(), false);
+    rig.run(5000);
+    rig.tell(new LaneMessage.Dismiss(Gap.ALL));
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+
+    GapNotice.Dismissed all = (GapNotice.Dismissed) rig.notices.getFirst();
+    GapNotice.Opened later = (GapNotice.Opened) rig.notices.getLast();
+    assertThat(later.atNs()).isLessThan(all.atNs());
+    assertThat(all.covering(List.of("tick")))
+        .rejects(new GapNotice.Stretch(later.atNs(), later.gap(), Long.MAX_VALUE));
   }
 
   private void promise(long promiseNs, boolean closes) {
