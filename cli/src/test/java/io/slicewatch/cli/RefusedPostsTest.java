@@ -2,9 +2,14 @@ package io.slicewatch.cli;
 
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.verdicts;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Posts that a cluster of node processes refuses, or has had before. */
@@ -22,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 class RefusedPostsTest {
   /** Each kind of refusal has a rule of its own, since some gaps have no keys. */
   private static final List<String> KINDS =
-      List.of("value", "mended", "syntax", "array", "parameter", "order", "huge", "key");
+      List.of("value", "mended", "syntax", "array", "parameter", "order", "huge", "key", "dropped", "escaped", "percent", "space", "head");
 
   private static final String RULE =
       """
@@ -152,6 +159,60 @@ class RefusedPostsTest {
     assertThat(again.json().path("repeated").asInt()).isOne();
     assertThat(other.status()).isEqualTo(422);
     assertThat(audit("key")).containsExactlyInAnyOrder("b unsure", "c unpaid");
+  }
+
+  @Test
+  void anEventWithoutKeysIsNotTakenToBeTheClientsNextOne() {
+    order("dropped");
+    String path = "/v1/events?source=dropper&incarnation=a&sequence=0";
+
+    assertThat(first.post(path, payment("dropped", "", "1")).status()).isEqualTo(400);
+    assertThat(first.post(path, payment("dropped", "other", "1")).status()).isEqualTo(200);
+
+    assertThat(audit("dropped")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
+  }
+
+  @Test
+  void aTypeIsFoundThoughItIsSpeltWithEscapes() {
+    order("escaped");
+
+    String line = payment("escaped", "", "1").replace("_payment", "\\u005fpayment");
+    assertThat(second.post("/v1/events", line).status()).isEqualTo(400);
+
+    assertThat(audit("escaped")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"percent, ?source=100%", "space, ?source=two words"})
+  void aMalformedAddressLeavesAGap(String kind, String query) throws IOException {
+    order(kind);
+
+    assertThat(postRaw(query, "", payment(kind, "a", "1"))).contains(" 400 ");
+
+    assertThat(audit(kind)).containsExactlyInAnyOrder("a unsure", "b unpaid", "c unpaid");
+  }
+
+  @Test
+  void aHeadThatIsTooLargeLeavesAGapForItsSourcesTypes() throws IOException {
+    order("head");
+
+    String query = "?source=wordy&incarnation=a&sequence=0&close=true&types=head_rule_payment";
+    String baggage = "Baggage: " + "x".repeat(17_000) + "\r\n";
+    assertThat(postRaw(query, baggage, payment("head", "a", "1"))).contains(" 400 ");
+
+    assertThat(audit("head")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
+  }
+
+  /** Sends what an HTTP client would not, and gives the answer's first line. */
+  private String postRaw(String query, String headers, String body) throws IOException {
+    URI node = URI.create("http://" + endpoints.getFirst());
+    String request =
+        "POST /v1/events%s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s"
+            .formatted(query, headers, body.length(), body);
+    try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+    }
   }
 
   private void order(String kind) {

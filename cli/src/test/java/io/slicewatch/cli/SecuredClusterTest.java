@@ -6,6 +6,7 @@ import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.microsoft.playwright.Page;
 import io.slicewatch.emitter.Credentials;
@@ -25,9 +26,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** A secured cluster, set up node by node as on separate machines. */
 class SecuredClusterTest {
@@ -37,7 +40,7 @@ class SecuredClusterTest {
 
   @TempDir Path folder;
   private final List<Process> nodes = new ArrayList<>();
-  private final int port = LocalCluster.freePorts(2);
+  private final int port = LocalCluster.freePorts(3);
   private final String cluster = "127.0.0.1:" + port;
 
   @AfterEach
@@ -118,15 +121,7 @@ class SecuredClusterTest {
     assertThat(emitter.flush(Processes.PATIENCE)).isEqualTo(Delivery.ACCEPTED);
     eventually(() -> verdicts(reader, "hall"), found -> found.size() == 1);
 
-    slicewatch(
-            "credentials",
-            "revoke",
-            fileOf(Role.EMIT).toString(),
-            "--cluster",
-            cluster,
-            "--credentials",
-            fileOf(Role.ADMIN).toString())
-        .outIfOk();
+    revoke(fileOf(Role.EMIT));
     eventually(
         () -> String.valueOf(emitter.stats().problem()),
         problem -> problem.contains("credentials"));
@@ -141,6 +136,68 @@ class SecuredClusterTest {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(fileOf(role))))
           .isEqualTo("rw-------");
     }
+  }
+
+  @Test
+  void aNodeThatWasDownWhenATokenWasRevokedNeverObeysIt() throws IOException {
+    ClusterClient admin = startCluster(3);
+    Path stolen = issue("admin");
+    nodes.getLast().destroyForcibly().onExit().join();
+    revoke(stolen);
+
+    startNode(2, "--join=" + cluster);
+    ClusterClient thief = new ClusterClient(List.of("127.0.0.1:" + (port + 2)), stolen);
+
+    eventually(
+        () -> catchThrowable(() -> thief.call("POST", "/v1/retention", Map.of("age_ms", 1000))),
+        refusal -> refusal == null || String.valueOf(refusal.getMessage()).contains("revoked"));
+    assertThat(admin.call("GET", "/v1/retention", null).path("age_ms").asLong()).isNotEqualTo(1000);
+  }
+
+  @Test
+  void aLongPollThatOutlastsItsTokenGetsNoVerdict() throws IOException {
+    ClusterClient admin = startCluster(2);
+    admin.applyRules(Map.of("quiet.rules", RULES), false, false);
+    Path stolen = issue("read");
+    ClusterClient thief = new ClusterClient(List.of(cluster), stolen);
+    long end = thief.verdicts(0, 0).next();
+    CompletableFuture<Throwable> poll =
+        CompletableFuture.supplyAsync(() -> catchThrowable(() -> thief.verdicts(end, 30_000)));
+
+    revoke(stolen);
+    admin.call("POST", "/v1/events", Map.of("event", "alarm", "room", "vault"));
+
+    assertThat(poll.join()).hasMessageContaining("revoked");
+  }
+
+  private ClusterClient startCluster(int size) throws IOException {
+    slicewatch("credentials", "create", folder.toString()).outIfOk();
+    ClusterClient admin = clientOf(Role.ADMIN);
+    for (int index = 0; index < size; index++) {
+      startNode(index, index == 0 ? "--init" : "--join=" + cluster);
+    }
+    for (int index = 0; index < size; index++) {
+      String endpoint = "127.0.0.1:" + (port + index);
+      eventually(() -> admin.isReady(endpoint), ready -> ready);
+    }
+    eventually(
+        admin::status,
+        status ->
+            status.path("waits").isEmpty()
+                && status.findValues("voter").stream().filter(JsonNode::asBoolean).count() == size);
+    return admin;
+  }
+
+  private Path issue(String role) {
+    Path file = folder.resolve("issued.credentials");
+    String key = "--key=" + folder.resolve("node.credentials");
+    slicewatch("credentials", "issue", role, file.toString(), key).outIfOk();
+    return file;
+  }
+
+  private void revoke(Path token) {
+    String admin = "--credentials=" + fileOf(Role.ADMIN);
+    slicewatch("credentials", "revoke", token.toString(), "--cluster=" + cluster, admin).outIfOk();
   }
 
   private void startNode(int index, String entry) throws IOException {

@@ -103,7 +103,7 @@ public final class Node {
     settings.write(folder);
     membership.write(folder);
     if (guard != null) {
-      guard.setRevoked(membership.revokedTokens());
+      guard.revoke(membership.revokedTokens());
     }
     Member self = settings.asMember(membership.node(), folder.path());
     FileDisk disk = new FileDisk(folder.state(), Fatal::stop);
@@ -117,14 +117,19 @@ public final class Node {
     ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
     Couriers couriers =
         new Couriers(cluster, (guard == null ? "http://" : "https://") + self.endpoint());
+    Revocations revocations =
+        guard == null ? null : new Revocations(guard, runtime.listeners(), cluster);
     Consumer<ClusterMap> follow =
         newer -> {
+          if (revocations != null) {
+            revocations.follow(newer);
+          }
           map = newer;
           couriers.follow(newer);
         };
     runtime.spawn(
         ProcessStatus.address(self.id()),
-        context -> new ProcessKeeper(context, runtime, folder, port, guard, membership, follow));
+        context -> new ProcessKeeper(context, runtime, folder, port, membership, follow));
     Arrivals arrivals =
         new Arrivals((untilNs, turnedAway) ->
             runtime.tell(PostDesk.address(self.id()), new PostDesk.Swept(untilNs, turnedAway)));
@@ -133,6 +138,7 @@ public final class Node {
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),
             guard,
+            revocations == null ? _ -> {} : revocations::catchUp,
             HttpBudget.forNode(self.memoryBytes()),
             arrivals);
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));

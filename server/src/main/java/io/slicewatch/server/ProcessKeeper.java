@@ -15,6 +15,7 @@ import io.slicewatch.server.api.TokenRoutes;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.net.Peers;
 import io.slicewatch.server.net.Port;
+import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.runtime.NodeRuntime;
 import io.slicewatch.server.security.Guard;
@@ -24,24 +25,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The actor that links the process to the cluster. It follows the map, to keep the folder's {@link
- * Membership} and the revoked tokens current, and it answers for the process in status.
+ * The actor that links the process to the cluster. It passes on each map, keeps the folder's {@link
+ * Membership} current, and answers for the process in status.
  */
 final class ProcessKeeper implements Actor {
-  private static final int MAX_SEEDS = 16;
-
   private final Context context;
   private final NodeRuntime runtime;
-  private final DataFolder folder;
+  private final MembershipKeeper membership;
   private final Port port;
-  private final @Nullable Guard guard;
   private final Consumer<ClusterMap> onMap;
   private final long startNs = System.nanoTime();
-  private Membership membership;
   private @Nullable NodeServices services;
 
   ProcessKeeper(
@@ -49,15 +49,12 @@ final class ProcessKeeper implements Actor {
       NodeRuntime runtime,
       DataFolder folder,
       Port port,
-      @Nullable Guard guard,
       Membership membership,
       Consumer<ClusterMap> onMap) {
     this.context = context;
     this.runtime = runtime;
-    this.folder = folder;
     this.port = port;
-    this.guard = guard;
-    this.membership = membership;
+    this.membership = new MembershipKeeper(folder, membership);
     this.onMap = onMap;
   }
 
@@ -70,7 +67,7 @@ final class ProcessKeeper implements Actor {
   public void receive(Address from, Message message) {
     if (message instanceof MapUpdate(ClusterMap map)) {
       onMap.accept(map);
-      remember(map);
+      membership.follow(map);
       if (services == null) {
         context.send(Address.agent(runtime.node()), new Request.GetView());
       }
@@ -78,29 +75,6 @@ final class ProcessKeeper implements Actor {
       services = view.services();
     } else if (message instanceof ProcessStatus.Query) {
       context.send(from, status());
-    }
-  }
-
-  private void remember(ClusterMap map) {
-    Map<Integer, String> seeds = new TreeMap<>();
-    for (Member member : map.members()) {
-      if (seeds.size() < MAX_SEEDS || map.voters().contains(member.id())) {
-        seeds.put(member.id(), member.endpoint());
-      }
-    }
-    Set<String> revoked = new TreeSet<>(membership.revokedTokens());
-    if (revoked.addAll(TokenRoutes.revokedIn(map.settings())) && guard != null) {
-      guard.setRevoked(revoked);
-      runtime.listeners().closeRevoked(guard);
-    }
-    Membership newer = new Membership(membership.clusterId(), membership.node(), seeds, revoked);
-    if (!newer.equals(membership)) {
-      membership = newer;
-      try {
-        newer.write(folder);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
     }
   }
 

@@ -4,9 +4,11 @@ import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The event types that a trace is read against, as tables. Threads may share one. */
@@ -37,12 +39,34 @@ public final class Declarations {
 
   private final BitSet fields = new BitSet();
   private final BitSet keys = new BitSet();
+  private final List<TypeReading> readings;
   private final List<EventSchema> schemas;
+  private final Set<String> names;
+
+  /** The types of one spelling form a chain, in the order in which they are tried. */
+  private final int[] firstBySpelling;
+
+  private final int[] nextByType;
   private final TraceOptions options;
 
   /** Declares types with different spellings, which events then refer to by their index here. */
   public Declarations(List<EventDeclaration> types, TraceOptions options) {
+    this(options, types.stream().map(TypeReading::always).toList());
+  }
+
+  /**
+   * Declares types that may share a spelling. A line is read by the first that holds at its time,
+   * and whose fields it has. Events refer to the types by their index here.
+   */
+  public static Declarations of(List<TypeReading> readings, TraceOptions options) {
+    return new Declarations(options, readings);
+  }
+
+  private Declarations(TraceOptions options, List<TypeReading> readings) {
+    List<EventDeclaration> types = readings.stream().map(TypeReading::type).toList();
+    this.readings = readings;
     this.schemas = types.stream().map(EventDeclaration::schema).toList();
+    this.names = schemas.stream().map(EventSchema::name).collect(Collectors.toSet());
     this.options = options;
     this.event = members.add(options.eventColumn());
     this.time = members.add(options.timeColumn());
@@ -60,8 +84,16 @@ public final class Declarations {
     this.reservedCount = members.size();
     this.membersByType = new int[types.size()][];
     this.fieldTypesByType = new FieldType[types.size()][];
-    for (EventDeclaration declaration : types) {
-      int type = events.add(declaration.spelling());
+    this.firstBySpelling = new int[types.size()];
+    this.nextByType = new int[types.size()];
+    Arrays.fill(firstBySpelling, Events.UNDECLARED);
+    for (int type = types.size() - 1; type >= 0; type--) {
+      int spelling = events.add(spelling(type));
+      nextByType[type] = firstBySpelling[spelling];
+      firstBySpelling[spelling] = type;
+    }
+    for (int type = 0; type < types.size(); type++) {
+      EventDeclaration declaration = types.get(type);
       fieldTypesByType[type] = declaration.schema().types();
       membersByType[type] = declaration.fieldSpellings().stream().mapToInt(members::add).toArray();
       for (int field = 0; field < membersByType[type].length; field++) {
@@ -97,6 +129,34 @@ public final class Declarations {
 
   public List<EventSchema> schemas() {
     return schemas;
+  }
+
+  public boolean hasTypeNamed(String name) {
+    return names.contains(name);
+  }
+
+  /** A type's name as traces spell it. */
+  public String spelling(int type) {
+    return readings.get(type).type().spelling();
+  }
+
+  /** The first type to try for a line, or {@link Events#UNDECLARED}. */
+  int typeOf(Members line, int name, long timeNs) {
+    int spelling = events.find(line.bytes, line.starts[name], line.ends[name]);
+    return spelling < 0 ? Events.UNDECLARED : firstAt(firstBySpelling[spelling], timeNs);
+  }
+
+  /** The type to try for a line that does not fit this one, or {@link Events#UNDECLARED}. */
+  int typeAfter(int type, long timeNs) {
+    return firstAt(nextByType[type], timeNs);
+  }
+
+  private int firstAt(int first, long timeNs) {
+    int type = first;
+    while (type >= 0 && !readings.get(type).holdsAt(timeNs)) {
+      type = nextByType[type];
+    }
+    return type;
   }
 
   public TraceOptions options() {

@@ -11,6 +11,7 @@ import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Utf8;
 import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -24,6 +25,11 @@ final class EventDecoder {
 
   /** Where lines are appended. */
   Events events = new Events();
+
+  /** The time by which the line's declaration is chosen: its own, or else {@link #untimedNs}. */
+  long readAtNs = TypeReading.NEWEST_NS;
+
+  long untimedNs = TypeReading.NEWEST_NS;
 
   private final Declarations declared;
   private final Sources sources;
@@ -54,12 +60,13 @@ final class EventDecoder {
     if (line.kind(name) != Kind.STRING && line.kind(name) != Kind.CELL) {
       throw line.wrong(name, "but an event's type is a string");
     }
-    int type = declared.events.find(line.bytes, line.starts[name], line.ends[name]);
     int time = needsTime ? required(declared.time, "--time-column") : line.find(declared.time);
     int lost = line.find(line.optionals.lost());
     events.lines[event] = lineOffset;
-    events.types[event] = type;
     events.timesNs[event] = timeNs(time);
+    readAtNs = events.timesNs[event] == Events.ABSENT ? untimedNs : events.timesNs[event];
+    int type = declared.typeOf(line, name, readAtNs);
+    events.types[event] = type;
     events.tagsNs[event] = tagNs(line.find(line.optionals.after()));
     events.sourceless[event] = false;
     events.sources[event] = source();
@@ -72,11 +79,35 @@ final class EventDecoder {
       offset += EventBlock.TRACE_ID_BYTES;
     }
     events.starts[event] = offset;
-    events.ends[event] = type < 0 ? offset : fields(type, events.lost[event], offset);
+    events.ends[event] = type < 0 ? offset : firstThatFits(event, offset);
     if (checksKeys && type >= 0 && line.kind(name) == Kind.CELL) {
-      checkKeys(type, lineOffset);
+      checkKeys(events.types[event], lineOffset);
     }
     events.size++;
+  }
+
+  /** Moves the event on to the first of its types that fits, writes its fields and gives their end. */
+  private int firstThatFits(int event, int offset) {
+    boolean keysOnly = events.lost[event];
+    while (true) {
+      int type = events.types[event];
+      int next = declared.typeAfter(type, readAtNs);
+      if (next < 0) {
+        return fields(type, keysOnly, offset);
+      }
+      try {
+        if (keysOnly || hasFields(type)) {
+          return fields(type, keysOnly, offset);
+        }
+      } catch (TraceException _) {
+        // Only the last type says what is wrong with a line.
+      }
+      events.types[event] = next;
+    }
+  }
+
+  private boolean hasFields(int type) {
+    return Arrays.stream(declared.membersByType[type]).allMatch(id -> line.find(id) >= 0);
   }
 
   private void checkKeys(int type, int lineOffset) {
@@ -186,7 +217,7 @@ final class EventDecoder {
       boolean emptyText =
           types[field] == FieldType.TEXT && member >= 0 && line.kind(member) == Kind.CELL;
       if (!given && !emptyText) {
-        throw missing(ids[field], member, "; '" + declared.events.name(type) + "' declares it");
+        throw missing(ids[field], member, "; '" + declared.spelling(type) + "' declares it");
       }
       int room = line.ends[member] - line.starts[member] + FieldValues.MAX_GROWTH;
       offset =

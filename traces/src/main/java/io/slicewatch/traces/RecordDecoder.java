@@ -1,7 +1,6 @@
 package io.slicewatch.traces;
 
 import io.slicewatch.engine.Sources;
-import java.util.Set;
 
 /** Decodes records that are one JSON object each, so that a wrong one spoils no other. */
 public final class RecordDecoder {
@@ -25,17 +24,15 @@ public final class RecordDecoder {
     return decoder.events;
   }
 
-  /** The names of the undeclared types among them. */
-  public Set<String> undeclared() {
-    return decoder.ignored.linesByType().keySet();
-  }
-
   /**
    * Appends a record's event.
    *
+   * @param writtenNs stands for its time in the choice of a declaration, if it has none
    * @throws TraceException if it is wrong, and then nothing is appended
    */
-  public void decode(byte[] value) {
+  public void decode(byte[] value, long writtenNs) {
+    decoder.untimedNs = writtenNs;
+    decoder.readAtNs = writtenNs;
     if (padded.length <= value.length + Pieces.PADDING) {
       padded = new byte[2 * value.length + Pieces.PADDING];
     }
@@ -70,6 +67,11 @@ public final class RecordDecoder {
     }
   }
 
+  /** The last record's {@code event}, as it is spelt. Its type must not be {@link #ANY_TYPE}. */
+  public String lastSpelling() {
+    return decoder.line.text(decoder.line.find(declared.event));
+  }
+
   /** The last record's type, which may be {@link Events#UNDECLARED} or {@link #ANY_TYPE}. */
   public int lastType() {
     Members line = decoder.line;
@@ -77,7 +79,7 @@ public final class RecordDecoder {
       int name = scanned ? line.find(declared.event) : Members.ABSENT;
       return name == Members.ABSENT || line.kind(name) != Members.Kind.STRING
           ? ANY_TYPE
-          : declared.events.find(line.bytes, line.starts[name], line.ends[name]);
+          : declared.typeOf(line, name, decoder.readAtNs);
     } catch (TraceException givenTwice) {
       return ANY_TYPE;
     }

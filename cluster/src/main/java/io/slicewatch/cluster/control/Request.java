@@ -27,6 +27,9 @@ public sealed interface Request extends Message {
   /** Answered with {@link ControllerStatus} within a second, also when there is no leader. */
   record GetStatus() implements Request {}
 
+  /** Answered with {@link Reply.Done} once the node runs on all that the leader has decided. */
+  record CatchUp() implements Request {}
+
   /** Adds a member, or finds the one with this endpoint. Answered with {@link Reply.Joined}. */
   record Join(String endpoint, String machine, int cores, long memoryBytes) implements Request {}
 

@@ -107,6 +107,7 @@ final class Requests {
       case Request.Drain drain -> drain(map, drain);
       case Request.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch.node()) : null;
       case Request.SetValue set -> setValue(map, set);
+      case Request.CatchUp _ -> new Reply.Done("the node is up to date");
       case Request.Shuffle shuffle -> shuffle(map, shuffle);
       default -> refuse("the leader does not take this request");
     };

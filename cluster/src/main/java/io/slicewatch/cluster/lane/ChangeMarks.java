@@ -4,11 +4,17 @@ import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command;
+import io.slicewatch.cluster.map.PastTypes;
+import io.slicewatch.cluster.map.RuleEdit;
+import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.rules.program.Program;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A lane's part in a {@link Change}: first its marker, then the event types from before it. */
@@ -20,18 +26,34 @@ final class ChangeMarks {
 
   private final Context context;
   private final ClusterClock clock;
+  private final Programs programs;
   private final int lane;
   private @Nullable Command lastSent;
   private long lastSentNs;
 
-  ChangeMarks(Context context, ClusterClock clock, int lane) {
+  ChangeMarks(Context context, NodeServices services, int lane) {
     this.context = context;
-    this.clock = clock;
+    this.clock = services.clock();
+    this.programs = services.programs();
     this.lane = lane;
   }
 
   static boolean isDue(ClusterMap map, LaneFrontier frontier) {
     return map.changes().getLast().number() > frontier.change();
+  }
+
+  /**
+   * The newest change whose marker is logged and that may have changed the rules. Events that a
+   * node read without knowing it may lack what it needs.
+   */
+  static int lastOfRules(ClusterMap map, LaneFrontier frontier) {
+    int number = frontier.change();
+    for (Change change; number > 0 && (change = map.change(number)) != null; number--) {
+      if (!RuleEdit.NONE.equals(change.edit())) {
+        break;
+      }
+    }
+    return number;
   }
 
   /** Adds the marker of the newest change to a frontier that lacks it. */
@@ -60,25 +82,21 @@ final class ChangeMarks {
       return;
     }
     long beforeNs = change.effectiveNs() - 1;
-    Set<String> types = new TreeSet<>();
-    committed
-        .firstUseNs()
-        .forEach((type, firstNs) -> {
-          if (firstNs <= beforeNs) {
-            types.add(type);
-          }
-        });
+    Map<String, Long> used = new TreeMap<>(committed.firstUseNs());
+    used.values().removeIf(firstNs -> firstNs > beforeNs);
     boolean unsettled = frontier.commonNs() < beforeNs;
     for (Source source : committed.sources()) {
       for (String type : source.ended() ? List.<String>of() : source.declarations.names) {
         if (source.hasOpenGap()) {
-          types.add(type);
+          used.putIfAbsent(type, beforeNs);
         } else if (frontier.ofType(type) < beforeNs) {
-          unsettled |= types.add(type);
+          unsettled |= used.putIfAbsent(type, beforeNs) == null;
         }
       }
     }
     if (!unsettled || clock.nowNs() > beforeNs + PATIENCE_NS) {
+      Program program = programs.latest(map);
+      Set<String> types = PastTypes.of(used, program, program.latest());
       send(new Command.LanePast(lane, change.number(), types));
     }
   }

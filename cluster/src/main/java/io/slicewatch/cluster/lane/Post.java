@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Events that came over HTTP. A lane takes all of them or none, and it is safe to send again. The
- * answer is {@link Taken}, {@link Busy} or {@link Conflict}.
+ * answer is {@link Taken}, {@link Busy}, {@link Stale} or {@link Conflict}.
  *
  * @param schemas the types that records refer to by index
  * @param values the records' trace IDs and field values
@@ -116,7 +116,7 @@ public record Post(
    * @param lost whether it has only its keys
    * @param traceOffset where its trace ID is among the values, or -1
    * @param offset where its values are. In a refused post it is -1 if not even the keys could be
-   *     read, and {@code lost} then says that the line may stand for many events
+   *     read, and the line may then stand for many events
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   @JsonPropertyOrder({
@@ -174,6 +174,9 @@ public record Post(
       long tagNs,
       long answerAtNs)
       implements LaneMessage {}
+
+  /** Nothing was taken, since the node read the events before it knew of this change of rules. */
+  public record Stale(int change) implements LaneMessage {}
 
   /** Backpressure: nothing was taken. */
   public record Busy(String reason) implements LaneMessage {}

@@ -48,9 +48,29 @@ public final class PostDesk implements Actor {
    * @param refused whether the post is only to be made a gap. Its lines are what could be read
    * @param onArrival whether its events count as happening when their lane takes them
    * @param earliestNs the last moment at which it had not reached the node
+   * @param change the newest change that the node knew when it read the events
+   * @param again the answer that made the node read this post again, if one did
    */
-  public record Submit(Post post, boolean refused, boolean onArrival, long earliestNs, long readNs)
-      implements Message {}
+  public record Submit(
+      Post post,
+      boolean refused,
+      boolean onArrival,
+      long earliestNs,
+      long readNs,
+      int change,
+      @Nullable Reread again)
+      implements Message {
+    /** Submits a post whose reading no change of rules can outdate. */
+    public Submit(Post post, boolean refused, boolean onArrival, long earliestNs, long readNs) {
+      this(post, refused, onArrival, earliestNs, readNs, Integer.MAX_VALUE, null);
+    }
+  }
+
+  /**
+   * The post must be read again once the node knows this change. For {@link #PATIENCE} the desk
+   * still answers for its time, and keeps its numbers, since an earlier copy may have been taken.
+   */
+  public record Reread(long id, int change) implements Message {}
 
   /** The lane did not answer in time. It has taken all of the post or none. */
   public record Unanswered(int lane) implements Message {}
@@ -85,25 +105,27 @@ public final class PostDesk implements Actor {
   private static final int MAX_SPARE_NUMBERINGS = 1000;
 
   /** A post on its way to its lane, with the desk's number for it. */
-  public record Forward(long id, Post post, boolean refused) implements LaneMessage {}
+  public record Forward(long id, Post post, boolean refused, int change) implements LaneMessage {}
 
-  /** A lane's answer to a {@link Forward}. Without any of the three, it is {@link Post.Noted}. */
+  /** A lane's answer to a {@link Forward}. Without any of the four, it is {@link Post.Noted}. */
   record Return(
       long id,
       Post.@Nullable Taken taken,
       Post.@Nullable Busy busy,
-      Post.@Nullable Conflict conflict)
+      Post.@Nullable Conflict conflict,
+      Post.@Nullable Stale stale)
       implements LaneMessage {
     static Return of(long id, LaneMessage answer) {
       return new Return(
           id,
           answer instanceof Post.Taken taken ? taken : null,
           answer instanceof Post.Busy busy ? busy : null,
-          answer instanceof Post.Conflict conflict ? conflict : null);
+          answer instanceof Post.Conflict conflict ? conflict : null,
+          answer instanceof Post.Stale stale ? stale : null);
     }
 
     LaneMessage answer() {
-      return Stream.<@Nullable LaneMessage>of(taken, busy, conflict)
+      return Stream.<@Nullable LaneMessage>of(taken, busy, conflict, stale)
           .filter(Objects::nonNull)
           .findAny()
           .orElseGet(Post.Noted::new);
@@ -136,12 +158,18 @@ public final class PostDesk implements Actor {
       this.earliestNs = earliestNs;
       this.submittedNs = submittedNs;
     }
+
+    Numbering numbering() {
+      Post.Part first = forward.post().parts().getFirst();
+      return new Numbering(first.incarnation(), first.firstSequence(), 0);
+    }
   }
 
   private final Context context;
   private final NodeServices services;
   private final ClusterClock clock;
   private final Map<Long, Open> open = new LinkedHashMap<>();
+  private final Map<Long, Open> rereading = new LinkedHashMap<>();
   private final Deque<Numbering> spareNumberings = new ArrayDeque<>();
   private final Set<String> announced = new HashSet<>();
   private ClusterMap map;
@@ -190,8 +218,14 @@ public final class PostDesk implements Actor {
             submit.earliestNs() + offsetNs, submit.readNs() + offsetNs, clock.errorNs());
     List<Post.Part> parts = submit.post().parts();
     Post.Part first = parts.getFirst();
+    Open before = submit.again() == null ? null : rereading.remove(submit.again().id());
+    if (submit.again() != null && before == null) {
+      context.send(caller, new Unanswered(laneOf(first.source())));
+      return;
+    }
     if (first.numbering() == Post.Numbering.NODE) {
-      Numbering numbering = borrowNumbering(arrival.earliestNs());
+      Numbering numbering =
+          before == null ? borrowNumbering(arrival.earliestNs()) : before.numbering();
       parts =
           parts.stream()
               .map(part -> part.numbered(numbering.incarnation(), numbering.next()))
@@ -205,7 +239,7 @@ public final class PostDesk implements Actor {
     Open sent =
         new Open(
             caller,
-            new Forward(nextId++, post, submit.refused()),
+            new Forward(nextId++, post, submit.refused(), submit.change()),
             laneOf(first.source()),
             timedByArrival ? arrival.earliestNs() - arrival.errorNs() : Long.MAX_VALUE,
             context.monotonicNs());
@@ -278,8 +312,14 @@ public final class PostDesk implements Actor {
       return;
     }
     open.remove(post.forward.id());
-    turnedAwayNs = post.forward.post().arrival() == null ? turnedAwayNs : clock.nowNs();
+    turnAway(post);
     context.send(post.caller, new Unanswered(post.lane));
+  }
+
+  private void turnAway(@Nullable Open post) {
+    if (post != null && post.forward.post().arrival() != null) {
+      turnedAwayNs = clock.nowNs();
+    }
   }
 
   private void follow(ClusterMap newer) {
@@ -300,6 +340,12 @@ public final class PostDesk implements Actor {
     }
     open.remove(answer.id());
     requireNonNull(post.resending).cancel();
+    if (answer.stale() != null) {
+      rereading.put(answer.id(), post);
+      context.schedule(PATIENCE.toNanos(), () -> turnAway(rereading.remove(answer.id())));
+      context.send(post.caller, new Reread(answer.id(), answer.stale().change()));
+      return;
+    }
     Post.Taken taken = answer.taken();
     if (taken == null) {
       context.send(post.caller, answer.answer());
@@ -332,9 +378,10 @@ public final class PostDesk implements Actor {
     long doneNs = clock.nowNs() - (swept == null ? 0 : context.monotonicNs() - swept.untilNs());
     long errorNs = clock.errorNs();
     doneNs -= errorNs;
-    for (Open post : open.values()) {
-      doneNs = Math.min(doneNs, post.earliestNs);
-    }
+    doneNs =
+        Stream.concat(open.values().stream(), rereading.values().stream())
+            .mapToLong(post -> post.earliestNs)
+            .reduce(doneNs, Math::min);
     return new Report(services.bootId(), doneNs - 1, turnedAwayNs, errorNs);
   }
 }

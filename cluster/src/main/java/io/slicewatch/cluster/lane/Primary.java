@@ -108,7 +108,7 @@ final class Primary implements ClientListener {
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
     posts = new Posts(draft, clock, watch, registry, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
-    marks = new ChangeMarks(context, clock, lane);
+    marks = new ChangeMarks(context, services, lane);
     feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
     admission =
         new Admission(
@@ -142,7 +142,11 @@ final class Primary implements ClientListener {
       }
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward -> {
-        LaneMessage answer = posts.take(forward.post(), forward.refused(), admission.horizonNs());
+        int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
+        LaneMessage answer =
+            forward.change() < change
+                ? new Post.Stale(change)
+                : posts.take(forward.post(), forward.refused(), admission.horizonNs());
         draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));
         prompter.postWaits();
       }

@@ -3,6 +3,8 @@ package io.slicewatch.cluster.lane;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.cluster.lane.RefusedPost.Event;
+import io.slicewatch.cluster.lane.RefusedPost.Span;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.wire.EventSchema;
@@ -14,7 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,50 +47,11 @@ final class RefusedPosts {
   private static final int MAX_WAITING_EVENTS = 50_000;
   private static final int MAX_WAITING_KEY_BYTES = 4 << 20;
 
-  /** In place of values, for unread text. No event that comes again can stand for all of it. */
-  private static final long MANY = 2;
-
-  /**
-   * An event, as far as it could be read.
-   *
-   * @param keys null if they could not be read
-   * @param values an odd hash of all its values, or 0 if they could not all be read
-   */
-  private record Event(String source, EventSchema schema, @Nullable ByteBuffer keys, long values) {
-    /** The forms in which this event may have been refused, the fullest first. */
-    List<Event> asRefused() {
-      return List.of(this, new Event(source, schema, keys, 0), new Event("", schema, null, 0));
-    }
-  }
-
-  /** One refused post. */
-  private static final class Waiting {
-    final Post.Part first;
-    final long refusedNs;
-    final Map<Event, Integer> counts = new LinkedHashMap<>();
-    long fromNs = Long.MAX_VALUE;
-    long untilNs;
-
-    /** The source, if it should have sent other events before this post. */
-    @Nullable Source skipping;
-
-    Waiting(Post.Part first, long refusedNs) {
-      this.first = first;
-      this.refusedNs = refusedNs;
-    }
-
-    Set<String> types() {
-      Set<String> types = new TreeSet<>(skipping == null ? List.of() : skipping.declarations.names);
-      counts.keySet().forEach(event -> types.add(event.schema.name()));
-      return types;
-    }
-  }
-
   private final Draft draft;
   private final SourceGaps gaps;
   private final Intake intake;
   private final RandomGenerator random;
-  private final List<Waiting> waiting = new ArrayList<>();
+  private final List<RefusedPost> waiting = new ArrayList<>();
 
   RefusedPosts(Draft draft, SourceGaps gaps, Intake intake, RandomGenerator random, long nowNs) {
     this.draft = draft;
@@ -110,24 +73,7 @@ final class RefusedPosts {
    * @param skipping its source, if the post's numbers leave out events
    */
   void add(Post post, @Nullable Source skipping, long nowNs) {
-    Post.Part first = post.parts().getFirst();
-    Waiting refused = new Waiting(first.withoutLines(), nowNs);
-    refused.skipping = skipping;
-    eventsOf(post).forEach(event -> refused.counts.merge(event, 1, Integer::sum));
-    Post.Arrival arrival =
-        Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, 0));
-    long errorNs = first.ownTimes() == null ? arrival.errorNs() : first.ownTimes().errorNs();
-    for (Post.Line line : post.parts().stream().flatMap(part -> part.lines().stream()).toList()) {
-      boolean timed = line.timeNs() > 0 && line.timeNs() <= nowNs + Protocol.MAX_AHEAD_NS;
-      refused.fromNs = Math.min(refused.fromNs, timed ? line.timeNs() : arrival.earliestNs());
-      refused.untilNs = Math.max(refused.untilNs, timed ? line.timeNs() : arrival.readNs());
-    }
-    if (skipping != null) {
-      refused.fromNs = Math.min(refused.fromNs, skipping.lastNs > 0 ? skipping.lastNs + 1 : nowNs);
-      refused.untilNs = Math.max(refused.untilNs, nowNs);
-    }
-    refused.fromNs = Math.max(1, refused.fromNs - errorNs);
-    refused.untilNs += errorNs;
+    RefusedPost refused = new RefusedPost(post, skipping, promisedNs(post), nowNs);
     if (waiting.stream().noneMatch(other -> isRepeat(refused, other))) {
       waiting.add(refused);
     }
@@ -137,18 +83,25 @@ final class RefusedPosts {
     noteUnsettled();
   }
 
+  /** A time that the events of a source with its own times are later than, unless they are late. */
+  private long promisedNs(Post post) {
+    Source known = draft.state().find(Posts.info(post.parts().getFirst(), List.of()), 0);
+    List<String> types = post.schemas().stream().map(EventSchema::name).toList();
+    return Math.max(draft.state().frontier().ofAll(types), known == null ? 0 : known.promiseNs);
+  }
+
   /** A node sends a post again if its answer is slow. */
-  private static boolean isRepeat(Waiting post, Waiting other) {
-    return post.first.equals(other.first) && post.counts.equals(other.counts);
+  private static boolean isRepeat(RefusedPost post, RefusedPost other) {
+    return post.first.equals(other.first) && post.counts().equals(other.counts());
   }
 
   private boolean isFull() {
     long events = 0;
     long keyBytes = 0;
-    for (Waiting post : waiting) {
-      events += post.counts.size();
-      for (Event event : post.counts.keySet()) {
-        keyBytes += event.keys == null ? 0 : event.keys.capacity();
+    for (RefusedPost post : waiting) {
+      events += post.events.size();
+      for (Event event : post.events.keySet()) {
+        keyBytes += event.keys() == null ? 0 : event.keys().capacity();
       }
     }
     return waiting.size() > MAX_WAITING_POSTS
@@ -164,61 +117,41 @@ final class RefusedPosts {
     if (waiting.isEmpty() || post.size() == 0) {
       return Long.MAX_VALUE;
     }
-    List<Event> events = eventsOf(post);
+    List<Event> events = RefusedPost.eventsOf(post);
     Post.Part first = post.parts().getFirst();
-    for (Waiting refused : waiting) {
-      if (!isSameClient(refused.first, first)
-          && events.getFirst().asRefused().stream().noneMatch(refused.counts::containsKey)) {
-        continue;
-      }
-      Map<Event, Integer> left = new LinkedHashMap<>(refused.counts);
-      long matched = events.stream().filter(event -> strike(left, event)).count();
-      boolean isResent =
-          isSameClient(refused.first, first)
-              ? matched > 0
-              : matched == events.size() && hasWholeEvent(refused.counts) && !hasWholeEvent(left);
-      if (isResent) {
-        refused.counts.keySet().retainAll(left.keySet());
-        refused.counts.putAll(left);
-        return refused.fromNs;
+    long fromNs = Long.MAX_VALUE;
+    // A post may have been mended in several steps. Equal posts without numbers are two clients'.
+    Set<Map<Event, Integer>> struck = new HashSet<>();
+    for (RefusedPost refused : waiting) {
+      Map<Event, Integer> counts = refused.counts();
+      if ((refused.isOfSameClient(first) || !struck.contains(counts))
+          && refused.strike(first, events)) {
+        struck.add(counts);
+        fromNs = Math.min(fromNs, refused.fromNs);
       }
     }
-    return Long.MAX_VALUE;
+    return fromNs;
   }
 
   /**
-   * Numbers or an idempotency key say that a post is the same client's next try. Without them it
-   * must repeat every event that was right, and add none.
+   * Logs the posts whose wait is over, and holds the next frontier behind the others.
+   *
+   * <p>A client that is refused again and again could hold it for ever, with posts whose times are
+   * old. So those are all logged as soon as any wait is over.
    */
-  private static boolean isSameClient(Post.Part refused, Post.Part next) {
-    return next.numbering() != Post.Numbering.NODE
-        && next.incarnation() == refused.incarnation()
-        && next.source().equals(refused.source());
-  }
-
-  private static boolean hasWholeEvent(Map<Event, Integer> counts) {
-    return counts.keySet().stream().anyMatch(event -> event.values != 0 && event.values != MANY);
-  }
-
-  private static boolean strike(Map<Event, Integer> counts, Event event) {
-    Optional<Event> found = event.asRefused().stream().filter(counts::containsKey).findFirst();
-    found.ifPresent(
-        form -> counts.compute(form, (_, count) -> count == null || count == 1 ? null : count - 1));
-    return found.isPresent();
-  }
-
-  /** Logs the posts whose wait is over, and holds the next frontier behind the others. */
   LaneFrontier settle(LaneFrontier next, long nowNs) {
     if (waiting.isEmpty()) {
       return next;
     }
-    for (Iterator<Waiting> posts = waiting.iterator(); posts.hasNext(); ) {
-      Waiting post = posts.next();
-      // While rules wait for the source anyway, it may take as long as it likes.
-      if (nowNs - post.refusedNs > WAIT_NS
-          && next.ofAny(List.copyOf(post.types())) >= post.fromNs) {
-        posts.remove();
-        log(post);
+    // While rules wait for the source anyway, it may take as long as it likes.
+    List<RefusedPost> holding =
+        waiting.stream().filter(post -> next.ofAny(List.copyOf(post.types())) >= post.fromNs).toList();
+    if (holding.stream().anyMatch(post -> nowNs - post.refusedNs > WAIT_NS)) {
+      for (RefusedPost post : holding) {
+        if (nowNs - post.refusedNs > WAIT_NS || nowNs - post.fromNs > 2 * WAIT_NS) {
+          waiting.remove(post);
+          log(post);
+        }
       }
     }
     noteUnsettled();
@@ -233,7 +166,7 @@ final class RefusedPosts {
 
   private void noteUnsettled() {
     Map<String, Long> fromNsByType = new TreeMap<>();
-    for (Waiting post : waiting) {
+    for (RefusedPost post : waiting) {
       post.types().forEach(type -> fromNsByType.merge(type, post.fromNs, Math::min));
     }
 
@@ -242,47 +175,56 @@ final class RefusedPosts {
     }
   }
 
-  private void log(Waiting post) {
-    Set<String> keyless = new TreeSet<>();
-    if (post.skipping != null && post.skipping.nextSequence < post.first.firstSequence()) {
-      keyless.addAll(post.skipping.declarations.names);
+  private void log(RefusedPost post) {
+    String source = post.first.source().isEmpty() ? Posts.HOST : post.first.source();
+    long count = post.events.values().stream().mapToLong(Span::count).sum();
+    if (count > Stretch.MOST_KEYED_DROPS) {
+      post.types().forEach(type -> intake.noteUse(type, post.fromNs));
+      gaps.massLoss(source, List.copyOf(post.types()), count, post.fromNs, post.untilNs);
+      return;
     }
-    Map<String, List<Event>> keyedBySource = new LinkedHashMap<>();
-    for (Event event : post.counts.keySet()) {
-      if (event.keys == null || post.counts.size() > Stretch.MOST_KEYED_DROPS) {
-        keyless.add(event.schema.name());
+    if (post.skipping != null && post.skipping.nextSequence < post.first.firstSequence()) {
+      stretch(source, post.skipping.declarations.names, post.fromNs, post.untilNs);
+    }
+    Set<String> keyless = new TreeSet<>();
+    Span unplaced = null;
+    Map<String, Map<Event, Span>> keyedBySource = new LinkedHashMap<>();
+    for (Map.Entry<Event, Span> entry : post.events.entrySet()) {
+      Event event = entry.getKey();
+      Span span = entry.getValue();
+      if (event.keys() == null || span.errorNs() > Protocol.MAX_ERROR_NS) {
+        keyless.add(event.type());
+        unplaced = unplaced == null ? span : unplaced.with(span);
       } else {
-        keyedBySource.computeIfAbsent(event.source, _ -> new ArrayList<>()).add(event);
+        keyedBySource.computeIfAbsent(event.source(), _ -> new LinkedHashMap<>()).put(event, span);
       }
     }
-    String source = post.first.source().isEmpty() ? Posts.HOST : post.first.source();
-    if (post.counts.size() > Stretch.MOST_KEYED_DROPS) {
-      keyless.forEach(type -> intake.noteUse(type, post.fromNs));
-      long count = post.counts.values().stream().mapToLong(Integer::longValue).sum();
-      gaps.massLoss(source, List.copyOf(keyless), count, post.fromNs, post.untilNs);
-    } else if (!keyless.isEmpty()) {
-      stretch(source, List.copyOf(keyless), post.fromNs, post.untilNs);
+    if (unplaced != null) {
+      stretch(source, List.copyOf(keyless), unplaced.fromNs(), unplaced.untilNs());
     }
-    keyedBySource.forEach(
-        (name, events) -> logKeys(name, events, post.fromNs, post.untilNs - post.fromNs));
+    keyedBySource.forEach((name, events) -> logKeys(name, events, post.fromNs));
   }
 
   /** They get an incarnation of their own, so that they use up none of the client's numbers. */
-  private void logKeys(String source, List<Event> events, long timeNs, long errorNs) {
-    List<EventSchema> schemas = events.stream().map(Event::schema).distinct().toList();
+  private void logKeys(String source, Map<Event, Span> events, long timeNs) {
+    List<EventSchema> schemas = events.values().stream().map(Span::schema).distinct().toList();
     SourceInfo info = new SourceInfo(source, random.nextLong(), Posts.HOST, 0, true, schemas);
     int ref = draft.state().nextRef();
     draft.note(new Note.Opened(ref, info.encode(), 0, 0, 0, timeNs));
     long sequence = 0;
-    for (Event event : events) {
-      String type = event.schema.name();
-      intake.noteUse(type, timeNs);
-      long placeNs = Math.max(timeNs, draft.state().frontier().ofType(type) + 1);
-      byte[] keys = requireNonNull(event.keys).array();
-      draft.refused(
-          ref,
-          new RefusedEvent(
-              sequence++, true, placeNs, timeNs, errorNs, schemas.indexOf(event.schema), keys));
+    for (Map.Entry<Event, Span> entry : events.entrySet()) {
+      String type = entry.getKey().type();
+      Span span = entry.getValue();
+      intake.noteUse(type, span.fromNs());
+      long placeNs = Math.max(span.timeNs(), draft.state().frontier().ofType(type) + 1);
+      int schema = schemas.indexOf(span.schema());
+      byte[] keys = requireNonNull(entry.getKey().keys()).array();
+      for (int i = 0; i < span.count(); i++) {
+        draft.refused(
+            ref,
+            new RefusedEvent(
+                sequence++, true, placeNs, span.timeNs(), span.errorNs(), schema, keys));
+      }
     }
     draft.note(new Note.Standing(ref, Note.Phase.CLOSED, 0, timeNs));
   }
@@ -290,39 +232,5 @@ final class RefusedPosts {
   private void stretch(String source, List<String> types, long fromNs, long untilNs) {
     types.forEach(type -> intake.noteUse(type, fromNs));
     gaps.stretch(source, types, fromNs, untilNs, Gap.Reason.MALFORMED);
-  }
-
-  private static List<Event> eventsOf(Post post) {
-    List<Event> events = new ArrayList<>();
-    for (Post.Part part : post.parts()) {
-      for (Post.Line line : part.lines()) {
-        EventSchema schema = post.schemas().get(line.schema());
-        boolean isWhole = line.offset() >= 0 && !line.lost();
-        events.add(
-            new Event(
-                line.offset() < 0 ? "" : part.source(),
-                schema,
-                line.offset() < 0 ? null : keysOf(schema, line, post.values()),
-                isWhole
-                    ? Hashing.komihash5_0()
-                            .hashBytesToLong(post.values(), line.offset(), line.length())
-                        | 1
-                    : line.offset() < 0 && line.lost() ? MANY : 0));
-      }
-    }
-    return events;
-  }
-
-  private static ByteBuffer keysOf(EventSchema schema, Post.Line line, byte[] values) {
-    ByteArrayOutputStream keys = new ByteArrayOutputStream();
-    int at = line.offset();
-    for (FieldType type : schema.types()) {
-      int length = line.lost() && type != FieldType.KEY ? 0 : Values.length(type, values, at);
-      if (type == FieldType.KEY) {
-        keys.write(values, at, length);
-      }
-      at += length;
-    }
-    return ByteBuffer.wrap(keys.toByteArray());
   }
 }

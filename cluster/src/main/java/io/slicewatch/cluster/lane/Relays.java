@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
@@ -65,8 +66,10 @@ final class Relays {
     Source source = posts.open(post.schemas(), log, known, nowNs);
     source.usualLagNs = relay.delayNs() + Protocol.PERIOD_NS;
     relay.losses().forEach(loss -> record(loss, source, promisedNs, nowNs));
-    if (draft.state().firstUseNs().size() < Protocol.MAX_EVENT_TYPES) {
-      relay.undeclared().forEach(type -> intake.noteUse(type, Math.min(promisedNs + 1, nowNs)));
+    for (String type : relay.undeclared()) {
+      Map<String, Long> used = draft.state().firstUseNs();
+      boolean isKept = used.size() < Protocol.MAX_EVENT_TYPES || used.containsKey(type);
+      intake.noteUse(isKept ? type : PastTypes.ANY, Math.min(promisedNs + 1, nowNs));
     }
     Map<Integer, DropReason> refused = new HashMap<>();
     for (Post.Part part : sourcesOf(post, relay)) {

@@ -71,18 +71,6 @@ public final class Program {
     return history.isEmpty() ? RuleSet.EMPTY : history.getLast().rules();
   }
 
-  /** The same rules, with only the fields that an event must have. */
-  public RuleSet latestWithoutOptionalFields() {
-    Map<String, EventSchema> events = new LinkedHashMap<>();
-    Map<String, EventDeclaration> declarations = new LinkedHashMap<>();
-    for (EventDeclaration whole : latest().declarations().values()) {
-      EventDeclaration required = whole.without(latestType(whole.name()).optionalFields());
-      events.put(whole.name(), required.schema());
-      declarations.put(whole.name(), required);
-    }
-    return new RuleSet(latest().files(), events, declarations, latest().rules());
-  }
-
   /** Every rule version, by index. */
   public List<RuleVersion> rules() {
     return rules;

@@ -1,9 +1,14 @@
 package io.slicewatch.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.rules.RuleSet;
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Arrivals;
@@ -12,6 +17,7 @@ import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.security.Role;
 import io.slicewatch.traces.Declarations;
+import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
@@ -19,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,18 +53,26 @@ final class EventRoutes {
       @Nullable Long nextSequence,
       @Nullable String tag) {}
 
-  record Known(RuleSet rules, Declarations declarations) {
-    Known(RuleSet rules) {
-      this(rules, new Declarations(rules));
+  /** One try at a request, by the declarations that the node has. */
+  @FunctionalInterface
+  interface Attempt {
+    Answer run(Readings rules, PostDesk.@Nullable Reread again) throws Outdated;
+  }
+
+  /** The lane has logged a change of rules that the node did not know when it read a request. */
+  static final class Outdated extends Exception {
+    private static final long serialVersionUID = 1;
+
+    private final transient PostDesk.Reread answer;
+
+    Outdated(PostDesk.Reread answer) {
+      super(null, null, false, false);
+      this.answer = answer;
     }
   }
 
-  /**
-   * A program's events with all their fields, and with only those that a source must send. The two
-   * differ once a field that no rule reads has been added.
-   */
-  record Readings(Program program, Known whole, Known required, boolean differ) {}
-
+  private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(5);
+  private static final long CHANGE_CHECK_NS = 5_000_000;
   private static final int MAX_REFUSALS_LISTED = 100;
   private static final Duration DESK_PATIENCE = PostDesk.PATIENCE.plusSeconds(4);
 
@@ -74,21 +89,42 @@ final class EventRoutes {
   }
 
   private Answer post(Call call) {
-    Readings rules = readings();
+    return byNewestRules((rules, again) -> post(call, rules, again));
+  }
+
+  /** Runs an attempt, and again by the newer rules whenever its lane knows some. */
+  Answer byNewestRules(Attempt attempt) {
+    PostDesk.Reread again = null;
+    while (true) {
+      try {
+        return attempt.run(readings(again == null ? 0 : again.change()), again);
+      } catch (Outdated outdated) {
+        again = outdated.answer;
+      }
+    }
+  }
+
+  private Answer post(Call call, Readings rules, PostDesk.@Nullable Reread again) throws Outdated {
     PostOptions options = PostOptions.ofRefused(call);
     PostedEvents events;
     try {
       options = PostOptions.of(call);
-      call.requireBody();
+      call.requireWhole();
       events = read(call.body(), options, rules);
     } catch (HttpFailure refusal) {
-      leaveGap(call, options, rules.required());
+      RefusedBody body = refusedBody(call, options, rules);
+      if (!body.linesBySource().isEmpty()) {
+        answerOf(passOn(call, submission(call, options, body, rules.change(), again)));
+      }
       throw refusal;
     }
     if (events.size() == 0 && options.ownTimes() == null) {
       return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null));
     }
-    Message reply = submit(call, options, events, false);
+    CompletableFuture<Message> gap = leaveGapForOutspelt(call, options, rules);
+    Message reply =
+        answerOf(passOn(call, submission(call, options, events, rules.change(), again)));
+    answerOf(gap);
     if (reply instanceof Post.Conflict conflict) {
       return explain(conflict);
     }
@@ -103,54 +139,58 @@ final class EventRoutes {
   }
 
   private static PostedEvents read(byte[] body, PostOptions options, Readings rules) {
-    try {
-      return read(body, options, rules.whole());
-    } catch (HttpFailure refusal) {
-      if (!rules.differ()) {
-        throw refusal;
-      }
-      return read(body, options, rules.required());
-    }
-  }
-
-  private static PostedEvents read(byte[] body, PostOptions options, Known rules) {
     PostedEvents events =
-        new PostedEvents(body, rules.declarations(), options.source(), options.ownTimes() != null);
+        new PostedEvents(body, rules.posted, options.source(), options.ownTimes() != null);
     if (options.ownTimes() != null) {
-      declareTypes(events, options.types(), rules.rules());
+      declareTypes(events, options.types(), rules);
     }
     return events;
   }
 
-  private void leaveGap(Call call, PostOptions options, Known rules) {
-    RefusedBody body = new RefusedBody(rules.rules(), rules.declarations(), options.source());
-    if (call.hasBody()) {
-      body.read(call.body());
-    } else {
-      List<String> types = options.types();
-      body.unread(
-          rules.declarations().schemas().stream()
-              .filter(schema -> types == null || types.contains(schema.name()))
-              .toList());
-    }
-    if (!body.linesBySource().isEmpty()) {
-      submit(call, options, body, true);
-    }
+  private static RefusedBody refusedBody(Call call, PostOptions options, Readings rules) {
+    RefusedBody body = new RefusedBody(rules.posted, options.source());
+    List<String> types = options.types();
+    return call.hasBody()
+        ? body.read(call.body())
+        : body.unread(
+            rules.present.values().stream()
+                .filter(schema -> types == null || types.contains(schema.name()))
+                .toList());
   }
 
-  /** Gives the lane's answer, unless the client must try again. */
-  private Message submit(Call call, PostOptions options, PostLines events, boolean refused) {
-    Arrivals.Arrival arrival = call.arrival();
-    PostDesk.Submit submit =
-        new PostDesk.Submit(
-            options.toPost(events, call.body()),
-            refused,
-            options.onArrival(),
-            arrival.earliestNs(),
-            arrival.readNs());
+  /** Lines that an old version needs under another name are, for it, refused. */
+  private CompletableFuture<Message> leaveGapForOutspelt(
+      Call call, PostOptions options, Readings rules) {
+    if (!rules.outspelt.isEmpty()) {
+      Declarations declared = Declarations.of(rules.outspelt, TraceOptions.DEFAULT);
+      RefusedBody body = new RefusedBody(declared, options.source()).read(call.body());
+      if (!body.linesBySource().isEmpty()) {
+        return submit(submission(call, options, body, Integer.MAX_VALUE, null));
+      }
+    }
+    return CompletableFuture.completedFuture(new Post.Noted());
+  }
+
+  private static PostDesk.Submit submission(
+      Call call,
+      PostOptions options,
+      PostLines events,
+      int change,
+      PostDesk.@Nullable Reread again) {
+    return new PostDesk.Submit(
+        options.toPost(events, call.body()),
+        events instanceof RefusedBody,
+        options.onArrival(),
+        call.arrival().earliestNs(),
+        call.arrival().readNs(),
+        change,
+        again);
+  }
+
+  private CompletableFuture<Message> passOn(Call call, PostDesk.Submit submit) {
     CompletableFuture<Message> reply = submit(submit);
-    arrival.passedOn();
-    return answerOf(reply);
+    call.arrival().passedOn();
+    return reply;
   }
 
   CompletableFuture<Message> submit(PostDesk.Submit submit) {
@@ -158,9 +198,10 @@ final class EventRoutes {
   }
 
   /** Waits for the desk's reply, and refuses the call if the client must try again. */
-  static Message answerOf(CompletableFuture<Message> reply) {
+  static Message answerOf(CompletableFuture<Message> reply) throws Outdated {
     return switch (ClusterAccess.await(reply)) {
       case null -> throw HttpFailure.unavailable("this node is too busy to answer");
+      case PostDesk.Reread reread -> throw new Outdated(reread);
       case Post.Busy busy -> throw new HttpFailure(429, busy.reason());
       case PostDesk.Unanswered silent ->
           throw HttpFailure.unavailable(
@@ -220,13 +261,13 @@ final class EventRoutes {
   }
 
   private static void declareTypes(
-      PostedEvents events, @Nullable List<String> types, RuleSet rules) {
-    if (types == null && rules.events().size() > Protocol.MAX_EVENT_TYPES / 2) {
+      PostedEvents events, @Nullable List<String> types, Readings rules) {
+    if (types == null && rules.present.size() > Protocol.MAX_EVENT_TYPES / 2) {
       throw HttpFailure.badRequest(
           "the rules declare many event types, so name this source's with the parameter types");
     }
-    for (String type : types != null ? types : rules.events().keySet()) {
-      EventSchema schema = rules.events().get(type);
+    for (String type : types != null ? types : rules.present.keySet()) {
+      EventSchema schema = rules.schemaOf(type);
       if (schema == null) {
         throw HttpFailure.badRequest("types names '" + type + "', which no rule file declares");
       }
@@ -234,14 +275,25 @@ final class EventRoutes {
     }
   }
 
-  Readings readings() {
-    Program program = RulesInForce.programOf(cluster.readyView());
+  /** The readings for the newest change that the node knows, once that is at least this one. */
+  private Readings readings(int leastChange) {
+    long giveUpNs = System.nanoTime() + CHANGE_PATIENCE.toNanos();
+    Reply.NodeView view = cluster.readyView();
+    while (requireNonNull(view.map()).changes().getLast().number() < leastChange) {
+      if (System.nanoTime() - giveUpNs > 0) {
+        throw HttpFailure.unavailable("this node has not heard of the newest change of rules");
+      }
+      LockSupport.parkNanos(CHANGE_CHECK_NS);
+      view = cluster.readyView();
+    }
+    ClusterMap map = requireNonNull(view.map());
+    NodeServices services = requireNonNull(view.services());
+    Change change = map.changes().getLast();
+    Program program = services.programs().latest(map);
+    long nowNs = services.clock().nowNs();
     Readings last = readings;
-    if (last == null || !last.program().equals(program)) {
-      Known whole = new Known(program.latest());
-      RuleSet required = program.latestWithoutOptionalFields();
-      boolean differ = !required.events().equals(whole.rules().events());
-      last = new Readings(program, whole, differ ? new Known(required) : whole, differ);
+    if (last == null || !last.holdFor(program, change, nowNs)) {
+      last = new Readings(program, change, nowNs);
       readings = last;
     }
     return last;

@@ -26,17 +26,13 @@ import tools.jackson.core.JsonToken;
 
 /** The events in a request's body, checked against the rules' declarations. */
 final class PostedEvents implements PostLines {
-  /** Stands for the event names that no rule file could declare. */
-  private static final String UNNAMEABLE = "undeclared";
-
   static final Pattern NAME = Pattern.compile("[A-Za-z]\\w{0,511}");
   private static final int MAX_SOURCES = 1000;
-  private static final int MAX_UNDECLARED_TYPES = 64;
 
   private final Events events;
   private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
-  private final Set<String> undeclared = new HashSet<>();
+  private final UndeclaredTypes undeclared = new UndeclaredTypes();
   private int ignored;
   private int lost;
 
@@ -55,7 +51,7 @@ final class PostedEvents implements PostLines {
       EventSchema schema;
       if (events.type(i) == Events.UNDECLARED) {
         eventNames = eventNames.isEmpty() ? eventNames(body) : eventNames;
-        schema = undeclaredType(i, i < eventNames.size() ? eventNames.get(i) : "", declared);
+        schema = undeclaredType(i < eventNames.size() ? eventNames.get(i) : "", declared);
       } else {
         schema = declared.schemas().get(events.type(i));
         lost += events.isLost(i) ? 1 : 0;
@@ -140,21 +136,10 @@ final class PostedEvents implements PostLines {
   }
 
   /** An undeclared event is logged by its name alone, so that a later rule knows it has a past. */
-  private EventSchema undeclaredType(int event, String name, Declarations declared) {
+  private EventSchema undeclaredType(String spelling, Declarations declared) {
     ignored++;
-    if (undeclared.contains(name)) {
-      return EventSchema.of(name);
-    }
     // A type that JSON spells otherwise is not meant by its own name.
-    boolean isFree = declared.schemas().stream().noneMatch(schema -> schema.name().equals(name));
-    String type = isFree && NAME.matcher(name).matches() ? name : UNNAMEABLE;
-    if (undeclared.add(type) && undeclared.size() > MAX_UNDECLARED_TYPES) {
-      throw refusal(
-          event,
-          "event",
-          "is one undeclared type too many: a request takes " + MAX_UNDECLARED_TYPES);
-    }
-    return EventSchema.of(type);
+    return EventSchema.of(undeclared.nameFor(spelling, !declared.hasTypeNamed(spelling)));
   }
 
   private static List<String> eventNames(byte[] body) {

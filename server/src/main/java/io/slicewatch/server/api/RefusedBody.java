@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
@@ -15,12 +14,16 @@ import io.slicewatch.wire.EventSchema;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -36,9 +39,13 @@ final class RefusedBody implements PostLines {
   private static final Pattern EVENT = Pattern.compile("\"event\"\\s*:\\s*\"([^\"\\\\]*)\"");
 
   private static final Pattern ONE_OBJECT_A_LINE = Pattern.compile("\\A[^{\\[]*\\{ *[^\\r\\n]");
+
+  /** Compressed data and UTF-16 have control characters among their first bytes. */
+  private static final Pattern NOT_TEXT = Pattern.compile("(?s).{0,15}[\\x00-\\x08\\x0e-\\x1f]");
+
+  private static final Pattern ESCAPE = Pattern.compile("\\\\{1,7}+(?:u(\\p{XDigit}{4})|([/\"]))");
   private static final int MAX_SOURCES = 1000;
 
-  private final RuleSet rules;
   private final Declarations declared;
   private final @Nullable String source;
   private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
@@ -47,8 +54,7 @@ final class RefusedBody implements PostLines {
   private int size;
 
   /** Starts with no events. {@code source} is every event's, if it is given. */
-  RefusedBody(RuleSet rules, Declarations declared, @Nullable String source) {
-    this.rules = rules;
+  RefusedBody(Declarations declared, @Nullable String source) {
     this.declared = declared;
     this.source = source;
   }
@@ -57,7 +63,7 @@ final class RefusedBody implements PostLines {
   RefusedBody read(byte[] body) {
     // This character set maps bytes one to one, so pieces can be cut out and put back exactly.
     String text = new String(body, ISO_8859_1);
-    if (text.indexOf('\0') >= 0) {
+    if (NOT_TEXT.matcher(text).lookingAt()) {
       return unread(declared.schemas());
     }
     if (ONE_OBJECT_A_LINE.matcher(text).find()) {
@@ -70,7 +76,7 @@ final class RefusedBody implements PostLines {
 
   /** Adds any number of events of these types, of which nothing else is known. */
   RefusedBody unread(Collection<EventSchema> types) {
-    types.forEach(type -> addKeyless(type, true));
+    types.forEach(this::addKeyless);
     return this;
   }
 
@@ -98,19 +104,20 @@ final class RefusedBody implements PostLines {
           json.skipChildren();
           end = (int) json.currentTokenLocation().getByteOffset() + 1;
           readPiece(text.substring(start, end).replaceAll("[\\r\\n]", " "));
+        } else if (token == JsonToken.VALUE_STRING) {
+          // An event that was encoded twice.
+          unread(typesNamedIn(json.getString()));
         }
       }
     } catch (JacksonException notJson) {
-      unread(typesNamedIn(text.substring(end)));
+      unread(typesNamedIn(utf8(text.substring(end))));
     }
   }
 
   private void readPiece(String piece) {
-    boolean isOneObject = piece.indexOf('{') == piece.lastIndexOf('{');
     // A line that rehearses a drop is read for its keys alone.
     if (!decode(piece) && !decode(piece.replaceFirst("\\{", "{\"lost\":true,"))) {
-      List<EventSchema> types = typesNamedIn(piece);
-      types.forEach(type -> addKeyless(type, !isOneObject));
+      unread(typesNamedIn(utf8(piece)));
     }
   }
 
@@ -132,7 +139,7 @@ final class RefusedBody implements PostLines {
                 size++,
                 schema,
                 events.timeNs(i),
-                Post.ABSENT,
+                events.tagNs(i),
                 events.isLost(i),
                 -1,
                 values.size(),
@@ -144,18 +151,34 @@ final class RefusedBody implements PostLines {
   }
 
   /** A type's name counts anywhere in the text, unless each object plainly has its "event". */
-  private List<EventSchema> typesNamedIn(String bytes) {
-    String text = new String(bytes.getBytes(ISO_8859_1), UTF_8);
+  private List<EventSchema> typesNamedIn(String escaped) {
+    String text = ESCAPE.matcher(escaped).replaceAll(RefusedBody::unescape);
     List<String> named = EVENT.matcher(text).results().map(match -> match.group(1)).toList();
     boolean isPlain = named.size() >= Math.max(1, text.chars().filter(c -> c == '{').count());
     Predicate<String> occurs = isPlain ? Set.copyOf(named)::contains : text::contains;
-    return declared.schemas().stream()
-        .filter(type -> occurs.test(rules.declaration(type.name()).spelling()))
+    return IntStream.range(0, declared.schemas().size())
+        .filter(type -> !isSpeltPlainly(type) || occurs.test(declared.spelling(type)))
+        .mapToObj(declared.schemas()::get)
         .toList();
   }
 
-  private void addKeyless(EventSchema type, boolean mayBeMany) {
-    add("", new Post.Line(size++, indexOf(type), Post.ABSENT, Post.ABSENT, mayBeMany, -1, -1, 0));
+  /** A search cannot rule out a spelling with quotes, backslashes or control characters. */
+  private boolean isSpeltPlainly(int type) {
+    return declared.spelling(type).chars().noneMatch(c -> c < ' ' || c == '"' || c == '\\');
+  }
+
+  private static String unescape(MatchResult escape) {
+    String hex = escape.group(1);
+    return Matcher.quoteReplacement(
+        hex == null ? escape.group(2) : String.valueOf((char) HexFormat.fromHexDigits(hex)));
+  }
+
+  private static String utf8(String bytes) {
+    return new String(bytes.getBytes(ISO_8859_1), UTF_8);
+  }
+
+  private void addKeyless(EventSchema type) {
+    add("", new Post.Line(size++, indexOf(type), Post.ABSENT, Post.ABSENT, true, -1, -1, 0));
   }
 
   private int indexOf(EventSchema schema) {

@@ -18,6 +18,7 @@ import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the commands that relay logs of JSON records: {@code kafka} and {@code agent}. */
 final class RelayRoutes {
@@ -46,12 +47,14 @@ final class RelayRoutes {
 
   private Answer relay(Call call) {
     RelayBatch batch = batchIn(call.body());
-    EventRoutes.Readings rules = events.readings();
-    RelayedEvents read = new RelayedEvents(batch, rules.whole().rules());
-    if (read.malformed() > 0 && rules.differ()) {
-      read = new RelayedEvents(batch, rules.required().rules());
-    }
-    PostDesk.Submit submit = new PostDesk.Submit(read.toPost(), false, false, 0, 0);
+    return events.byNewestRules((rules, again) -> relay(batch, rules, again));
+  }
+
+  private Answer relay(RelayBatch batch, Readings rules, PostDesk.@Nullable Reread again)
+      throws EventRoutes.Outdated {
+    RelayedEvents read = new RelayedEvents(batch, rules);
+    PostDesk.Submit submit =
+        new PostDesk.Submit(read.toPost(), false, false, 0, 0, rules.change(), again);
     return Answer.json(
         switch (EventRoutes.answerOf(events.submit(submit))) {
           case Post.Taken taken -> read.receipt(taken.refused().size());

@@ -3,10 +3,9 @@ package io.slicewatch.server.api;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.rules.EventDeclaration;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
+import io.slicewatch.traces.TypeReading;
 import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
@@ -37,8 +36,6 @@ final class RelayedEvents {
   /** Events of further sources are taken to have none. */
   private static final int MAX_SOURCES = 1000;
 
-  private static final int MAX_UNDECLARED_TYPES = 64;
-
   /** How far a backlog has got is told from this many records, so one wrong clock cannot say. */
   private static final int RECORDS_THAT_PROMISE = 64;
 
@@ -50,7 +47,8 @@ final class RelayedEvents {
   private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
   private final List<Post.Line> unnamed = new ArrayList<>();
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
-  private final Map<Integer, Post.Loss> unreadByType = new TreeMap<>();
+  private final UnreadRecords unread;
+  private final UndeclaredTypes undeclared = new UndeclaredTypes();
   private final int[] schemaByType;
   private long backlogNs = Long.MAX_VALUE;
   private int valuesEnd;
@@ -59,27 +57,46 @@ final class RelayedEvents {
   private int firstMalformed;
   private @Nullable String problem;
 
-  RelayedEvents(RelayBatch batch, RuleSet rules) {
+  RelayedEvents(RelayBatch batch, Readings rules) {
     header = batch.header();
     log = header.log();
     TraceOptions layout = log.layout();
-    List<EventDeclaration> types =
-        layout != null
-            ? Declarations.typesOf(rules)
-            : rules.events().values().stream().map(Declarations::plain).toList();
-    declared = new Declarations(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
+    List<TypeReading> types = layout != null ? rules.spelt : rules.plain;
+    declared = Declarations.of(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
+    unread = new UnreadRecords(log.delayNs() + header.errorNs(), header.errorNs());
     decoder = new RecordDecoder(declared, names);
     schemaByType = new int[types.size()];
     Arrays.fill(schemaByType, -1);
-    for (String type : log.types() != null ? log.types() : rules.events().keySet()) {
+    for (String type : log.types() != null ? log.types() : rules.present.keySet()) {
       // A type that no rule file declares yet is awaited as soon as one does.
-      indexOf(rules.events().getOrDefault(type, EventSchema.of(type)));
+      indexOf(rules.present.getOrDefault(type, EventSchema.of(type)));
     }
     List<RelayBatch.Entry> records = batch.records();
     for (int i = 0; i < records.size(); i++) {
       long timeNs = read(i, records.get(i));
       if (i >= records.size() - RECORDS_THAT_PROMISE) {
         backlogNs = Math.min(backlogNs, timeNs);
+      }
+    }
+    if (layout != null && !rules.outspelt.isEmpty()) {
+      loseOutspelt(records, Declarations.of(rules.outspelt, layout));
+    }
+  }
+
+  /** Records that an old version needs under another name are, for it, unread. */
+  private void loseOutspelt(List<RelayBatch.Entry> records, Declarations outspelt) {
+    RecordDecoder other = new RecordDecoder(outspelt, new Sources());
+    for (RelayBatch.Entry entry : records) {
+      long timeNs = entry.timeNs();
+      try {
+        other.decode(entry.value(), timeNs);
+        long ownNs = other.events().timeNs(other.events().size() - 1);
+        timeNs = ownNs == Events.ABSENT ? timeNs : ownNs;
+      } catch (TraceException _) {
+        // Its type is all that matters.
+      }
+      if (other.lastType() >= 0) {
+        unread.add(List.of(outspelt.schemas().get(other.lastType()).name()), timeNs);
       }
     }
   }
@@ -89,10 +106,10 @@ final class RelayedEvents {
     Events events = decoder.events();
     int event = events.size();
     try {
-      decoder.decode(entry.value());
+      decoder.decode(entry.value(), entry.timeNs());
     } catch (TraceException wrong) {
       if (decoder.lastType() == Events.UNDECLARED) {
-        ignored++;
+        ignore();
         return entry.timeNs();
       }
       complain(number, String.valueOf(wrong.getMessage()).replaceFirst("^line \\d+[:,] ", ""));
@@ -103,7 +120,7 @@ final class RelayedEvents {
     int type = events.type(event);
     long timeNs = events.timeNs(event) == Events.ABSENT ? entry.timeNs() : events.timeNs(event);
     if (type == Events.UNDECLARED) {
-      ignored++;
+      ignore();
       return timeNs;
     } else if (events.length(event) > Protocol.MAX_EVENT_BYTES) {
       complain(number, "the event's values are over " + Protocol.MAX_EVENT_BYTES + " bytes");
@@ -127,6 +144,11 @@ final class RelayedEvents {
     return timeNs;
   }
 
+  private void ignore() {
+    ignored++;
+    undeclared.nameFor(decoder.lastSpelling(), true);
+  }
+
   private List<Post.Line> linesOf(String source) {
     if (source.isEmpty()) {
       return unnamed;
@@ -144,24 +166,12 @@ final class RelayedEvents {
   }
 
   private long unread(int type, long timeNs) {
-    List<String> types = type < 0 ? List.of() : List.of(declared.schemas().get(type).name());
-    long fromNs = timeNs - log.delayNs() - header.errorNs();
-    long untilNs = timeNs + header.errorNs();
-    Post.Loss earlier = unreadByType.get(type);
-    if (earlier != null) {
-      fromNs = Math.min(fromNs, earlier.fromNs());
-      untilNs = Math.max(untilNs, earlier.untilNs());
-    }
-    unreadByType.put(type, new Post.Loss(Gap.Reason.MALFORMED, types, fromNs, untilNs));
+    unread.add(type < 0 ? List.of() : List.of(declared.schemas().get(type).name()), timeNs);
     return timeNs;
   }
 
   private int indexOf(EventSchema schema) {
     return schemas.computeIfAbsent(schema, _ -> schemas.size());
-  }
-
-  int malformed() {
-    return malformed;
   }
 
   Post toPost() {
@@ -174,22 +184,20 @@ final class RelayedEvents {
     List<Post.Part> parts = new ArrayList<>(List.of(part(log.name(), times, unnamed)));
     linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));
 
-    List<Post.Loss> losses = new ArrayList<>(unreadByType.values());
+    List<Post.Loss> losses = unread.losses();
     for (RelayBatch.Loss loss : header.losses()) {
       Gap.Reason reason = Gap.Reason.valueOf(loss.cause().name());
       losses.add(new Post.Loss(reason, List.of(), loss.fromNs(), loss.untilNs()));
     }
-    Set<String> undeclared =
-        decoder.undeclared().stream()
-            .filter(PostedEvents.NAME.asMatchPredicate())
-            .limit(MAX_UNDECLARED_TYPES)
-            .collect(Collectors.toSet());
+    if (log.types() == null && losses.stream().anyMatch(loss -> loss.types().isEmpty())) {
+      undeclared.addUnknown();
+    }
     return new Post(
         List.copyOf(schemas.keySet()),
         parts,
         Arrays.copyOf(decoder.events().bytes(), valuesEnd),
         null,
-        new Post.Relay(header.next(), log.delayNs(), log.layout() == null, losses, undeclared));
+        new Post.Relay(header.next(), log.delayNs(), log.layout() == null, losses, undeclared.names()));
   }
 
   private Post.Part part(String source, Post.OwnTimes times, List<Post.Line> lines) {

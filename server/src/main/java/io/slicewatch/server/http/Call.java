@@ -15,7 +15,8 @@ public final class Call {
   private final byte[] body;
   private final HttpBudget.Lease memory;
   private Arrivals.@Nullable Arrival arrival;
-  private @Nullable HttpFailure oversize;
+  private @Nullable HttpFailure flaw;
+  private boolean hasBody = true;
 
   Call(Map<String, List<String>> query, HttpHeaders headers, byte[] body, HttpBudget.Lease memory) {
     this.query = query;
@@ -24,10 +25,11 @@ public final class Call {
     this.memory = memory;
   }
 
-  /** Makes this a post of events. {@code tooLarge} is the refusal of its body, if it had one. */
-  Call arrived(Arrivals.@Nullable Arrival when, @Nullable HttpFailure tooLarge) {
+  /** Makes this a post of events. {@code refusal} is what was wrong with it as HTTP, if anything. */
+  Call arrived(Arrivals.@Nullable Arrival when, @Nullable HttpFailure refusal, boolean isBodyRead) {
     arrival = when;
-    oversize = tooLarge;
+    flaw = refusal;
+    hasBody = isBodyRead;
     return this;
   }
 
@@ -36,14 +38,14 @@ public final class Call {
     return requireNonNull(arrival);
   }
 
-  /** A post of events reaches its handler even if it is too large, but without its body. */
+  /** A post of events reaches its handler even if it is malformed or too large, to leave a gap. */
   public boolean hasBody() {
-    return oversize == null;
+    return hasBody;
   }
 
-  public void requireBody() {
-    if (oversize != null) {
-      throw oversize;
+  public void requireWhole() {
+    if (flaw != null) {
+      throw flaw;
     }
   }
 

@@ -12,6 +12,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * minute for each step.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  static final String EVENTS_PATH = "/v1/events";
+
   private static final long PATIENCE_SECONDS = 60;
   private static final int MAX_PARAMETERS = 64;
 
@@ -57,6 +60,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable HttpRequest request;
   private @Nullable Route route;
   private @Nullable HttpFailure refusal;
+
+  /** What is wrong with the head of a post of events, which is refused only by its handler. */
+  private @Nullable HttpFailure flaw;
+
   private HttpBudget.@Nullable Lease lease;
   private Map<String, List<String>> query = Map.of();
   private long bodyBytes;
@@ -81,9 +88,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-
     if (part.decoderResult().isFailure()) {
-      refuseAndClose(HttpFailure.badRequest("this is not valid HTTP, or its head is over 16 KiB"));
+      refuseBroken(part);
       return;
     }
     if (part instanceof HttpRequest head) {
@@ -97,20 +103,42 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** What is not valid HTTP ends the connection. If it may be a post of events, it leaves a gap. */
+  private void refuseBroken(HttpObject part) {
+    HttpFailure broken =
+        HttpFailure.badRequest("this is not valid HTTP, or its head is over 16 KiB");
+    if (part instanceof HttpRequest head && decoder.mayBePostOfEvents()) {
+      head.setMethod(HttpMethod.POST).headers().remove(HttpHeaderNames.CONTENT_LENGTH);
+      HttpUtil.set100ContinueExpected(head, false);
+      begin(head.uri().startsWith(EVENTS_PATH) ? head : head.setUri(EVENTS_PATH));
+    }
+    if (request == null || !isPostOfEvents() || !(refusal == null || refusal.status() == 413)) {
+      refuseAndClose(broken);
+      return;
+    }
+    flaw = broken;
+    refusal = broken;
+    HttpUtil.setKeepAlive(request, false);
+    finish(request);
+  }
+
   private void begin(HttpRequest head) {
     restartTimeout();
     request = head;
     route = null;
     refusal = null;
+    flaw = null;
+    query = Map.of();
     bodyBytes = 0;
     try {
       QueryStringDecoder uri =
           QueryStringDecoder.builder().maxParams(MAX_PARAMETERS).build(head.uri());
-      query = uri.parameters();
       route = service.admit(head, uri.path(), this::isTrustedUser);
       checkSize(HttpUtil.getContentLength(head, 0L));
+      query = uri.parameters();
     } catch (IllegalArgumentException malformed) {
-      refusal = HttpFailure.badRequest("the address is malformed");
+      flaw = HttpFailure.badRequest("the address is malformed");
+      refusal = isPostOfEvents() ? refusal : flaw;
     } catch (HttpFailure refused) {
       refusal = refused;
     }
@@ -200,7 +228,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  /** A post of events that is too large still runs, with no body, so that it can leave a gap. */
+  /** A post of events that is too large or broken still runs, with no body, so that it can leave a gap. */
   private void admit(
       HttpRequest head, byte[] bytes, Arrivals.@Nullable Arrival arrival, Consumer<Answer> done) {
     if (refusal == null) {
@@ -211,7 +239,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
     }
     if (refusal != null) {
-      if (arrival == null || refusal.status() != 413) {
+      if (arrival == null || (refusal.status() != 413 && refusal.status() != 400)) {
         throw refusal;
       }
       bytes = new byte[0];
@@ -219,7 +247,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     budget.connections.release(closer);
     Call call = new Call(query, head.headers(), bytes, requireNonNull(lease));
-    service.run(requireNonNull(route), call.arrived(arrival, refusal), done);
+    service.run(requireNonNull(route), call.arrived(arrival, refusal != null ? refusal : flaw, refusal == null), done);
   }
 
   private HttpBudget.Lease leaseFor(byte[] bytes) {
@@ -228,7 +256,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private boolean isPostOfEvents() {
-    return route != null && route.path().equals("/v1/events");
+    return route != null && route.path().equals(EVENTS_PATH);
   }
 
   private void respond(HttpRequest head, Answer answer) {

@@ -39,14 +39,21 @@ public final class HttpService {
 
   private final List<Route> routes;
   private final @Nullable Guard guard;
+  private final Consumer<Route> catchUp;
   private final HttpBudget budget;
   private final Arrivals arrivals;
   private final CallCosts costs = new CallCosts();
 
+  /**
+   * Makes the service.
+   *
+   * @param catchUp brings the guard's revocations up to date for a route, or refuses. It may block
+   */
   public HttpService(
-      List<Route> routes, @Nullable Guard guard, HttpBudget budget, Arrivals arrivals) {
+      List<Route> routes, @Nullable Guard guard, Consumer<Route> catchUp, HttpBudget budget, Arrivals arrivals) {
     this.routes = List.copyOf(routes);
     this.guard = guard;
+    this.catchUp = catchUp;
     this.budget = budget;
     this.arrivals = arrivals;
   }
@@ -96,12 +103,15 @@ public final class HttpService {
 
   private Answer answer(Route route, Call call) {
     try {
-      if (route.reservesItself()) {
-        return route.handler().handle(call);
+      if (route.role() != null) {
+        catchUp.accept(route);
       }
-      call.reserve(costs.ofAnswer(route));
-      Answer answer = route.handler().handle(call);
-      costs.answered(route, answer);
+      checkToken(call.headers(), route.role());
+      Answer answer = handle(route, call);
+      if (route.role() == Role.READ) {
+        // A long poll may have outlasted its token.
+        checkToken(call.headers(), Role.READ);
+      }
       return answer;
     } catch (HttpFailure refusal) {
       return refusal.answer();
@@ -109,6 +119,16 @@ public final class HttpService {
       LOG.error("{} {} failed", route.method(), route.path(), bug);
       return new HttpFailure(500, "this is a bug in Slicewatch; see the node's log").answer();
     }
+  }
+
+  private Answer handle(Route route, Call call) {
+    if (route.reservesItself()) {
+      return route.handler().handle(call);
+    }
+    call.reserve(costs.ofAnswer(route));
+    Answer answer = route.handler().handle(call);
+    costs.answered(route, answer);
+    return answer;
   }
 
   private void checkSite(HttpHeaders headers) {

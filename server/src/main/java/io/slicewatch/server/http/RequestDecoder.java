@@ -1,5 +1,7 @@
 package io.slicewatch.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -7,6 +9,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
 
@@ -28,7 +31,13 @@ final class RequestDecoder extends HttpRequestDecoder {
   /** A head cannot have more lines than this, though a chunked body can. */
   private static final int MAX_LINES = MAX_HEADER_BYTES / 2;
 
+  /** An escape with no digits. */
+  private static final String MALFORMED = "%";
+
+  private static final String POST_OF_EVENTS = "POST " + HttpConnection.EVENTS_PATH;
+
   private final Runnable afterRead;
+  private boolean mayBePostOfEvents;
   private boolean paused;
   private int headLines;
   private int headBytes;
@@ -62,6 +71,21 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
   }
 
+  /** Whether the request starts as a post of events does, whatever is wrong with the rest. */
+  boolean mayBePostOfEvents() {
+    return mayBePostOfEvents;
+  }
+
+  /** A space in the address makes it malformed, and leaves the rest of the request readable. */
+  @Override
+  protected HttpMessage createMessage(String[] line) throws Exception {
+    int space = line[2].lastIndexOf(' ');
+    return super.createMessage(
+        space < 0
+            ? line
+            : new String[] {line[0], line[1] + MALFORMED, line[2].substring(space + 1)});
+  }
+
   /** The connection's memory, but for a body. Netty keeps a buffer as large as the longest line. */
   long heldBytes() {
     return CONNECTION_BYTES
@@ -86,6 +110,10 @@ final class RequestDecoder extends HttpRequestDecoder {
       return;
     }
     int start = in.readerIndex();
+    if (headBytes == 0 && in.readableBytes() >= POST_OF_EVENTS.length()) {
+      mayBePostOfEvents =
+          POST_OF_EVENTS.contentEquals(in.getCharSequence(start, POST_OF_EVENTS.length(), US_ASCII));
+    }
     super.decode(context, in, out);
     boolean wasBody =
         !out.isEmpty() && out.getLast() instanceof HttpContent part && part.content().isReadable();

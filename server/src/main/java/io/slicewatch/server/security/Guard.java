@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -31,7 +32,7 @@ public final class Guard {
   private final ClusterKey key;
   private final SslContext accepting;
   private final SslContext connecting;
-  private volatile Set<String> revoked = Set.of();
+  private final Set<String> revoked = ConcurrentHashMap.newKeySet();
 
   public Guard(ClusterKey key) throws SSLException {
     this.key = key;
@@ -90,8 +91,9 @@ public final class Guard {
     return revoked.contains(token.id());
   }
 
-  public void setRevoked(Set<String> ids) {
-    revoked = Set.copyOf(ids);
+  /** Refuses these tokens from now on, and tells whether any of them was good until now. */
+  public boolean revoke(Set<String> ids) {
+    return revoked.addAll(ids);
   }
 
   private byte[] ticketKey(String use) {

@@ -88,7 +88,7 @@ final class LaneRig implements Log {
   }
 
   void post(Post post) {
-    tell(new PostDesk.Forward(0, post, false));
+    tell(new PostDesk.Forward(0, post, false, Integer.MAX_VALUE));
   }
 
   /** The lane's answers to posts. */

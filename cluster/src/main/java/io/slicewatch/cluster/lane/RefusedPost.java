@@ -1,0 +1,206 @@
+package io.slicewatch.cluster.lane;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Values;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The events of one refused post that have not come again, and when each may have happened. */
+final class RefusedPost {
+  /**
+   * An event, as far as it could be read.
+   *
+   * @param keys null if they could not be read
+   * @param values an odd hash of all its values, or 0 if they could not all be read
+   * @param ownNs its time if its source gives its own, which tells a repeat from a later event
+   */
+  record Event(String source, String type, @Nullable ByteBuffer keys, long values, long ownNs) {
+    /** The forms in which this event may have been refused, the fullest first. */
+    List<Event> asRefused() {
+      return List.of(this, new Event(source, type, keys, 0, ownNs), keyless(type));
+    }
+
+    static Event keyless(String type) {
+      return new Event("", type, null, 0, Post.ABSENT);
+    }
+  }
+
+  /** Some equal events. They are placed at {@code timeNs}, and happened within the other two. */
+  record Span(EventSchema schema, int count, long timeNs, long fromNs, long untilNs) {
+    Span with(Span other) {
+      return new Span(
+          schema,
+          count + other.count,
+          timeNs,
+          Math.min(fromNs, other.fromNs),
+          Math.max(untilNs, other.untilNs));
+    }
+
+    long errorNs() {
+      return Math.max(timeNs - fromNs, untilNs - timeNs);
+    }
+  }
+
+  final Post.Part first;
+  final long refusedNs;
+  final Map<Event, Span> events = new LinkedHashMap<>();
+  final long fromNs;
+  final long untilNs;
+
+  /** The source, if it should have sent other events before this post. */
+  final @Nullable Source skipping;
+
+  /**
+   * Reads a post.
+   *
+   * @param promisedNs if its source gives its own times, a time that its events are later than
+   */
+  RefusedPost(Post post, @Nullable Source skipping, long promisedNs, long nowNs) {
+    this.first = post.parts().getFirst().withoutLines();
+    this.skipping = skipping;
+    this.refusedNs = nowNs;
+    Post.Arrival arrival =
+        Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, 0));
+    Post.OwnTimes own = first.ownTimes();
+    long errorNs = own == null ? arrival.errorNs() : own.errorNs();
+    long earliestNs = Math.max(1, own == null ? arrival.earliestNs() - errorNs : promisedNs + 1);
+    long latestNs = Math.max(earliestNs, arrival.readNs() + errorNs);
+    for (Post.Part part : post.parts()) {
+      long lastNs = 0;
+      for (Post.Line line : part.lines()) {
+        EventSchema schema = post.schemas().get(line.schema());
+        long timeNs = Math.max(Math.max(line.timeNs(), line.tagNs() + 1), lastNs);
+        Span span = new Span(schema, 1, earliestNs, earliestNs, latestNs);
+        if (line.timeNs() > 0 && timeNs <= nowNs + Protocol.MAX_AHEAD_NS) {
+          lastNs = own == null ? 0 : timeNs;
+          long earlyNs = Math.max(1, errorNs == 0 ? timeNs : line.timeNs() - errorNs);
+          span = new Span(schema, 1, timeNs, earlyNs, timeNs + errorNs);
+        }
+        events.merge(eventOf(post, part, line), span, Span::with);
+      }
+    }
+    long leastNs = events.values().stream().mapToLong(Span::fromNs).min().orElse(earliestNs);
+    long mostNs = events.values().stream().mapToLong(Span::untilNs).max().orElse(latestNs);
+    if (skipping != null) {
+      long skippedNs = skipping.lastNs > 0 ? skipping.lastNs + 1 : nowNs;
+      leastNs = Math.max(1, Math.min(leastNs, skippedNs - errorNs));
+      mostNs = Math.max(mostNs, nowNs + errorNs);
+    }
+    this.fromNs = leastNs;
+    this.untilNs = mostNs;
+  }
+
+  Set<String> types() {
+    Set<String> types = new TreeSet<>(skipping == null ? List.of() : skipping.declarations.names);
+    events.keySet().forEach(event -> types.add(event.type));
+    return types;
+  }
+
+  /** How many of each event there are. */
+  Map<Event, Integer> counts() {
+    Map<Event, Integer> counts = new HashMap<>();
+    events.forEach((event, span) -> counts.put(event, span.count));
+    return counts;
+  }
+
+  /**
+   * Numbers or an idempotency key say that a post is the same client's next try. Without them it
+   * must repeat every event that was right, and add none.
+   */
+  boolean isOfSameClient(Post.Part next) {
+    return next.numbering() != Post.Numbering.NODE
+        && next.incarnation() == first.incarnation()
+        && next.source().equals(first.source());
+  }
+
+  /**
+   * Strikes out what an accepted post sends again, and tells whether it is this post's next try.
+   *
+   * <p>An event whose keys could not be read stays. Nothing tells its mended form from another
+   * event of its type that the client sends after giving it up.
+   */
+  boolean strike(Post.Part next, List<Event> accepted) {
+    boolean isSameClient = isOfSameClient(next);
+    if (!isSameClient && accepted.getFirst().asRefused().stream().noneMatch(events::containsKey)) {
+      return false;
+    }
+    Map<Event, Integer> left = counts();
+    long matched = accepted.stream().filter(event -> strike(left, event)).count();
+    boolean isResent =
+        isSameClient
+            ? matched > 0
+            : matched == accepted.size()
+                && hasWholeEvent(events.keySet())
+                && !hasWholeEvent(left.keySet());
+    if (isResent) {
+      events.keySet().removeIf(event -> event.keys != null && !left.containsKey(event));
+      events.replaceAll((event, span) ->
+          new Span(
+              span.schema,
+              left.getOrDefault(event, span.count),
+              span.timeNs,
+              span.fromNs,
+              span.untilNs));
+    }
+    return isResent;
+  }
+
+  private static boolean strike(Map<Event, Integer> counts, Event event) {
+    Optional<Event> found = event.asRefused().stream().filter(counts::containsKey).findFirst();
+    found.ifPresent(
+        form -> counts.compute(form, (_, count) -> count == null || count == 1 ? null : count - 1));
+    return found.isPresent();
+  }
+
+  private static boolean hasWholeEvent(Set<Event> events) {
+    return events.stream().anyMatch(event -> event.values != 0);
+  }
+
+  static List<Event> eventsOf(Post post) {
+    List<Event> events = new ArrayList<>();
+    for (Post.Part part : post.parts()) {
+      part.lines().forEach(line -> events.add(eventOf(post, part, line)));
+    }
+    return events;
+  }
+
+  private static Event eventOf(Post post, Post.Part part, Post.Line line) {
+    EventSchema schema = post.schemas().get(line.schema());
+    if (line.offset() < 0) {
+      return Event.keyless(schema.name());
+    }
+    byte[] bytes = post.values();
+    long values =
+        line.lost()
+            ? 0
+            : Hashing.komihash5_0().hashBytesToLong(bytes, line.offset(), line.length()) | 1;
+    long ownNs = part.ownTimes() == null ? Post.ABSENT : line.timeNs();
+    return new Event(part.source(), schema.name(), keysOf(schema, line, bytes), values, ownNs);
+  }
+
+  private static ByteBuffer keysOf(EventSchema schema, Post.Line line, byte[] values) {
+    ByteArrayOutputStream keys = new ByteArrayOutputStream();
+    int at = line.offset();
+    for (FieldType type : schema.types()) {
+      int length = line.lost() && type != FieldType.KEY ? 0 : Values.length(type, values, at);
+      if (type == FieldType.KEY) {
+        keys.write(values, at, length);
+      }
+      at += length;
+    }
+    return ByteBuffer.wrap(keys.toByteArray());
+  }
+}

@@ -1,0 +1,62 @@
+package io.slicewatch.server;
+
+import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.api.TokenRoutes;
+import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.Route;
+import io.slicewatch.server.net.Listeners;
+import io.slicewatch.server.security.Guard;
+import io.slicewatch.server.security.Role;
+import java.time.Duration;
+import java.util.Set;
+
+/** Keeps a secured node's list of revoked tokens as current as each request needs it to be. */
+final class Revocations {
+  private static final Duration CONTROLLER_PATIENCE = Duration.ofSeconds(3);
+
+  /** An operator needs these to bring back a cluster that has no controller. */
+  private static final Set<String> RECOVERY_PATHS =
+      Set.of("/v1/status", "/metrics", "/v1/nodes/join", "/v1/nodes/vouch", "/v1/nodes/override");
+
+  private final Guard guard;
+  private final Listeners listeners;
+  private final ClusterAccess cluster;
+  private volatile boolean hasHeard;
+
+  Revocations(Guard guard, Listeners listeners, ClusterAccess cluster) {
+    this.guard = guard;
+    this.listeners = listeners;
+    this.cluster = cluster;
+  }
+
+  /** Takes a map that the controller has given to this process. */
+  void follow(ClusterMap map) {
+    if (guard.revoke(TokenRoutes.revokedIn(map.settings()))) {
+      listeners.closeRevoked(guard);
+    }
+    hasHeard = true;
+  }
+
+  /**
+   * Comes before a request's token is checked for the last time. A node may have been down or
+   * paused when the token was revoked, so for an order it first asks the controller.
+   */
+  void catchUp(Route route) {
+    if (route.role() == Role.ADMIN) {
+      Address agent = Address.agent(cluster.node());
+      ClusterAccess.await(cluster.ask(agent, new Request.CatchUp(), CONTROLLER_PATIENCE));
+    } else if (hasHeard) {
+      return;
+    }
+    Reply.NodeView view = cluster.view();
+    if (view.map() != null && view.services() != null) {
+      follow(view.map());
+    } else if (!RECOVERY_PATHS.contains(route.path())) {
+      throw HttpFailure.unavailable("this node is not ready: " + view.notReady());
+    }
+  }
+}

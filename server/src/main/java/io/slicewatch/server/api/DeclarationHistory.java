@@ -1,0 +1,238 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import io.slicewatch.traces.TypeReading;
+import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Works out how JSON must be read so that every rule version that can get an event finds its
+ * fields.
+ *
+ * <p>The files in force are not enough. A replaced version keeps its declarations until its last
+ * instance ends, a pending change gets events before it is in force, and a backlog is judged by the
+ * rules of its own time. So each stretch between two changes has, for each spelling, a list of
+ * declarations to try: first the fields of all those versions together, and last only what the
+ * files of that time require.
+ */
+final class DeclarationHistory {
+  /** Events from before this many changes are read as the oldest of these would. */
+  private static final int CHANGES_KEPT = 32;
+
+  /**
+   * The time between two changes.
+   *
+   * @param declared each event's last declaration so far, the most recently listed last
+   * @param listed the events that the files have
+   */
+  private record Stretch(
+      long fromNs,
+      SequencedMap<String, EventDeclaration> declared,
+      Set<String> listed,
+      Predicate<Route> runs) {}
+
+  /** By spelling, the declarations to try. They have one name. */
+  private record Choices(
+      Map<String, List<EventDeclaration>> read, Map<String, List<EventDeclaration>> outspelt) {}
+
+  private final Program program;
+  private final UnaryOperator<EventDeclaration> spelt;
+  private final List<Stretch> stretches = new ArrayList<>();
+  private final List<Choices> choices = new ArrayList<>();
+
+  /**
+   * Goes through a program's history.
+   *
+   * @param pendingNs the time of its last change if that is pending, as nearly as it is known
+   * @param isRecent whether an event that is read now may fall on either side of the last change
+   * @param spelt gives a declaration the spellings that the input has
+   */
+  DeclarationHistory(
+      Program program, long pendingNs, boolean isRecent, UnaryOperator<EventDeclaration> spelt) {
+    this.program = program;
+    this.spelt = spelt;
+    findStretches(pendingNs, isRecent);
+    for (Stretch stretch : stretches.reversed()) {
+      Choices next = choose(stretch);
+      if (!choices.isEmpty()) {
+        choices.getFirst().read.forEach((spelling, later) -> {
+          if (!stretch.declared.containsKey(later.getFirst().name())) {
+            next.read.putIfAbsent(spelling, later);
+          }
+        });
+      }
+      choices.addFirst(next);
+    }
+  }
+
+  /** How lines are read, newest first. */
+  List<TypeReading> readings() {
+    return join(Choices::read);
+  }
+
+  /**
+   * The events that a version still needs, but whose spelling has gone to another event. A line is
+   * logged under one name, so for these it can only be a gap.
+   */
+  List<TypeReading> outspelt() {
+    return join(Choices::outspelt);
+  }
+
+  private void findStretches(long pendingNs, boolean isRecent) {
+    List<AppliedRules> history = program.history();
+    SequencedMap<String, EventDeclaration> declared = new LinkedHashMap<>();
+    Set<String> listed = new LinkedHashSet<>();
+    for (int i = 0; i < history.size(); i++) {
+      AppliedRules change = history.get(i);
+      if (change.removed() == null) {
+        listed.clear();
+      }
+      change.rules().declarations().forEach(declared::putLast);
+      listed.addAll(change.rules().declarations().keySet());
+      if (i < history.size() - CHANGES_KEPT) {
+        continue;
+      }
+      Predicate<Route> runs = route -> route.appliesAt(change.fromNs());
+      if (isRecent && i >= history.size() - 2) {
+        long beforeNs = history.get(Math.max(0, history.size() - 2)).fromNs();
+        runs = route -> route.appliesAt(beforeNs) || route.mayApplyAt(history.getLast().fromNs());
+      }
+      long fromNs = change.fromNs() == AppliedRules.PENDING ? pendingNs : change.fromNs();
+      fromNs = stretches.isEmpty() ? Long.MIN_VALUE : Math.max(fromNs, stretches.getLast().fromNs);
+      stretches.add(new Stretch(fromNs, new LinkedHashMap<>(declared), Set.copyOf(listed), runs));
+    }
+  }
+
+  private Choices choose(Stretch stretch) {
+    Choices chosen = new Choices(new LinkedHashMap<>(), new LinkedHashMap<>());
+    for (EventDeclaration event : stretch.declared.sequencedValues().reversed()) {
+      List<EventType> running =
+          program.typesNamed(event.name()).stream()
+              .filter(type -> Arrays.stream(type.routes()).anyMatch(stretch.runs))
+              .toList();
+      if (stretch.listed.contains(event.name()) || !running.isEmpty()) {
+        List<EventDeclaration> tries = tries(event, running);
+        String spelling = tries.getFirst().spelling();
+        if (chosen.read.putIfAbsent(spelling, tries) != null && !running.isEmpty()) {
+          chosen.outspelt.putIfAbsent(spelling, tries);
+        }
+      }
+    }
+    return chosen;
+  }
+
+  private List<EventDeclaration> tries(EventDeclaration event, List<EventType> running) {
+    EventDeclaration required = required(event, running);
+    List<EventDeclaration> wholes = running.stream().map(EventType::declaration).toList();
+    List<EventDeclaration> needs = running.stream().map(DeclarationHistory::required).toList();
+    List<EventDeclaration> tries =
+        new ArrayList<>(
+            List.of(
+                together(event, wholes, true),
+                together(required, needs, true),
+                together(required, needs, false),
+                event,
+                required));
+    if (program.history().getLast().fromNs() == AppliedRules.PENDING) {
+      // Until a change is in force, what the rules before it took is not refused.
+      running.stream()
+          .filter(type -> Arrays.stream(type.routes()).anyMatch(DeclarationHistory::isOpen))
+          .map(type -> respelt(required(type), event.spelling()))
+          .forEach(tries::add);
+    }
+    return tries.stream()
+        .filter(type -> type.schema().fields().size() <= Protocol.MAX_FIELDS)
+        .map(spelt)
+        .distinct()
+        .toList();
+  }
+
+  private static boolean isOpen(Route route) {
+    return route.appliesAt(TypeReading.NEWEST_NS);
+  }
+
+  /** The fields that the files of the time do not let a source leave out. */
+  private EventDeclaration required(EventDeclaration event, List<EventType> running) {
+    EventType latest = program.latestType(event.name());
+    if (latest.declaration().equals(event)) {
+      return required(latest);
+    }
+    return running.stream()
+        .filter(type -> type.declaration().equals(event))
+        .map(DeclarationHistory::required)
+        .findFirst()
+        .orElse(event);
+  }
+
+  private static EventDeclaration required(EventType type) {
+    return type.declaration().without(type.optionalFields());
+  }
+
+  private static EventDeclaration respelt(EventDeclaration event, String spelling) {
+    return new EventDeclaration(event.schema(), spelling, event.fieldSpellings(), event.newKeys());
+  }
+
+  /**
+   * Adds to an event the fields that only the others have.
+   *
+   * @param narrows whether a decimal that another has as an int is read as an int, which suits both
+   */
+  private static EventDeclaration together(
+      EventDeclaration event, List<EventDeclaration> others, boolean narrows) {
+    List<EventSchema.Field> fields = new ArrayList<>(event.schema().fields());
+    List<String> spellings = new ArrayList<>(event.fieldSpellings());
+    for (EventDeclaration other : others.reversed()) {
+      for (int i = 0; i < other.schema().fields().size(); i++) {
+        EventSchema.Field field = other.schema().fields().get(i);
+        int known = new EventSchema(event.name(), fields).indexOf(field.name());
+        if (known < 0) {
+          fields.add(field);
+          spellings.add(other.spelling(i));
+        } else if (narrows
+            && field.type() == FieldType.INT
+            && fields.get(known).type() == FieldType.DECIMAL) {
+          fields.set(known, field);
+        }
+      }
+    }
+    return new EventDeclaration(
+        new EventSchema(event.name(), fields), event.spelling(), spellings, event.newKeys());
+  }
+
+  /** Joins the stretches through which a spelling is read alike. */
+  private List<TypeReading> join(Function<Choices, Map<String, List<EventDeclaration>>> part) {
+    List<TypeReading> readings = new ArrayList<>();
+    Map<String, Long> untilNs = new HashMap<>();
+    for (int i = stretches.size() - 1; i >= 0; i--) {
+      long fromNs = stretches.get(i).fromNs;
+      long endNs = i + 1 < stretches.size() ? stretches.get(i + 1).fromNs : Long.MAX_VALUE;
+      Map<String, List<EventDeclaration>> earlier =
+          i > 0 ? part.apply(choices.get(i - 1)) : Map.of();
+      part.apply(choices.get(i)).forEach((spelling, tries) -> {
+        long lastNs = untilNs.computeIfAbsent(spelling, _ -> endNs);
+        if (!tries.equals(earlier.get(spelling))) {
+          tries.forEach(type -> readings.add(new TypeReading(type, fromNs, lastNs)));
+          untilNs.remove(spelling);
+        }
+      });
+    }
+    return readings;
+  }
+}

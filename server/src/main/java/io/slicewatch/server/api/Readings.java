@@ -1,0 +1,81 @@
+package io.slicewatch.server.api;
+
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.traces.Declarations;
+import io.slicewatch.traces.TypeReading;
+import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.wire.EventSchema;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** How a node reads JSON events while it knows one change as the newest. */
+final class Readings {
+  /** A post is given up sooner, so after this none that is stamped can be older than a change. */
+  private static final long RECENT_NS = Duration.ofSeconds(15).toNanos();
+
+  /** By the files' spellings. */
+  final List<TypeReading> spelt;
+
+  /** By the events' and fields' own names, as the Python and Node emitters write them. */
+  final List<TypeReading> plain;
+
+  /** See {@link DeclarationHistory#outspelt}. */
+  final List<TypeReading> outspelt;
+
+  /** {@link #spelt}, for posts. */
+  final Declarations posted;
+
+  /** The types that a rule may want now, each with the fields that it is first tried with. */
+  final Map<String, EventSchema> present = new LinkedHashMap<>();
+
+  private final Program program;
+  private final Change change;
+  private final boolean isRecent;
+
+  /** The program is that of the change, which is the newest that the node knows. */
+  Readings(Program program, Change change, long nowNs) {
+    this.program = program;
+    this.change = change;
+    this.isRecent = isRecent(change, nowNs);
+    long pendingNs = change.effectiveNs() == Change.UNDECIDED ? nowNs : change.effectiveNs();
+    DeclarationHistory history =
+        new DeclarationHistory(program, pendingNs, isRecent, UnaryOperator.identity());
+    spelt = history.readings();
+    outspelt = history.outspelt();
+    plain =
+        new DeclarationHistory(
+                program, pendingNs, isRecent, event -> Declarations.plain(event.schema()))
+            .readings();
+    posted = Declarations.of(spelt, TraceOptions.DEFAULT);
+    Stream.concat(spelt.stream(), outspelt.stream())
+        .filter(reading -> reading.untilNs() == Long.MAX_VALUE)
+        .forEach(reading -> present.putIfAbsent(reading.type().name(), reading.type().schema()));
+  }
+
+  private static boolean isRecent(Change change, long nowNs) {
+    return !change.inForce() || nowNs - change.effectiveNs() < RECENT_NS;
+  }
+
+  boolean holdFor(Program newest, Change last, long nowNs) {
+    return program.equals(newest)
+        && change.effectiveNs() == last.effectiveNs()
+        && isRecent == isRecent(last, nowNs);
+  }
+
+  int change() {
+    return change.number();
+  }
+
+  /** What a source declares for a type that it names, or null if no file has ever had it. */
+  @Nullable EventSchema schemaOf(String type) {
+    return program.typesNamed(type).isEmpty()
+        ? null
+        : present.getOrDefault(type, EventSchema.of(type));
+  }
+}

@@ -1,0 +1,50 @@
+package io.slicewatch.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.server.disk.DataFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipKeeperTest {
+  @Test
+  @Timeout(120)
+  void mapsAreFollowedWhileTheFolderCannotBeWritten(@TempDir Path path)
+      throws IOException, InterruptedException {
+    try (DataFolder folder = DataFolder.open(path)) {
+      MembershipKeeper keeper =
+          new MembershipKeeper(folder, new Membership(1, 0, Map.of(), Set.of()));
+
+      // A write holds this lock, so each waits here as it would on a full disk.
+      synchronized (folder) {
+        CompletableFuture.runAsync(() -> {
+              keeper.follow(revoking("a"));
+              keeper.follow(revoking("b"));
+            })
+            .orTimeout(60, TimeUnit.SECONDS)
+            .join();
+      }
+
+      Membership stored;
+      while ((stored = Membership.read(folder)) == null || stored.revokedTokens().size() < 2) {
+        Thread.sleep(10);
+      }
+      synchronized (folder) {
+        assertThat(stored.revokedTokens()).containsExactlyInAnyOrder("a", "b");
+      }
+    }
+  }
+
+  private static ClusterMap revoking(String token) {
+    return ClusterMap.empty(Settings.defaults(1).withValues(Map.of("revoked-token/" + token, "")));
+  }
+}

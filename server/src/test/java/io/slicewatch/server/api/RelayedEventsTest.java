@@ -1,0 +1,95 @@
+package io.slicewatch.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.PastTypes;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A topic's records, read by a node whose rules have changed once. */
+class RelayedEventsTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final long CHANGE_NS = 1000 * SECOND;
+  private static final String RULES =
+      "event paid from \"%s\"(id: key) rule once per id { expect paid at most once in any 1h }";
+
+  @Test
+  void aBacklogIsReadByTheSpellingsOfItsOwnTime() {
+    Post post =
+        read(
+            List.of(),
+            List.of(record("Old", -1), record("New", -1), record("Old", 1), record("New", 1)));
+
+    assertThat(post.parts().getFirst().lines()).extracting(Post.Line::number).containsExactly(0, 3);
+  }
+
+  @Test
+  void twoBadRecordsAreNoGapBetweenThem() {
+    Post post = read(List.of(), List.of(bad(10), record("New", 15), bad(20)));
+
+    assertThat(relayOf(post).losses())
+        .hasSize(2)
+        .noneMatch(loss -> loss.fromNs() <= at(15) && at(15) <= loss.untilNs());
+  }
+
+  @Test
+  void spellingsThatAreNotKeptMayBeAnyEventThatIsDeclaredLater() {
+    List<RelayBatch.Entry> records =
+        IntStream.range(0, 70).mapToObj(i -> record("job " + i, 1)).toList();
+
+    assertThat(relayOf(read(List.of(), records)).undeclared())
+        .contains(PastTypes.hashed("job 0"), PastTypes.ANY);
+  }
+
+  @Test
+  void soMayRecordsThatWerePassedOver() {
+    RelayBatch.Loss passed = new RelayBatch.Loss(RelayBatch.Cause.LATE, 1, at(1));
+
+    assertThat(relayOf(read(List.of(passed), List.of())).undeclared()).contains(PastTypes.ANY);
+  }
+
+  private static Post read(List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records) {
+    Program program =
+        Program.of(
+            List.of(
+                AppliedRules.always(RuleSet.compile(RULES.formatted("Old"))),
+                new AppliedRules(RuleSet.compile(RULES.formatted("New")), CHANGE_NS, Set.of())),
+            0);
+    Change change = new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true);
+    RelayedLog log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND);
+    RelayBatch.Header header =
+        new RelayBatch.Header(log, 0, records.size(), 0, 0, 0, losses, false);
+    Readings readings = new Readings(program, change, at(100));
+    return new RelayedEvents(new RelayBatch(header, records), readings).toPost();
+  }
+
+  private static Post.Relay relayOf(Post post) {
+    return requireNonNull(post.relay());
+  }
+
+  private static RelayBatch.Entry record(String event, int second) {
+    String json = "{\"event\":\"" + event + "\",\"id\":\"a\"}";
+    return new RelayBatch.Entry(at(second), json.getBytes(UTF_8));
+  }
+
+  private static RelayBatch.Entry bad(int second) {
+    return new RelayBatch.Entry(at(second), "not JSON".getBytes(UTF_8));
+  }
+
+  private static long at(int second) {
+    return CHANGE_NS + second * SECOND;
+  }
+}
