@@ -134,6 +134,7 @@ public final class LogActor implements Actor {
         replica == null ? 0 : replica.tail().bytes(),
         site.folder().sizeBytes(),
         auditor.repairedEntries(),
+        auditor.isCatchingUp(),
         auditor.isStuck() || (failover != null && failover.isStuck()));
   }
 

@@ -102,6 +102,10 @@ public final class Peers implements AutoCloseable {
     pinned.putAll(byNode);
   }
 
+  public long clusterId() {
+    return clusterId;
+  }
+
   public Counts counts() {
     return new Counts(
         sentBytes.sum(), receivedBytes.sum(), droppedMessages.sum(), queuedBytes.get());
