@@ -35,7 +35,7 @@ class MembershipKeeperTest {
       }
 
       Membership stored;
-      while ((stored = Membership.read(folder)) == null || stored.revokedTokens().size() < 2) {
+      while ((stored = Membership.read(path)) == null || stored.revokedTokens().size() < 2) {
         Thread.sleep(10);
       }
       synchronized (folder) {

@@ -30,7 +30,7 @@ class RefusedTimesTest {
       rule settled per id {
         state start { on hold -> open }
         state open  { on capture -> paid  after 1s fail "not captured" -> done }
-        state paid  { on capture fail "captured twice"  after 1m -> done }
+        state paid  { on capture fail "captured twice"  after 1s -> done }
       }
       rule alive per id { expect beat every 1500ms }
       """;
@@ -70,6 +70,22 @@ class RefusedTimesTest {
 
     assertThat(violations()).isEmpty();
     assertThat(subscriber.verdicts()).anyMatch(verdict -> verdict.binding().containsValue("h8"));
+  }
+
+  @Test
+  void anUnreadableEventOfASourceWithItsOwnTimesMayBeAsOldAsItsPromise() {
+    take(at(at(at(posted(), "hold", "x", 0), "capture", "x", 0), "hold", "a", 0), 0, 0);
+    run(6);
+    Post.Line keyless = new Post.Line(0, 0, Post.ABSENT, Post.ABSENT, true, -1, -1, 0);
+    Post.OwnTimes times = new Post.OwnTimes(0, startNs + 2 * SECOND, false);
+    Post.Part part = new Post.Part("pay", Post.Numbering.CLIENT, 1, 3, times, List.of(keyless));
+
+    submit(new Post(List.of(RULES.event("capture")), List.of(part), new byte[0], null), true);
+    take(at(posted(), "beat", "b", 5 * SECOND), 3, 5 * SECOND);
+    run(5);
+
+    assertThat(violations()).isEmpty();
+    assertThat(subscriber.verdicts()).anyMatch(verdict -> verdict.binding().containsValue("a"));
   }
 
   @Test
