@@ -29,7 +29,20 @@ import tools.jackson.databind.JsonNode;
 class RefusedPostsTest {
   /** Each kind of refusal has a rule of its own, since some gaps have no keys. */
   private static final List<String> KINDS =
-      List.of("value", "mended", "syntax", "array", "parameter", "order", "huge", "key", "dropped", "escaped", "percent", "space", "head");
+      List.of(
+          "value",
+          "mended",
+          "syntax",
+          "array",
+          "parameter",
+          "order",
+          "huge",
+          "key",
+          "dropped",
+          "escaped",
+          "percent",
+          "space",
+          "head");
 
   private static final String RULE =
       """

@@ -26,10 +26,11 @@ class MembershipKeeperTest {
 
       // A write holds this lock, so each waits here as it would on a full disk.
       synchronized (folder) {
-        CompletableFuture.runAsync(() -> {
-              keeper.follow(revoking("a"));
-              keeper.follow(revoking("b"));
-            })
+        CompletableFuture.runAsync(
+                () -> {
+                  keeper.follow(revoking("a"));
+                  keeper.follow(revoking("b"));
+                })
             .orTimeout(60, TimeUnit.SECONDS)
             .join();
       }

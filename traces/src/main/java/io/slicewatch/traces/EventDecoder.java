@@ -86,7 +86,9 @@ final class EventDecoder {
     events.size++;
   }
 
-  /** Moves the event on to the first of its types that fits, writes its fields and gives their end. */
+  /**
+   * Moves the event on to the first of its types that fits, writes its fields and gives their end.
+   */
   private int firstThatFits(int event, int offset) {
     boolean keysOnly = events.lost[event];
     while (true) {

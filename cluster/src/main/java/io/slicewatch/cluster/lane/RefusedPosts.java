@@ -2,26 +2,19 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.lane.RefusedPost.Event;
 import io.slicewatch.cluster.lane.RefusedPost.Span;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.wire.EventSchema;
-import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
-import io.slicewatch.wire.Values;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -145,7 +138,9 @@ final class RefusedPosts {
     }
     // While rules wait for the source anyway, it may take as long as it likes.
     List<RefusedPost> holding =
-        waiting.stream().filter(post -> next.ofAny(List.copyOf(post.types())) >= post.fromNs).toList();
+        waiting.stream()
+            .filter(post -> next.ofAny(List.copyOf(post.types())) >= post.fromNs)
+            .toList();
     if (holding.stream().anyMatch(post -> nowNs - post.refusedNs > WAIT_NS)) {
       for (RefusedPost post : holding) {
         if (nowNs - post.refusedNs > WAIT_NS || nowNs - post.fromNs > 2 * WAIT_NS) {

@@ -22,7 +22,9 @@ import java.util.TreeSet;
  * has a past if its name, its spelling, or another event that was spelt like it was used.
  */
 public final class PastTypes {
-  /** Stands for undeclared events whose spelling was not kept. Any of them may be declared later. */
+  /**
+   * Stands for undeclared events whose spelling was not kept. Any of them may be declared later.
+   */
   public static final String ANY = "undeclared";
 
   private PastTypes() {}

@@ -72,11 +72,14 @@ final class DeclarationHistory {
     for (Stretch stretch : stretches.reversed()) {
       Choices next = choose(stretch);
       if (!choices.isEmpty()) {
-        choices.getFirst().read.forEach((spelling, later) -> {
-          if (!stretch.declared.containsKey(later.getFirst().name())) {
-            next.read.putIfAbsent(spelling, later);
-          }
-        });
+        choices
+            .getFirst()
+            .read
+            .forEach((spelling, later) -> {
+              if (!stretch.declared.containsKey(later.getFirst().name())) {
+                next.read.putIfAbsent(spelling, later);
+              }
+            });
       }
       choices.addFirst(next);
     }
@@ -225,13 +228,14 @@ final class DeclarationHistory {
       long endNs = i + 1 < stretches.size() ? stretches.get(i + 1).fromNs : Long.MAX_VALUE;
       Map<String, List<EventDeclaration>> earlier =
           i > 0 ? part.apply(choices.get(i - 1)) : Map.of();
-      part.apply(choices.get(i)).forEach((spelling, tries) -> {
-        long lastNs = untilNs.computeIfAbsent(spelling, _ -> endNs);
-        if (!tries.equals(earlier.get(spelling))) {
-          tries.forEach(type -> readings.add(new TypeReading(type, fromNs, lastNs)));
-          untilNs.remove(spelling);
-        }
-      });
+      part.apply(choices.get(i))
+          .forEach((spelling, tries) -> {
+            long lastNs = untilNs.computeIfAbsent(spelling, _ -> endNs);
+            if (!tries.equals(earlier.get(spelling))) {
+              tries.forEach(type -> readings.add(new TypeReading(type, fromNs, lastNs)));
+              untilNs.remove(spelling);
+            }
+          });
     }
     return readings;
   }

@@ -2,16 +2,15 @@ package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.server.http.Answer;
-import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.Route;

@@ -5,10 +5,10 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
-import io.slicewatch.traces.TypeReading;
 import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.TypeReading;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import io.slicewatch.wire.EventSchema;
@@ -19,9 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,7 +194,8 @@ final class RelayedEvents {
         parts,
         Arrays.copyOf(decoder.events().bytes(), valuesEnd),
         null,
-        new Post.Relay(header.next(), log.delayNs(), log.layout() == null, losses, undeclared.names()));
+        new Post.Relay(
+            header.next(), log.delayNs(), log.layout() == null, losses, undeclared.names()));
   }
 
   private Post.Part part(String source, Post.OwnTimes times, List<Post.Line> lines) {

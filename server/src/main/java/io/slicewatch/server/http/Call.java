@@ -25,7 +25,9 @@ public final class Call {
     this.memory = memory;
   }
 
-  /** Makes this a post of events. {@code refusal} is what was wrong with it as HTTP, if anything. */
+  /**
+   * Makes this a post of events. {@code refusal} is what was wrong with it as HTTP, if anything.
+   */
   Call arrived(Arrivals.@Nullable Arrival when, @Nullable HttpFailure refusal, boolean isBodyRead) {
     arrival = when;
     flaw = refusal;

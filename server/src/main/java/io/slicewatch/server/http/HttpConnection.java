@@ -228,7 +228,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  /** A post of events that is too large or broken still runs, with no body, so that it can leave a gap. */
+  /**
+   * A post of events that is too large or broken still runs, with no body, so that it can leave a
+   * gap.
+   */
   private void admit(
       HttpRequest head, byte[] bytes, Arrivals.@Nullable Arrival arrival, Consumer<Answer> done) {
     if (refusal == null) {
@@ -247,7 +250,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     budget.connections.release(closer);
     Call call = new Call(query, head.headers(), bytes, requireNonNull(lease));
-    service.run(requireNonNull(route), call.arrived(arrival, refusal != null ? refusal : flaw, refusal == null), done);
+    service.run(
+        requireNonNull(route),
+        call.arrived(arrival, refusal != null ? refusal : flaw, refusal == null),
+        done);
   }
 
   private HttpBudget.Lease leaseFor(byte[] bytes) {

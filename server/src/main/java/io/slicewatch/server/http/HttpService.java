@@ -50,7 +50,11 @@ public final class HttpService {
    * @param catchUp brings the guard's revocations up to date for a route, or refuses. It may block
    */
   public HttpService(
-      List<Route> routes, @Nullable Guard guard, Consumer<Route> catchUp, HttpBudget budget, Arrivals arrivals) {
+      List<Route> routes,
+      @Nullable Guard guard,
+      Consumer<Route> catchUp,
+      HttpBudget budget,
+      Arrivals arrivals) {
     this.routes = List.copyOf(routes);
     this.guard = guard;
     this.catchUp = catchUp;

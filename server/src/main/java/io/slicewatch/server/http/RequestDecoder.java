@@ -112,7 +112,8 @@ final class RequestDecoder extends HttpRequestDecoder {
     int start = in.readerIndex();
     if (headBytes == 0 && in.readableBytes() >= POST_OF_EVENTS.length()) {
       mayBePostOfEvents =
-          POST_OF_EVENTS.contentEquals(in.getCharSequence(start, POST_OF_EVENTS.length(), US_ASCII));
+          POST_OF_EVENTS.contentEquals(
+              in.getCharSequence(start, POST_OF_EVENTS.length(), US_ASCII));
     }
     super.decode(context, in, out);
     boolean wasBody =

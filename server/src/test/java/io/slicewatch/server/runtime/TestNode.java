@@ -62,7 +62,8 @@ final class TestNode implements AutoCloseable {
         new Port.Services(
             runtime.peers(),
             runtime.listeners(),
-            new HttpService(routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), new Arrivals((_, _) -> {}))
+            new HttpService(
+                    routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), new Arrivals((_, _) -> {}))
                 ::install,
             guard));
   }
