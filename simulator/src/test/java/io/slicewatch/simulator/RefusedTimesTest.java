@@ -81,7 +81,7 @@ class RefusedTimesTest {
     Post.Part part = new Post.Part("pay", Post.Numbering.CLIENT, 1, 3, times, List.of(keyless));
 
     submit(new Post(List.of(RULES.event("capture")), List.of(part), new byte[0], null), true);
-    take(at(posted(), "beat", "b", 5 * SECOND), 3, 5 * SECOND);
+    take(at(posted(), "capture", "other", 5 * SECOND), 3, 5 * SECOND);
     run(5);
 
     assertThat(violations()).isEmpty();
@@ -126,7 +126,7 @@ class RefusedTimesTest {
   void aPostThatWasReadBeforeAChangeOfRulesIsReadAgainAndCountsOnce() {
     int before = cluster.map().inForce().number();
     String text = TEXT + " event other(id: key)";
-    operator.await(new Request.ApplyRules(Map.of("all", text), false, false)).orElseThrow();
+    assertThat(operator.await(new Request.ApplyRules(Map.of("all", text), false, false))).isPresent();
     Post post = held("a").event("pay", "capture", "a").unnumbered();
     long nowNs = world.host(0).monotonicNs();
 
