@@ -8,7 +8,6 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
-import io.slicewatch.wire.SourceInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -197,15 +196,14 @@ final class RefusedPosts {
     if (unplaced != null) {
       stretch(source, List.copyOf(keyless), unplaced.fromNs(), unplaced.untilNs());
     }
-    keyedBySource.forEach((name, events) -> logKeys(name, events, post.fromNs));
+    keyedBySource.forEach(this::logKeys);
   }
 
   /** They get an incarnation of their own, so that they use up none of the client's numbers. */
-  private void logKeys(String source, Map<Event, Span> events, long timeNs) {
+  private void logKeys(String source, Map<Event, Span> events) {
     List<EventSchema> schemas = events.values().stream().map(Span::schema).distinct().toList();
-    SourceInfo info = new SourceInfo(source, random.nextLong(), Posts.HOST, 0, true, schemas);
-    int ref = draft.state().nextRef();
-    draft.note(new Note.Opened(ref, info.encode(), 0, 0, 0, timeNs));
+    draft.note(new Note.Types(schemas));
+    draft.note(new Note.Passing(source, random.nextLong(), 0));
     long sequence = 0;
     for (Map.Entry<Event, Span> entry : events.entrySet()) {
       String type = entry.getKey().type();
@@ -216,12 +214,11 @@ final class RefusedPosts {
       byte[] keys = requireNonNull(entry.getKey().keys()).array();
       for (int i = 0; i < span.count(); i++) {
         draft.refused(
-            ref,
+            LaneSource.PASSING,
             new RefusedEvent(
                 sequence++, true, placeNs, span.timeNs(), span.errorNs(), schema, keys));
       }
     }
-    draft.note(new Note.Standing(ref, Note.Phase.CLOSED, 0, timeNs));
   }
 
   private void stretch(String source, List<String> types, long fromNs, long untilNs) {

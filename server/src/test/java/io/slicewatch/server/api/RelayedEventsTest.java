@@ -69,7 +69,7 @@ class RelayedEventsTest {
                 new AppliedRules(RuleSet.compile(RULES.formatted("New")), CHANGE_NS, Set.of())),
             0);
     Change change = new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true);
-    RelayedLog log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND);
+    RelayedLog log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND, null, null);
     RelayBatch.Header header =
         new RelayBatch.Header(log, 0, records.size(), 0, 0, 0, losses, false);
     Readings readings = new Readings(program, change, at(100));
