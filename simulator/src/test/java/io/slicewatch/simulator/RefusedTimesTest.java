@@ -126,7 +126,8 @@ class RefusedTimesTest {
   void aPostThatWasReadBeforeAChangeOfRulesIsReadAgainAndCountsOnce() {
     int before = cluster.map().inForce().number();
     String text = TEXT + " event other(id: key)";
-    assertThat(operator.await(new Request.ApplyRules(Map.of("all", text), false, false))).isPresent();
+    assertThat(operator.await(new Request.ApplyRules(Map.of("all", text), false, false)))
+        .isPresent();
     Post post = held("a").event("pay", "capture", "a").unnumbered();
     long nowNs = world.host(0).monotonicNs();
 

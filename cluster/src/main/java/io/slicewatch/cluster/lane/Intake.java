@@ -43,9 +43,7 @@ final class Intake {
   /** A stretch of time, with both its ends. */
   record Between(long fromNs, long untilNs) {}
 
-  /**
-   * The lane lists the names of this many types, after which {@link PastTypes#ANY} is used.
-   */
+  /** The lane lists the names of this many types, after which {@link PastTypes#ANY} is used. */
   private static final int MAX_USED_TYPES = 4 * Protocol.MAX_EVENT_TYPES;
 
   /**

@@ -30,7 +30,6 @@ final class RelayedEvents {
   private static final TraceOptions EMITTER_LAYOUT =
       new TraceOptions("@event", "@time", "@source", "@after", "@lost", null, null, false);
 
-
   /** How far a backlog has got is told from this many records, so one wrong clock cannot say. */
   private static final int RECORDS_THAT_PROMISE = 64;
 
@@ -189,7 +188,12 @@ final class RelayedEvents {
         Arrays.copyOf(decoder.events().bytes(), valuesEnd),
         null,
         new Post.Relay(
-            header.next(), log.delayNs(), log.layout() == null, losses, undeclared.names(), log.host()));
+            header.next(),
+            log.delayNs(),
+            log.layout() == null,
+            losses,
+            undeclared.names(),
+            log.host()));
   }
 
   private Post.Part part(String source, Post.OwnTimes times, List<Post.Line> lines) {
