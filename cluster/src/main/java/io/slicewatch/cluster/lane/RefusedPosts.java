@@ -77,7 +77,7 @@ final class RefusedPosts {
 
   /** A time that the events of a source with its own times are later than, unless they are late. */
   private long promisedNs(Post post) {
-    Source known = draft.state().find(Posts.info(post.parts().getFirst(), List.of()), 0);
+    Source known = draft.state().find(PostedSources.info(post.parts().getFirst()), 0);
     List<String> types = post.schemas().stream().map(EventSchema::name).toList();
     return Math.max(draft.state().frontier().ofAll(types), known == null ? 0 : known.promiseNs);
   }
