@@ -2,7 +2,10 @@ package io.slicewatch.engine;
 
 import io.slicewatch.wire.Varints;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /** Reads what a {@link ByteWriter} wrote, and throws IllegalArgumentException past the end. */
 public final class ByteReader {
@@ -79,5 +82,14 @@ public final class ByteReader {
 
   public boolean hasMore() {
     return position < end;
+  }
+
+  /** Reads what {@link ByteWriter#writeAll} wrote. */
+  public <T> List<T> readAll(Function<ByteReader, T> reader) {
+    List<T> items = new ArrayList<>();
+    for (int left = readCount(); left > 0; left--) {
+      items.add(reader.apply(this));
+    }
+    return items;
   }
 }

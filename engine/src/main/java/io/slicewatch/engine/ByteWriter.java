@@ -1,5 +1,7 @@
 package io.slicewatch.engine;
 
+import java.util.function.BiConsumer;
+import java.util.Collection;
 import io.slicewatch.wire.Varints;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -85,6 +87,12 @@ public final class ByteWriter {
 
   public byte[] toArray() {
     return Arrays.copyOf(bytes, size);
+  }
+
+  /** Writes how many items there are, and then each. */
+  public <T> void writeAll(Collection<? extends T> items, BiConsumer<T, ByteWriter> writer) {
+    writeVarint(items.size());
+    items.forEach(item -> writer.accept(item, this));
   }
 
   private void reserve(int more) {

@@ -9,6 +9,7 @@ import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Random rules and a random trace for them, from one seed. */
@@ -34,8 +35,17 @@ public final class RandomCase {
    * Does the same with rules that the caller writes, given this with only its first three fields.
    */
   public RandomCase(int seed, int eventCount, Function<RandomCase, String> file) {
+    this(seed, eventCount, random -> random.nextBoolean() ? 1_000_000 : 7_000_000_000L, file);
+  }
+
+  /** Does the same with a tick that the caller draws. */
+  public RandomCase(
+      int seed,
+      int eventCount,
+      ToLongFunction<SplittableRandom> tick,
+      Function<RandomCase, String> file) {
     random = new SplittableRandom(seed);
-    tickNs = random.nextBoolean() ? 1_000_000 : 7_000_000_000L;
+    tickNs = tick.applyAsLong(random);
     writer = new RandomRules(random, tickNs);
     text = file.apply(this);
     rules = RuleSet.compile(text);

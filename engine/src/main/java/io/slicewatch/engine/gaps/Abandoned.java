@@ -76,7 +76,7 @@ final class Abandoned {
   }
 
   private static List<Stretch> decode(byte[] bytes) {
-    return DoubtCodec.readAll(new ByteReader(bytes, 0, bytes.length), DoubtCodec::readStretch);
+    return new ByteReader(bytes, 0, bytes.length).readAll(DoubtCodec::readStretch);
   }
 
   BindingMap map() {
@@ -87,7 +87,7 @@ final class Abandoned {
   void read(ByteReader in, Predicate<Binding> isWanted) {
     for (int left = in.readCount(); left > 0; left--) {
       Binding binding = DoubtCodec.readBinding(in);
-      List<Stretch> drops = DoubtCodec.readAll(in, DoubtCodec::readStretch);
+      List<Stretch> drops = in.readAll(DoubtCodec::readStretch);
       if (isWanted.test(binding)) {
         put(binding, drops);
       }

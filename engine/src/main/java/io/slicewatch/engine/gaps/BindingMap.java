@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.rules.program.Program;
@@ -146,17 +148,28 @@ public final class BindingMap {
 
   /** Whether any binding contains an event's. */
   boolean hasContaining(Binding event) {
-    return has(event) || !extending(event, 1).isEmpty();
+    return has(event) || anyExtending(event, _ -> true);
   }
 
   /** Returns the bindings that contain an event's binding, each after those inside it. */
   public List<Binding> containing(Binding event) {
-    List<Binding> found = extending(event, Integer.MAX_VALUE);
-    if (has(event)) {
-      found.add(event);
-    }
+    List<Binding> found = new ArrayList<>(0);
+    forEachContaining(event, found::add);
     Collections.sort(found);
     return found;
+  }
+
+  /** Visits those, in no fixed order. The visitor must not change the map. */
+  public void forEachContaining(Binding event, Consumer<Binding> visitor) {
+    if (has(event)) {
+      visitor.accept(event);
+    }
+    anyExtending(
+        event,
+        binding -> {
+          visitor.accept(binding);
+          return false;
+        });
   }
 
   /** Returns all bindings, each after those inside it. */
@@ -190,35 +203,33 @@ public final class BindingMap {
     return slots == null || slots.size() == 0 ? Long.MAX_VALUE : slots.dueNs(slots.at(0));
   }
 
-  /** Returns the bindings that are due by a time, and leaves them in the map. */
-  public List<Binding> allDueBy(long timeNs) {
-    List<Binding> due = new ArrayList<>(0);
-    addDue(0, Math.min(timeNs, Long.MAX_VALUE - 1), due);
-    return due;
+  /** Visits the bindings that are due by a time. The visitor must not change the map. */
+  public void forEachDueBy(long timeNs, Consumer<Binding> visitor) {
+    visitDue(0, Math.min(timeNs, Long.MAX_VALUE - 1), visitor);
   }
 
   /** Walks the slots' binary heap from one place down. */
-  private void addDue(int place, long timeNs, List<Binding> due) {
+  private void visitDue(int place, long timeNs, Consumer<Binding> visitor) {
     if (slots != null && place < slots.size() && slots.dueNs(slots.at(place)) <= timeNs) {
-      due.add(slots.binding(slots.at(place)));
-      addDue(2 * place + 1, timeNs, due);
-      addDue(2 * place + 2, timeNs, due);
+      visitor.accept(slots.binding(slots.at(place)));
+      visitDue(2 * place + 1, timeNs, visitor);
+      visitDue(2 * place + 2, timeNs, visitor);
     }
   }
 
-  private List<Binding> extending(Binding event, int limit) {
-    List<Binding> found = new ArrayList<>(0);
+  /** Whether a larger binding that contains an event's passes a test. It stops at the first. */
+  private boolean anyExtending(Binding event, Predicate<Binding> test) {
     int index = indexOf(event.mask()) + 1;
     if (slots != null && index > 0) {
       int slot = slots.first(index, hash(event));
-      for (; slot != Slots.NONE && found.size() < limit; slot = slots.next(index, slot)) {
+      for (; slot != Slots.NONE; slot = slots.next(index, slot)) {
         Binding binding = slots.binding(slot);
-        if (binding.contains(event)) {
-          found.add(binding);
+        if (binding.contains(event) && test.test(binding)) {
+          return true;
         }
       }
     }
-    return found;
+    return false;
   }
 
   private int find(Slots in, Binding binding) {

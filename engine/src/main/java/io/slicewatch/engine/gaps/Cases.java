@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
@@ -36,6 +38,7 @@ final class Cases {
   final Abandoned abandoned;
 
   private final Instances rows;
+  private final ScratchMap<Case> opened;
   private RuleShape shape;
 
   Cases(RuleShape shape, Instances rows, Room room) {
@@ -44,8 +47,20 @@ final class Cases {
     this.presumption = new Presumption(shape, timeline);
     this.table = new BindingMap(room, rows.program(), shape.partMasks);
     this.marks = new Marks(shape, timeline, rows, room);
-    this.marker = new Marker(this, rows);
+    this.marker = new Marker(this, rows, room);
+    this.opened = new ScratchMap<>(room, rows.program(), Cases::writeOpen, this::readOpen);
     this.abandoned = new Abandoned(new BindingMap(room, rows.program(), new int[0]));
+  }
+
+  private static void writeOpen(Case doubt, ByteWriter out) {
+    out.writeBytes(DoubtCodec.encode(doubt));
+    out.writeByte(doubt.mayHaveFailed ? 1 : 0);
+  }
+
+  private Case readOpen(Binding binding, ByteReader in) {
+    Case doubt = DoubtCodec.decode(shape, binding, in.readBytes());
+    doubt.mayHaveFailed = in.readByte() != 0;
+    return doubt;
   }
 
   RuleShape shape() {
@@ -103,46 +118,46 @@ final class Cases {
   }
 
   /**
-   * Returns the cases that an event matches, just before it, each after those inside it.
+   * Returns the cases that an event matches, just before it. The caller must drain them.
    *
    * @param all whether to open cases for bindings that no stored case bears on
    */
-  Collection<Case> matching(Binding event, long timeNs, boolean all, TimerListener listener) {
-    Map<Binding, Case> found = new TreeMap<>();
-    boolean isWhole = event.mask() == shape.version.fullMask();
-    for (Binding binding : isWhole ? List.of(event) : table.containing(event)) {
-      Case stored = find(binding);
-      if (stored != null) {
-        stored.reach(timeline, timeNs, listener);
-        found.put(binding, stored);
-      }
-    }
+  ScratchMap<Case> matching(Binding event, long timeNs, boolean all, TimerListener listener) {
+    table.forEachContaining(
+        event,
+        binding -> {
+          Case stored = get(binding);
+          stored.reach(timeline, timeNs, listener);
+          opened.put(binding, stored);
+        });
     boolean opensOwn = shape.isScope(event.mask()) && (all || isUnderCase(event));
-    if (!isWhole && (all || opensOwn)) {
-      forEachUnder(event, timeNs, found::containsKey, doubt -> found.put(doubt.binding, doubt));
+    if (event.mask() != shape.version.fullMask() && (all || opensOwn)) {
+      openUnder(event, timeNs);
     }
-    if (opensOwn && !found.containsKey(event)) {
-      found.put(event, open(event, rowOf(event), timeNs));
+    if (opensOwn && !opened.has(event)) {
+      opened.put(event, open(event, rowOf(event), timeNs));
     }
-    return found.values();
+    return opened;
   }
 
-  /** Opens the cases of the rows and the marks that contain a partial binding, but for some. */
-  private void forEachUnder(
-      Binding part, long timeNs, Predicate<Binding> isSkipped, Consumer<Case> taker) {
+  /** Opens the cases of the rows and the marks that contain a partial binding, and have none. */
+  private void openUnder(Binding part, long timeNs) {
     rows.forEachContaining(
         shape.version.index(),
         part,
         row -> {
-          if (!isSkipped.test(row.binding())) {
-            taker.accept(open(row.binding(), row, timeNs));
+          if (!table.has(row.binding())) {
+            opened.put(row.binding(), open(row.binding(), row, timeNs));
           }
         });
-    for (Binding marked : marks.containing(part, timeNs)) {
-      if (!isSkipped.test(marked) && rowOf(marked) == null) {
-        taker.accept(open(marked, null, timeNs));
-      }
-    }
+    marks.forEachContaining(
+        part,
+        timeNs,
+        marked -> {
+          if (!table.has(marked) && rowOf(marked) == null) {
+            opened.put(marked, open(marked, null, timeNs));
+          }
+        });
   }
 
   /** Returns one binding's case just before an event at this time, for reading. */
@@ -346,30 +361,29 @@ final class Cases {
       Binding part = row.binding().project(shape.levels[level]);
       Instance parent = part.mask() == shape.levels[level] && !table.has(part) ? rowOf(part) : null;
       if (parent != null && parent.deadlineNs() == row.deadlineNs()) {
-        openUnder(parent);
+        storeUnder(parent);
       }
     }
   }
 
-  private void openUnder(Instance parent) {
+  private void storeUnder(Instance parent) {
     long deadlineNs = parent.deadlineNs();
-    List<Case> opened = new ArrayList<>();
-    forEachUnder(parent.binding(), deadlineNs, table::has, opened::add);
-    for (Case doubt : opened) {
+    openUnder(parent.binding(), deadlineNs);
+    opened.drain((_, doubt) -> {
       doubt.touchedNs = deadlineNs;
       doubt.reviewNs = Value.later(deadlineNs, Marker.GRACE_NS);
       put(doubt, dueNs(doubt));
-    }
+    });
   }
 
   /** Brings every stored case to just before an event at this time, and changes it. */
   void sweep(long timeNs, Judge judge, Consumer<Case> change) {
-    for (Binding binding : table.bindings()) {
-      Case doubt = get(binding);
+    table.forEach((binding, _, _) -> opened.put(binding, get(binding)));
+    opened.drain((_, doubt) -> {
       doubt.reach(timeline, timeNs, judge);
       judge.drifted(doubt, timeNs);
       change.accept(doubt);
       put(doubt, timeNs);
-    }
+    });
   }
 }

@@ -53,9 +53,9 @@ final class DoubtCodec {
     doubt.stepsWithLostTotal = stepsAndFlags >>> FLAG_BITS;
     for (int level = 0; level < levels; level++) {
       doubt.base[level] = Belief.of(readWorld(in));
-      doubt.possible[level] = new Belief(readAll(in, DoubtCodec::readWorld));
+      doubt.possible[level] = new Belief(in.readAll(DoubtCodec::readWorld));
     }
-    doubt.drops = readAll(in, DoubtCodec::readStretch);
+    doubt.drops = in.readAll(DoubtCodec::readStretch);
     return doubt;
   }
 
@@ -78,14 +78,6 @@ final class DoubtCodec {
     if (isWanted.test(binding)) {
       map.put(binding, value, dueNs);
     }
-  }
-
-  static <T> List<T> readAll(ByteReader in, Function<ByteReader, T> reader) {
-    List<T> items = new ArrayList<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      items.add(reader.apply(in));
-    }
-    return items;
   }
 
   static void writeNotice(ByteWriter out, GapNotice notice) {
@@ -136,7 +128,7 @@ final class DoubtCodec {
     int head = (int) in.readSigned();
     Cause cause = (head & 1) == 0 ? null : readCause(in);
     Value deadlineNs = readValue(in);
-    Value[] variables = readAll(in, DoubtCodec::readValue).toArray(new Value[0]);
+    Value[] variables = in.readAll(DoubtCodec::readValue).toArray(new Value[0]);
     return new World(head >> 1, variables, deadlineNs, cause);
   }
 

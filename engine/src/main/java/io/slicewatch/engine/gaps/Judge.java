@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.wire.Keys;
 import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
@@ -37,9 +38,6 @@ final class Judge implements Case.TimerListener {
   private static final long SAMPLED_FOR_NS = 600_000_000_000L;
   private static final int REMEMBERED_WORDINGS = 64;
 
-  /** A ruling, and the dropped events behind it. */
-  private record Decision(Ruling ruling, List<Stretch> drops) {}
-
   /** One gap, and the trigger of its drops or else {@link Step#TIMER}. */
   private record Topic(long gapId, int trigger) {}
 
@@ -49,13 +47,14 @@ final class Judge implements Case.TimerListener {
   private final Cases cases;
   private final Instances rows;
   private final VerdictSink sink;
-  private final Map<VerdictId, Decision> awaited = new HashMap<>();
+  private final ScratchMap<Decision> awaited;
   private final Map<Topic, Wording> wordings = new HashMap<>();
 
   Judge(Cases cases, Instances rows, VerdictSink sink, Room room) {
     this.cases = cases;
     this.rows = rows;
     this.sink = sink;
+    this.awaited = new ScratchMap<>(room, rows.program(), Decision::write, (_, in) -> Decision.read(in));
     this.heldBack = new HeldBack(room, rows.program(), cases.shape().masks, cases.timeline);
   }
 
@@ -73,10 +72,10 @@ final class Judge implements Case.TimerListener {
       ruling = ruling.atMostDoubtful();
     }
     boolean isSilent = ruling.kind() == Ruling.Kind.SILENT;
-    Decision decision = new Decision(ruling, doubt.drops);
+    Decision decision = Decision.of(ruling, doubt.drops);
     boolean isReader = occasion instanceof Occasion.Event event && event.route().isReader();
     if (outcome.inRow().fails()) {
-      awaited.put(occasion.id(VIOLATION, doubt.binding), decision);
+      awaited.put(key(occasion.id(VIOLATION, doubt.binding)), decision);
     } else if (!isSilent && (isReader || owns(doubt.binding))) {
       VerdictId id = occasion.id(VIOLATION, doubt.binding);
       List<Evidence> evidence = new ArrayList<>();
@@ -189,18 +188,25 @@ final class Judge implements Case.TimerListener {
   }
 
   boolean awaits(VerdictId id) {
-    return awaited.containsKey(id);
+    return !awaited.isEmpty() && awaited.has(key(id));
+  }
+
+  private static Binding key(VerdictId id) {
+    return new Binding(1, Keys.pack(id.toString()));
+  }
+
+  void close() {
+    awaited.clear();
   }
 
   /** Takes a violation from the engine. With no ruling, no case says otherwise. */
   void raised(Binding binding, Verdict violation, boolean owned) {
-    Decision decision = awaited.remove(violation.id());
+    Decision decision = awaited.isEmpty() ? null : awaited.remove(key(violation.id()));
     if (owned && decision == null && !cases.abandoned.has(binding)) {
       sink.accept(violation);
     } else if (owned) {
-      Ruling exact =
-          new Ruling(Ruling.Kind.VIOLATION, Move.staying(World.NONE), violation.message(), null);
-      carryOut(decision == null ? new Decision(exact, List.of()) : decision, binding, violation);
+      Decision exact = new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of());
+      carryOut(decision == null ? exact : decision, binding, violation);
     }
   }
 
@@ -236,24 +242,22 @@ final class Judge implements Case.TimerListener {
   private void carryOut(Decision decided, Binding binding, Verdict draft) {
     Decision decision = decided;
     if (cases.abandoned.has(binding)) {
-      Ruling doubtful =
-          new Ruling(Ruling.Kind.DOUBTFUL, decided.ruling.move(), decided.ruling.message(), null);
-      decision = new Decision(doubtful, cases.abandoned.drops(binding));
+      List<Stretch> drops = cases.abandoned.drops(binding);
+      decision = new Decision(Ruling.Kind.DOUBTFUL, decided.isSuspect(), decided.message(), null, drops);
     }
-    Ruling ruling = decision.ruling;
-    Verdict violation = reworded(draft, ruling.message());
-    if (ruling.kind() == Ruling.Kind.VIOLATION
-        || (ruling.kind() == Ruling.Kind.HELD_BACK
-            && cases.canOnlyHaveHastened(Objects.requireNonNull(ruling.cause()), draft.timeNs()))) {
+    Verdict violation = reworded(draft, decision.message());
+    if (decision.kind() == Ruling.Kind.VIOLATION
+        || (decision.kind() == Ruling.Kind.HELD_BACK
+            && cases.canOnlyHaveHastened(Objects.requireNonNull(decision.cause()), draft.timeNs()))) {
       sink.accept(violation);
-    } else if (ruling.kind() != Ruling.Kind.SILENT) {
-      Cause cause = ruling.cause();
+    } else if (decision.kind() != Ruling.Kind.SILENT) {
+      Cause cause = decision.cause();
       VerdictId id = Verdicts.id(binding, rule(), draft.timeNs(), draft.id().low());
       if (cause != null && !isListed(id, draft.timeNs(), cause)) {
         return;
       }
-      boolean isHeld = ruling.kind() == Ruling.Kind.HELD_BACK;
-      List<Stretch> gaps = new ArrayList<>(isHeld ? List.of() : decision.drops);
+      boolean isHeld = decision.kind() == Ruling.Kind.HELD_BACK;
+      List<Stretch> gaps = new ArrayList<>(isHeld ? List.of() : decision.drops());
       String note = cases.abandoned.has(binding) ? Explanations.LOST_TOTAL : "";
       if (cause != null) {
         gaps.addAll(cases.timeline.blamedFor(cause, MAX_GAPS_NAMED));
@@ -262,8 +266,7 @@ final class Judge implements Case.TimerListener {
         }
       }
       String reason = Explanations.reason(gaps) + note;
-      boolean isSuspect = decided.ruling.kind() == Ruling.Kind.VIOLATION || ruling.move().fails();
-      sink.accept(inconclusive(violation, id, reason, Explanations.describe(gaps), isSuspect));
+      sink.accept(inconclusive(violation, id, reason, Explanations.describe(gaps), decision.isSuspect()));
     }
   }
 

@@ -75,6 +75,6 @@ final class Ledger {
   }
 
   void read(ByteReader in) {
-    notices.addAll(DoubtCodec.readAll(in, DoubtCodec::readNotice));
+    notices.addAll(in.readAll(DoubtCodec::readNotice));
   }
 }

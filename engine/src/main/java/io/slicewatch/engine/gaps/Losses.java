@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.Consumer;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Case.Outcome;
@@ -50,11 +51,11 @@ final class Losses {
     if (shape.isFlat() && !shape.isFull(trigger)) {
       cases.marker.partial(event, false);
     }
-    for (Case doubt : touchedBy(event)) {
+    forEachTouched(event, false, doubt -> {
       tellDrift(doubt, event);
       judge.dropped(doubt, cases.rowOf(doubt.binding), doubt.attempt(step), event, drop);
       follow(doubt, step, event, drop);
-    }
+    });
   }
 
   private void follow(Case doubt, Step step, Occasion.Event event, Stretch drop) {
@@ -69,7 +70,6 @@ final class Losses {
 
   /** Takes an event with known keys whose time has already been judged. */
   void late(Occasion.Event event, Stretch drop) {
-    long timeNs = event.timeNs();
     RuleShape shape = cases.shape();
     int trigger = event.route().trigger();
     long eventNs = drop.gap().fromNs();
@@ -78,12 +78,8 @@ final class Losses {
     if (shape.isWriter(trigger)) {
       judge.heldBack.forget(event.binding(), Drops.span(event, drop).gap().fromNs());
     }
-    List<Case> touched = new ArrayList<>(touchedBy(event));
-    if (shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger))) {
-      touched.removeIf(doubt -> doubt.binding.mask() == shape.mask(trigger));
-      touched.addFirst(cases.pin(event.binding(), timeNs));
-    }
-    for (Case doubt : touched) {
+    boolean pins = shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger));
+    forEachTouched(event, pins, doubt -> {
       tellDrift(doubt, event);
       if (shape.isWriter(trigger)) {
         admit(doubt, shape.mask(trigger), wasAllowedFor);
@@ -92,7 +88,7 @@ final class Losses {
       Instance row = cases.rowOf(doubt.binding);
       judge.dropped(doubt, row, doubt.attempt(event.step(shape)), event, drop);
       keep(doubt, event);
-    }
+    });
   }
 
   /**
@@ -111,10 +107,18 @@ final class Losses {
     }
   }
 
-  private Collection<Case> touchedBy(Occasion.Event event) {
-    return event.route().isReader()
-        ? List.of(cases.peek(event.binding(), event.timeNs()))
-        : cases.matching(event.binding(), event.timeNs(), true, judge);
+  /** Gives each case after those inside it, and perhaps a pin for the event's own binding. */
+  private void forEachTouched(Occasion.Event event, boolean pins, Consumer<Case> taker) {
+    Binding binding = event.binding();
+    if (event.route().isReader()) {
+      taker.accept(cases.peek(binding, event.timeNs()));
+      return;
+    }
+    ScratchMap<Case> touched = cases.matching(binding, event.timeNs(), true, judge);
+    if (pins) {
+      touched.put(binding, cases.pin(binding, event.timeNs()));
+    }
+    touched.drain((_, doubt) -> taker.accept(doubt));
   }
 
   /** A reader reaches one engine only, which may not be the one that reports for the binding. */

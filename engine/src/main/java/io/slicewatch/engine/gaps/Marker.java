@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
@@ -29,18 +31,34 @@ final class Marker {
   /** Stands for a deadline in the place of a trigger. */
   private static final int TIMER = Step.TIMER;
 
+  /** What a step leaves of a whole binding. See {@link Mark}. */
+  private record Left(long timeNs, long fromNs, int rowState, long states) {
+    void write(ByteWriter out) {
+      out.writeLong(timeNs);
+      out.writeLong(fromNs);
+      out.writeSigned(rowState);
+      out.writeLong(states);
+    }
+
+    static Left read(ByteReader in) {
+      return new Left(in.readLong(), in.readLong(), (int) in.readSigned(), in.readLong());
+    }
+  }
+
   private final Cases cases;
   private final Marks marks;
   private final Presumption presumption;
   private final Instances rows;
 
   /** What a deadline or a partial event leaves is noted later, as its failures must not see it. */
-  private final List<Runnable> deferred = new ArrayList<>();
+  private final ScratchMap<Left> deferred;
 
+  private @Nullable Runnable deferredPart;
   private @Nullable Route deferredRoute;
   private long deferredNs;
 
-  Marker(Cases cases, Instances rows) {
+  Marker(Cases cases, Instances rows, Room room) {
+    this.deferred = new ScratchMap<>(room, rows.program(), Left::write, (_, in) -> Left.read(in));
     this.cases = cases;
     this.marks = cases.marks;
     this.presumption = cases.presumption;
@@ -53,7 +71,11 @@ final class Marker {
   }
 
   boolean hasMarks() {
-    return marks.hasAny() || !deferred.isEmpty();
+    return marks.hasAny() || hasDeferred();
+  }
+
+  private boolean hasDeferred() {
+    return deferredPart != null || !deferred.isEmpty();
   }
 
   /** Whether events of a trigger, or deadlines, may need a mark if they leave no trace in a row. */
@@ -81,15 +103,22 @@ final class Marker {
 
   /** Whether a step that has failed is the one last shown here. A deadline has no route. */
   boolean isUnderWay(@Nullable Route route, long timeNs) {
-    return !deferred.isEmpty() && deferredNs == timeNs && Objects.equals(deferredRoute, route);
+    return hasDeferred() && deferredNs == timeNs && Objects.equals(deferredRoute, route);
   }
 
   /** Call this before anything else, but for the failures of a step that is under way. */
   void catchUp() {
-    if (!deferred.isEmpty()) {
-      deferred.forEach(Runnable::run);
-      deferred.clear();
+    if (deferredPart != null) {
+      deferredPart.run();
+      deferredPart = null;
     }
+    if (!deferred.isEmpty()) {
+      deferred.drain(this::put);
+    }
+  }
+
+  void close() {
+    deferred.clear();
   }
 
   /** Takes an event of a whole binding that leaves no trace in its row. */
@@ -141,7 +170,7 @@ final class Marker {
     long timeNs = event.timeNs();
     deferredRoute = event.route();
     deferredNs = timeNs;
-    deferred.add(() -> notePart(part, trigger, timeNs));
+    deferredPart = () -> notePart(part, trigger, timeNs);
     if (isForRows && shape.mayEnd(trigger)) {
       Step step = event.step(shape);
       rows.forEachContaining(
@@ -169,7 +198,7 @@ final class Marker {
       states |= cause == null ? 0 : States.bit(world.state()) & ~States.ABSENT;
       fromNs = cause == null ? fromNs : Math.min(fromNs, cause.fromNs());
     }
-    put(doubt.binding, doubt.nextNs - 1, fromNs, World.ABSENT, states);
+    put(doubt.binding, new Left(doubt.nextNs - 1, fromNs, World.ABSENT, states));
   }
 
   private void notePart(Binding part, int trigger, long timeNs) {
@@ -205,19 +234,20 @@ final class Marker {
             ? deviations.afterTimer(state, presumption.isQuietBy(timeNs))
                 | unseenIfMarkIsWhole(timeNs)
             : deviations.afterUntraced(state, trigger, ends);
-    Runnable write =
-        () -> put(binding, timeNs, standing.fromNs(), isRowless ? World.ABSENT : state, states);
+    Left left = new Left(timeNs, standing.fromNs(), isRowless ? World.ABSENT : state, states);
     if (isDeferred) {
-      deferred.add(write);
+      deferred.put(binding, left);
     } else {
-      write.run();
+      put(binding, left);
     }
   }
 
-  private void put(Binding binding, long timeNs, long fromNs, int rowState, long states) {
+  private void put(Binding binding, Left left) {
     RuleShape shape = cases.shape();
+    long timeNs = left.timeNs;
+    int rowState = left.rowState;
     long presumed = rowState == World.ABSENT ? presumption.unmarked(timeNs).lasting() : 0;
-    long news = states & ~presumed;
+    long news = left.states & ~presumed;
     long expiryNs = Value.later(timeNs, shape.states(true).lifeNs(news, 0));
     long limitNs = Value.later(timeNs, shape.states(true).lifeNs(news, Cause.ALL_TYPES));
     if (narrows(timeNs)) {
@@ -227,14 +257,14 @@ final class Marker {
       marks.remove(binding);
       return;
     }
-    long noted = shape.marksEveryEnd ? states : news;
+    long noted = shape.marksEveryEnd ? left.states : news;
     marks.put(
         binding,
         new Mark(
             timeNs,
             expiryNs,
             Math.max(expiryNs, limitNs),
-            Math.min(fromNs, timeNs),
+            Math.min(left.fromNs, timeNs),
             rowState,
             noted));
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.Consumer;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -96,11 +97,15 @@ final class Marks {
     return timeline.hiddenBetween(fromNs, expiryNs) != 0;
   }
 
-  /** Returns the whole bindings that contain an event's, and whose marks count at a time. */
-  List<Binding> containing(Binding event, long timeNs) {
-    List<Binding> found = map.containing(event);
-    found.removeIf(binding -> find(binding, timeNs) == null);
-    return found;
+  /** Visits the whole bindings that contain an event's, and whose marks count at a time. */
+  void forEachContaining(Binding event, long timeNs, Consumer<Binding> visitor) {
+    map.forEachContaining(
+        event,
+        binding -> {
+          if (find(binding, timeNs) != null) {
+            visitor.accept(binding);
+          }
+        });
   }
 
   void put(Binding binding, Mark mark) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * taken.
  *
  * <pre>
- * piece = rule's index, the map's index in its {@link Tracker}, { binding, value, due time }
+ * piece = rule's index, the map's index among the rule's, { binding, value, due time }
  * </pre>
  */
 public final class SavedEntries {
@@ -24,11 +24,12 @@ public final class SavedEntries {
   private final Deque<Room.Area> pieces = new ArrayDeque<>();
   private final ByteWriter piece = new ByteWriter(0);
 
-  SavedEntries(Room room) {
+  public SavedEntries(Room room) {
     this.room = room;
   }
 
-  void add(int rule, int mapIndex, BindingMap map, Predicate<Binding> isWanted) {
+  /** Copies some entries of one of a rule's maps. */
+  public void add(int rule, int mapIndex, BindingMap map, Predicate<Binding> isWanted) {
     map.forEach((binding, value, dueNs) -> {
       if (isWanted.test(binding)) {
         if (piece.size() == 0) {
@@ -55,7 +56,7 @@ public final class SavedEntries {
   }
 
   /** Reads the rest of a piece, after its two indexes. */
-  static void read(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
+  public static void read(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
     while (in.hasMore()) {
       DoubtCodec.readEntry(in, map, isWanted);
     }

@@ -363,10 +363,10 @@ final class Timeline {
 
   /** Adds what {@link #write} wrote to what is here. */
   void read(ByteReader in, RuleShape shape) {
-    for (Stretch stretch : DoubtCodec.readAll(in, DoubtCodec::readStretch)) {
+    for (Stretch stretch : in.readAll(DoubtCodec::readStretch)) {
       addIfNew(stretch, shape.hiddenBy(stretch.gap()));
     }
-    DoubtCodec.readAll(in, DoubtCodec::readCause).stream()
+    in.readAll(DoubtCodec::readCause).stream()
         .filter(window -> !windows.contains(window))
         .forEach(windows::add);
   }

@@ -163,10 +163,11 @@ final class Tracker {
       }
     } else if (opensAll || cases.concernEvent(binding)) {
       Step step = event.step(shape);
-      for (Case doubt : cases.matching(binding, timeNs, opensAll, judge)) {
+      ScratchMap<Case> matching = cases.matching(binding, timeNs, opensAll, judge);
+      matching.drain((_, doubt) -> {
         judge.stepped(doubt, doubt.take(step, true), event);
         cases.keep(doubt, timeNs);
-      }
+      });
     }
   }
 
@@ -451,6 +452,8 @@ final class Tracker {
   /** Gives back the memory. */
   void close() {
     maps().forEach(BindingMap::clear);
+    judge.close();
+    marker.close();
   }
 
   /** Writes all but the {@link #maps}. */

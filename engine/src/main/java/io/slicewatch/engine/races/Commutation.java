@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +28,13 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Both are <em>observers</em>, which may fail but change nothing.
  *   <li>They are of one trigger whose effect reads no field, so they cannot be told apart.
- *   <li>Both are <em>sums</em> in the instance's state: unless a threshold makes one fail, it only
- *       adds amounts that follow from the event, and perhaps restarts the timer. Their order
- *       decides no more than who crosses the threshold, which {@link Margins} weighs at a failure.
+ *   <li>Both are <em>sums</em> in the instance's state: they only add amounts that follow from the
+ *       event, and perhaps restart the timer. Their order decides no more than which of them fail
+ *       on a threshold, which {@link Margins} weighs at a failure.
  * </ul>
+ *
+ * <p>Sums commute only <em>roughly</em> if one that crosses the threshold has another effect, such
+ * as to be refused or to end the instance. Their orders are tried, unless too many race.
  */
 final class Commutation {
   static final int NO_TIMER = -1;
@@ -51,19 +55,28 @@ final class Commutation {
   /** By trigger and state, the state that a sum leaves the instance in. */
   private final int[][] sumTargets;
 
+  /** By trigger, the states in which it is a sum that commutes only roughly. */
+  private final BitSet[] roughStates;
+
   private final int[] timerFamilies;
+
+  /** For each state and sum that has been asked about, the sums that it commutes with. */
+  private final Map<Integer, BitSet> commutingSums = new HashMap<>();
 
   Commutation(RuleVersion rule) {
     this.rule = rule;
     this.text = rule.written();
     this.sumTargets = new int[text.triggers().size()][rule.stateCount()];
     this.timerFamilies = timerFamilies(text);
+    this.roughStates = new BitSet[sumTargets.length];
     for (int trigger = 0; trigger < sumTargets.length; trigger++) {
       List<Transition> lines = new ArrayList<>();
+      roughStates[trigger] = new BitSet();
       for (int state = 0; state < rule.stateCount(); state++) {
         lines.addAll(lines(trigger, state));
         sumTargets[trigger][state] = sumTarget(trigger, state);
-        if (isSteeredByTime(lines(trigger, state))) {
+        roughStates[trigger].set(state, isSum(trigger, state) && isRough(trigger, state));
+        if (isSteeredBy(Expr.Time.class, lines(trigger, state))) {
           steeredByTime.set(trigger);
         }
       }
@@ -106,9 +119,10 @@ final class Commutation {
     return timerFamilies[trigger];
   }
 
-  private static boolean isSteeredByTime(List<Transition> lines) {
+  /** Whether a guard that reads a kind of part decides what becomes of an instance. */
+  private static boolean isSteeredBy(Class<? extends Expr> kind, List<Transition> lines) {
     List<Transition> rest =
-        lines.stream().dropWhile(on -> !Formulas.reads(on.guard(), Expr.Time.class)).toList();
+        lines.stream().dropWhile(on -> !Formulas.reads(on.guard(), kind)).toList();
     if (rest.isEmpty()) {
       return false;
     }
@@ -160,27 +174,95 @@ final class Commutation {
         : observers.get(trigger) && observers.get(other);
   }
 
+  /** The sum that opens an instance is not held to the thresholds that later ones are. */
+  private boolean isRough(int sum, int state) {
+    int target = sumTargets[sum][state];
+    return isSteeredBy(Expr.VariableRef.class, lines(sum, state))
+        || (target != state
+            && Stream.of(state, target)
+                .flatMap(each -> lines(sum, each).stream())
+                .anyMatch(line -> line.failure() != null));
+  }
+
+  boolean isRoughSum(int trigger, int state) {
+    return state >= 0 && roughStates[trigger].get(state);
+  }
+
+  boolean hasRoughSums() {
+    return Arrays.stream(roughStates).anyMatch(states -> !states.isEmpty());
+  }
+
   boolean commute(int trigger, int other, int state) {
+    return alwaysCommute(trigger, other)
+        || (commuteRoughly(trigger, other, state)
+            && !isRoughSum(trigger, state)
+            && !isRoughSum(other, state));
+  }
+
+  boolean commuteRoughly(int trigger, int other, int state) {
     return alwaysCommute(trigger, other)
         || state == Glimpse.FROZEN
         || (isSum(trigger, state)
-            && sumTargets[trigger][state] == sumTargets[other][state]
-            && !leadsToWhereItMatters(trigger, other, state)
-            && !leadsToWhereItMatters(other, trigger, state));
+            && commutingSums
+                .computeIfAbsent(state * sumTargets.length + trigger, _ -> sumsLike(trigger, state))
+                .get(other));
   }
 
-  /**
-   * Whether a sum that crosses its threshold enters a state in which another trigger has an effect.
-   */
+  private BitSet sumsLike(int sum, int state) {
+    BitSet like = new BitSet();
+    for (int other = 0; other < sumTargets.length; other++) {
+      like.set(
+          other,
+          sumTargets[sum][state] == sumTargets[other][state]
+              && !leadsToWhereItMatters(sum, other, state)
+              && !leadsToWhereItMatters(other, sum, state));
+    }
+    return like;
+  }
+
+  /** Whether a sum that crosses its threshold can change what another trigger's event does. */
   private boolean leadsToWhereItMatters(int sum, int other, int state) {
     int usual = sumTargets[sum][state];
-    return Stream.concat(lines(sum, state).stream(), lines(sum, usual).stream())
+    return Stream.of(state, usual)
+        .flatMap(from -> lines(sum, from).stream())
         .map(Transition::target)
-        .anyMatch(target -> target >= 0 && target != usual && !lines(other, target).isEmpty());
+        .filter(target -> target != Line.STAY && target != usual)
+        .anyMatch(
+            target -> actsAfter(sum, other, usual, target) || failsWithout(other, usual, target));
+  }
+
+  private boolean actsAfter(int sum, int other, int usual, int target) {
+    if (target != Line.DONE) {
+      return !lines(other, target).isEmpty();
+    }
+    // The next event meets a fresh instance, or a copy of a parent in any state.
+    return IntStream.range(0, rule.levels().length > 1 ? rule.stateCount() : 1)
+        .filter(state -> state != usual && !lines(other, state).isEmpty())
+        .anyMatch(state -> state > 0 || !onlyStartsNextTotal(sum, other));
+  }
+
+  private boolean onlyStartsNextTotal(int sum, int other) {
+    return (sum == other || isSum(other, 0))
+        && lines(other, 0).stream().allMatch(line -> line.failure() == null);
+  }
+
+  /** Whether a trigger can fail in a state and not go to a target, so that two events may fail. */
+  private boolean failsWithout(int trigger, int state, int target) {
+    return lines(trigger, state).stream()
+        .anyMatch(line -> line.failure() != null && line.target() != target);
   }
 
   boolean isSum(int trigger, int state) {
     return state >= 0 && sumTargets[trigger][state] != NOT_A_SUM;
+  }
+
+  /** Whether a sum adds the same whether or not it fails, and so cannot be refused. */
+  boolean alwaysAdds(int trigger, int state) {
+    return lines(trigger, state).stream()
+            .map(line -> List.of(line.assignments(), line.target()))
+            .distinct()
+            .count()
+        == 1;
   }
 
   /** Whether some triggers all commute in a state, and in each state that they can lead to. */
@@ -237,11 +319,20 @@ final class Commutation {
       return NOT_A_SUM;
     }
     List<Transition> additions = additions(trigger, state);
+    if (additions.stream().noneMatch(Commutation::changesVariables)
+        && lines(trigger, state).stream().anyMatch(Commutation::changesVariables)) {
+      // Only its failures change anything, so there is no total whose margins could be weighed.
+      return NOT_A_SUM;
+    }
     if (additions.stream()
         .allMatch(on -> staysIn(on, state) && increments(on, /* isFresh= */ false) != null)) {
       return state;
     }
     return state == 0 ? openedSumTarget(trigger, additions) : NOT_A_SUM;
+  }
+
+  private static boolean changesVariables(Transition line) {
+    return !line.assignments().isEmpty() && line.target() != Line.DONE;
   }
 
   private boolean staysIn(Transition line, int state) {
@@ -277,7 +368,10 @@ final class Commutation {
       return NOT_A_SUM;
     }
     List<Transition> later = additions(trigger, target);
+    // Margins can tell if a threshold would have been crossed, but not who would have been first.
     return !later.isEmpty()
+            && Stream.concat(lines(trigger, 0).stream(), lines(trigger, target).stream())
+                .noneMatch(line -> line.failure() != null && Formulas.isOfEvent(line.guard()))
             && opening.getFirst().guard() == null
             && later.getFirst().guard() == null
             && Objects.equals(

@@ -64,7 +64,7 @@ public final class EarlyJudge {
       ScenarioSteps steps, Scenario start, List<SliceEvent> events, long timeNs) {
     Margins margins = new Margins(steps, events);
     Scenario trace = start;
-    Margins.Crossing crossing = null;
+    Crossing crossing = Crossing.none(steps.rule.variables().count());
     for (int i = 0; i < events.size() && events.get(i).timeNs() <= timeNs; i++) {
       SliceEvent event = events.get(i);
       trace = steps.reachAsRows(trace, event.timeNs());
@@ -75,7 +75,7 @@ public final class EarlyJudge {
             event.errorNs() > 0
                 && steps.commutation.testsVariables(event.trigger())
                 && event.span().firstNs() - reachNs() <= engine.cutNs(rule);
-        Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing);
+        Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing, null);
         crossing = ruling.crossing() != null ? ruling.crossing() : crossing;
         if (isNearCut || !ruling.stands()) {
           return false;

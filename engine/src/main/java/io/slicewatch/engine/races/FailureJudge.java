@@ -7,7 +7,6 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
-import io.slicewatch.engine.races.Margins.Crossing;
 import io.slicewatch.engine.races.Slices.Match;
 import io.slicewatch.wire.Protocol;
 import java.util.HashMap;
@@ -28,6 +27,9 @@ final class FailureJudge {
   /** A slice with this many events is read once for all its failures. */
   private static final int LONG_SLICE = 16;
 
+  /** The slices of a parent's children each repeat the parent's events. */
+  private static final int MOST_REMEMBERED_EVENTS = 1 << 17;
+
   private record Key(int rule, Binding binding) {}
 
   private record Slice(List<Match> matches, Margins margins) {}
@@ -35,6 +37,7 @@ final class FailureJudge {
   private final Engine engine;
   private final Slices slices;
   private final Map<Key, Slice> longSlices = new HashMap<>();
+  private int rememberedEvents;
 
   FailureJudge(Engine engine, Slices slices) {
     this.engine = engine;
@@ -57,9 +60,13 @@ final class FailureJudge {
     List<SliceEvent> events = slice.margins.slice();
     int index = slice.margins.firstFrom(verdict.timeNs());
     for (; index < events.size() && events.get(index).timeNs() == verdict.timeNs(); index++) {
-      if (isOf(races, verdict, binding, slice.matches.get(index))) {
+      VerdictId id = violationId(binding, slice.matches.get(index));
+      if (verdict
+          .id()
+          .equals(verdict.isViolation() ? id : races.underGap(binding, verdict.timeNs(), id))) {
         InstanceState met = races.steps().met(races.steps().read(engine, binding));
-        Margins.Ruling ruling = slice.margins.judge(index, met, crossing(engine, races, binding));
+        Margins.Ruling ruling =
+            slice.margins.judge(index, met, crossing(engine, races, binding), races.failures.triedAround(id));
         Crossing crossing = ruling.crossing();
         if (crossing != null) {
           races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
@@ -81,46 +88,48 @@ final class FailureJudge {
               new Margins(
                   races.steps(), races.storedTimes().mark(binding, slices.events(matches))));
       if (matches.size() >= LONG_SLICE) {
+        rememberedEvents += matches.size();
+        if (rememberedEvents > MOST_REMEMBERED_EVENTS) {
+          longSlices.clear();
+          rememberedEvents = matches.size();
+        }
         longSlices.put(key, slice);
       }
     }
     return slice;
   }
 
-  private boolean isOf(RuleRaces races, Verdict verdict, Binding binding, Match match) {
-    VerdictId id =
-        Verdicts.id(
-            Verdict.Kind.VIOLATION,
-            binding,
-            match.route(),
-            engine.sources(),
-            slices.chains.block(),
-            match.event());
-    return verdict
-        .id()
-        .equals(verdict.isViolation() ? id : races.underGap(binding, verdict.timeNs(), id));
+  private VerdictId violationId(Binding binding, Match match) {
+    return Verdicts.id(
+        Verdict.Kind.VIOLATION,
+        binding,
+        match.route(),
+        engine.sources(),
+        slices.chains.block(),
+        match.event());
   }
 
   /**
    * What a binding's earlier failures left, with no slack if its instance is newer than they are.
    */
-  private static @Nullable Crossing crossing(Engine engine, RuleRaces races, Binding binding) {
+  private static Crossing crossing(Engine engine, RuleRaces races, Binding binding) {
     byte[] bytes = races.crossings.get(binding);
-    Crossing crossing = bytes == null ? null : Crossing.fromBytes(bytes);
-    if (crossing == null || !crossing.hasSlack()) {
+    Crossing crossing =
+        bytes == null ? Crossing.none(races.rule().variables().count()) : Crossing.fromBytes(bytes);
+    if (!crossing.hasSlack()) {
       return crossing;
     }
     Instance row = engine.find(races.rule().index(), binding);
     return row != null && row.story().openedNs() <= crossing.latestNs() + RACE_NS
         ? crossing
-        : new Crossing(crossing.latestNs(), new long[crossing.slack().length]);
+        : crossing.withoutSlack();
   }
 
   /** Forgets the failures that no longer bear on any other. */
   static void forgetCrossings(Engine engine, RuleRaces races, long cutNs) {
-    for (Binding binding : races.crossings.allDueBy(cutNs)) {
+    for (Binding binding; (binding = races.crossings.firstDueBy(cutNs)) != null; ) {
       Crossing crossing = crossing(engine, races, binding);
-      if (crossing != null && crossing.hasSlack()) {
+      if (crossing.hasSlack()) {
         races.crossings.put(binding, crossing.toBytes(), cutNs + RECHECK_NS);
       } else {
         races.crossings.remove(binding);

@@ -4,7 +4,6 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.rules.program.Frame;
-import io.slicewatch.rules.program.Timer;
 import io.slicewatch.rules.program.Variables;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,25 +13,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state its index, {@link Glimpse#ABSENT} or {@link Glimpse#FROZEN}
  * @param variables packed one after another, or null if they could be anything
- * @param deadlineNs by the times that events were stamped with
- * @param due when the timer truly fires. It starts at the beginning of time if only its end is
- *     known
  */
-record InstanceState(int state, byte @Nullable [] variables, long deadlineNs, Span due) {
+record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   static final byte[] NO_VARIABLES = {};
   static final InstanceState ABSENT = untimed(Glimpse.ABSENT, NO_VARIABLES);
   static final InstanceState FROZEN = untimed(Glimpse.FROZEN, NO_VARIABLES);
 
   static InstanceState untimed(int state, byte @Nullable [] variables) {
-    return new InstanceState(state, variables, Timer.NEVER, Span.NEVER);
+    return new InstanceState(state, variables, Moment.NEVER);
   }
 
   static InstanceState of(Glimpse row, Variables declared) {
     if (row.state < 0) {
       return row.state == Glimpse.ABSENT ? ABSENT : FROZEN;
     }
-    Span due = Span.around(row.deadlineNs, row.errorNs);
-    return new InstanceState(row.state, pack(row.frame, declared), row.deadlineNs, due);
+    return new InstanceState(
+        row.state, pack(row.frame, declared), Moment.inRow(row.deadlineNs, row.errorNs));
   }
 
   static byte[] pack(Frame frame, Variables declared) {
@@ -68,25 +64,52 @@ record InstanceState(int state, byte @Nullable [] variables, long deadlineNs, Sp
     }
   }
 
+  InstanceState withoutVariables() {
+    return variables == null || variables.length == 0
+        ? this
+        : new InstanceState(state, null, deadline);
+  }
+
+  /** This instance, with a timer that may fire at any moment up to its last. */
+  InstanceState withOpenTimer() {
+    return new InstanceState(state, variables, deadline.orEarlier());
+  }
+
+  long deadlineNs() {
+    return deadline.timeNs();
+  }
+
+  /** When the timer truly fires. */
+  Span due() {
+    return deadline.possible();
+  }
+
   boolean isLive() {
     return state >= 0;
   }
 
   /** Whether the timer may fire at any moment up to its last. */
   boolean hasOpenTimer() {
-    return due.firstNs() == Long.MIN_VALUE;
+    return deadline.isOpen();
   }
 
-  /** Whether the two differ in no more than when, within one stretch, their timers fire. */
+  /** Whether the two differ in no more than when, around one moment, their timers fire. */
   boolean resembles(InstanceState other) {
-    return state == other.state
-        && Arrays.equals(variables, other.variables)
-        && due.overlaps(other.due);
+    return hasValuesOf(other) && deadline.resembles(other.deadline);
+  }
+
+  /** Whether the other differs in no more than that its timer is known better. */
+  boolean covers(InstanceState other) {
+    return hasValuesOf(other) && deadline.covers(other.deadline);
+  }
+
+  private boolean hasValuesOf(InstanceState other) {
+    return state == other.state && Arrays.equals(variables, other.variables);
   }
 
   /** Covers both this and one that it {@link #resembles}. */
   InstanceState hull(InstanceState other) {
-    return new InstanceState(state, variables, deadlineNs, due.hull(other.due));
+    return new InstanceState(state, variables, deadline.join(other.deadline));
   }
 
   void write(ByteWriter out) {
@@ -96,9 +119,7 @@ record InstanceState(int state, byte @Nullable [] variables, long deadlineNs, Sp
       if (variables != null) {
         out.writeBytes(variables);
       }
-      out.writeLong(deadlineNs);
-      out.writeSigned(due.firstNs() - deadlineNs);
-      out.writeSigned(due.lastNs() - deadlineNs);
+      deadline.write(out);
     }
   }
 
@@ -108,8 +129,6 @@ record InstanceState(int state, byte @Nullable [] variables, long deadlineNs, Sp
       return state == Glimpse.ABSENT ? ABSENT : FROZEN;
     }
     byte[] variables = in.readByte() == 0 ? null : in.readBytes();
-    long deadlineNs = in.readLong();
-    Span due = new Span(deadlineNs + in.readSigned(), deadlineNs + in.readSigned());
-    return new InstanceState(state, variables, deadlineNs, due);
+    return new InstanceState(state, variables, Moment.read(in));
   }
 }

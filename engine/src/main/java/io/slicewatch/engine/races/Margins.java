@@ -1,13 +1,13 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.ByteWriter;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.Variables;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -28,34 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class Margins {
   private static final int MOST_TOTALS = 6;
 
-  /**
-   * What a binding's earlier failures leave behind.
-   *
-   * @param latestNs the last of them had happened by then
-   * @param slack how far each variable may be off, since a failure did not add what a sum would
-   *     have
-   */
-  record Crossing(long latestNs, long[] slack) {
-    boolean hasSlack() {
-      return Arrays.stream(slack).anyMatch(amount -> amount != 0);
-    }
-
-    byte[] toBytes() {
-      ByteWriter out = new ByteWriter(64);
-      out.writeLong(latestNs);
-      out.writeVarint(slack.length);
-      Arrays.stream(slack).forEach(out::writeVarint);
-      return out.toArray();
-    }
-
-    static Crossing fromBytes(byte[] bytes) {
-      ByteReader in = new ByteReader(bytes, 0, bytes.length);
-      long latestNs = in.readLong();
-      long[] slack = new long[in.readCount()];
-      Arrays.setAll(slack, _ -> in.readVarint());
-      return new Crossing(latestNs, slack);
-    }
-  }
+  /** Up to this many racers are also tried one by one, which needs no threshold and heeds tags. */
+  private static final int FEW_RACERS = 8;
 
   /** Whether a failure is a violation, and what to remember, if anything. */
   record Ruling(boolean stands, @Nullable Crossing crossing) {
@@ -66,11 +40,20 @@ final class Margins {
   private record Box(long[] low, long[] high) {
     void include(long[] amounts, int sign) {
       for (int i = 0; i < low.length; i++) {
-        low[i] += Math.min(0, sign * amounts[i]);
-        high[i] += Math.max(0, sign * amounts[i]);
+        long amount = Math.multiplyExact(amounts[i], sign);
+        low[i] = Math.addExact(low[i], Math.min(0, amount));
+        high[i] = Math.addExact(high[i], Math.max(0, amount));
       }
     }
   }
+
+  /**
+   * A failing event among its racers.
+   *
+   * @param met the instance that it met in the trace's order
+   * @param added the racers whose amounts are in that instance's totals
+   */
+  private record Race(int index, InstanceState met, long[] slack, BitSet added) {}
 
   private record Added(Route route, int state) {}
 
@@ -110,8 +93,12 @@ final class Margins {
     return slice;
   }
 
-  /** Rules on the failure of one event of the slice, given the instance that it met. */
-  Ruling judge(int index, InstanceState met, @Nullable Crossing earlier) {
+  /**
+   * Rules on the failure of one event of the slice, given the instance that it met.
+   *
+   * @param tried the part of the trace around it whose every order has been tried, if any
+   */
+  Ruling judge(int index, InstanceState met, Crossing earlier, @Nullable Span tried) {
     SliceEvent event = slice.get(index);
     Line failed = met.isLive() && !event.isLost() ? line(event, met, new long[0], 0) : null;
     if (failed == null || !failed.fails()) {
@@ -123,68 +110,175 @@ final class Margins {
             && fails(line(event, met, new long[0], errorNs)))) {
       return new Ruling(false, null);
     }
-    return steps.commutation.testsVariables(event.trigger())
-        ? judgeTotals(index, met, failed, earlier)
-        : Ruling.STANDS;
+    try {
+      return steps.commutation.testsVariables(event.trigger())
+          ? judgeTotals(index, met, failed, earlier, tried)
+          : Ruling.STANDS;
+    } catch (ArithmeticException overflow) {
+      // In another order a total would not have fitted, and the instance would have frozen.
+      return new Ruling(false, null);
+    }
   }
 
   private Ruling judgeTotals(
-      int index, InstanceState met, Line failed, @Nullable Crossing earlier) {
+      int index, InstanceState met, Line failed, Crossing earlier, @Nullable Span tried) {
     SliceEvent event = slice.get(index);
-    long[] slack = earlier == null ? new long[declared.count()] : earlier.slack;
     boolean isSum = steps.commutation.isSum(event.trigger(), met.state());
     boolean isObserver = steps.commutation.isObserver(event.trigger());
     // The races of any other event have been replayed in every order.
-    List<Integer> racers = isSum || isObserver ? racers(index, event.span(), met) : List.of();
-    if (racers.isEmpty() && (earlier == null || !earlier.hasSlack())) {
-      return isSum && !isObserver
-          ? new Ruling(true, new Crossing(event.span().lastNs(), slack))
-          : Ruling.STANDS;
+    List<Integer> racers = isSum || isObserver ? racers(index, met) : List.of();
+    if (tried != null && racers.stream().allMatch(i -> tried.contains(slice.get(i).timeNs()))) {
+      racers = List.of();
     }
+    if (!isSum && racers.isEmpty() && !earlier.hasSlack()) {
+      return Ruling.STANDS;
+    }
+    Race race = new Race(index, met, earlier.slack(), added(index, racers, met, earlier));
     boolean isCertain =
-        isSum && failsThroughout(event, met, new long[0], box(index, racers, met, slack));
+        followsFromEvent(event, failed)
+            || (isSum && failsThroughout(event, met, new long[0], box(race, racers)))
+            || (racers.size() <= FEW_RACERS
+                && (isSum || !earlier.hasSlack())
+                && failsAfterAnyOf(race, racers));
     if (isObserver) {
       return new Ruling(isCertain, null);
     }
     boolean isFirst =
-        earlier == null
-            || (earlier.latestNs < event.span().firstNs()
-                && racers.stream().allMatch(i -> earlier.latestNs < slice.get(i).span().firstNs()));
-    boolean stands =
-        isCertain || (isSum && isFirst && anotherFailsInstead(index, racers, met, slack));
-    long[] wider = slack.clone();
-    boolean keepsState = failed.target() == Line.STAY || failed.target() == met.state();
-    if (!keepsState || !(isCertain || addsAsUsual(index, met))) {
-      for (int racer : racers) {
-        widen(wider, amounts(racer, met));
-      }
-      widen(wider, isSum && !racers.isEmpty() ? amounts(index, met) : new long[0]);
-    }
-    long latestNs = Math.max(event.span().lastNs(), earlier == null ? 0 : earlier.latestNs);
-    return new Ruling(stands, new Crossing(latestNs, wider));
+        earlier.latestNs() < event.span().firstNs()
+            && racers.stream().allMatch(i -> earlier.latestNs() < slice.get(i).span().firstNs());
+    return new Ruling(
+        isCertain || (isSum && isFirst && anotherFailsInstead(race, racers)),
+        remembered(race, racers, failed, isCertain, earlier));
   }
 
-  private static void widen(long[] slack, long[] amounts) {
-    for (int i = 0; i < amounts.length; i++) {
-      slack[i] = (long) Math.min((double) slack[i] + Math.abs((double) amounts[i]), 0x1p61);
+  /** Adds a failure to those that later ones must allow for. */
+  private Crossing remembered(
+      Race race, List<Integer> racers, Line failed, boolean isCertain, Crossing earlier) {
+    SliceEvent event = slice.get(race.index);
+    Crossing crossing = earlier.alsoAt(event.span().lastNs());
+    if (!steps.commutation.isSum(event.trigger(), race.met.state())) {
+      return crossing;
     }
+    long[] amounts = amounts(race.index, race.met);
+    boolean keepsState = failed.target() == Line.STAY || failed.target() == race.met.state();
+
+    // If sums of equal amounts are refused, it makes no difference which.
+    boolean hasSameTotal =
+        racers.isEmpty()
+            || isCertain
+            || Arrays.equals(
+                change(event.route().lines(race.met.state()), event, race.met), amounts)
+            || racers.stream().allMatch(racer -> Arrays.equals(amounts(racer, race.met), amounts));
+    if (!racers.isEmpty() && !(keepsState && hasSameTotal)) {
+      crossing = crossing.widenedBy(amounts);
+      for (int racer : racers) {
+        crossing = crossing.widenedBy(amounts(racer, race.met));
+      }
+    }
+    return keepsState && !failed.sets()
+        ? crossing.refusing(fingerprint(race.index, race.met))
+        : crossing;
+  }
+
+  /** Is equal only for sums that are interchangeable. */
+  private long fingerprint(int index, InstanceState met) {
+    SliceEvent event = slice.get(index);
+    return Hashing.komihash5_0()
+        .hashStream()
+        .putLong(event.timeNs())
+        .putLong(event.incarnation())
+        .putLongArray(amounts(index, met))
+        .getAsLong();
+  }
+
+  /** Returns the racers that came before an event in the trace, and were not refused there. */
+  private BitSet added(int index, List<Integer> racers, InstanceState met, Crossing earlier) {
+    BitSet added = new BitSet();
+    List<Long> refused = new ArrayList<>(earlier.refused());
+    for (int racer : racers.reversed()) {
+      if (racer < index
+          && (refused.isEmpty() || !refused.remove(Long.valueOf(fingerprint(racer, met))))) {
+        added.set(racer);
+      }
+    }
+    return added;
+  }
+
+  /** Whether no guard up to that of the line that was taken reads a variable. */
+  private static boolean followsFromEvent(SliceEvent event, Line taken) {
+    return Arrays.stream(event.route().lines(taken.state()))
+        .filter(line -> line.number() <= taken.number())
+        .noneMatch(ScenarioSteps::testsVariables);
   }
 
   /** The sums that change a variable, and that are not known to come before or after an event. */
-  private List<Integer> racers(int index, Span span, InstanceState met) {
+  private List<Integer> racers(int index, InstanceState met) {
     SliceEvent event = slice.get(index);
     List<Integer> racers = new ArrayList<>();
-    int end = firstFrom(span.lastNs() + reachNs + 1);
-    for (int i = firstFrom(span.firstNs() - reachNs); i < end; i++) {
-      SliceEvent other = slice.get(i);
-      boolean races = i < index ? !other.precedes(event) : i > index && !event.precedes(other);
-      if (races
-          && !steps.commutation.alwaysCommute(event.trigger(), other.trigger())
-          && addsSomething(i, met)) {
+    Proofs earlier = Proofs.before(event);
+    for (int i = index - 1, first = firstFrom(event.span().firstNs() - reachNs); i >= first; i--) {
+      if (isNear(i, event) && !earlier.covers(slice.get(i))) {
         racers.add(i);
       }
     }
+    Collections.reverse(racers);
+    Proofs later = Proofs.after(event);
+    for (int i = index + 1, end = firstFrom(event.span().lastNs() + reachNs + 1); i < end; i++) {
+      if (isNear(i, event) && !later.covers(slice.get(i))) {
+        racers.add(i);
+      }
+    }
+    racers.removeIf(i ->
+        steps.commutation.alwaysCommute(event.trigger(), slice.get(i).trigger())
+            || !addsSomething(i, met)
+            || (steps.commutation.isObserver(event.trigger()) && isReplayedExactly(i, met)));
     return racers;
+  }
+
+  /** {@link Observers} has held an observer against each total that such sums lead through. */
+  private boolean isReplayedExactly(int index, InstanceState met) {
+    int trigger = slice.get(index).trigger();
+    return steps.commutation.isFieldless(trigger)
+        && steps.commutation.isRoughSum(trigger, met.state());
+  }
+
+  /** Only such an event is sure to be in the slice, so no proof may pass through any other. */
+  private boolean isNear(int index, SliceEvent event) {
+    Span span = slice.get(index).span();
+    return span.firstNs() < event.span().lastNs() && event.span().firstNs() < span.lastNs();
+  }
+
+  /** Whether an event fails after each set of its few racers that could have come before it. */
+  private boolean failsAfterAnyOf(Race race, List<Integer> racers) {
+    Box slack = box(race, List.of());
+    int[] earlier = new int[racers.size()];
+    for (int later = 0; later < earlier.length; later++) {
+      Proofs proofs = Proofs.before(slice.get(racers.get(later)));
+      for (int i = racers.get(later) - 1; i >= racers.getFirst(); i--) {
+        // A racer that may have been refused need not have added its amounts, though it came.
+        if (isNear(i, slice.get(race.index))
+            && proofs.covers(slice.get(i))
+            && racers.contains(i)
+            && steps.commutation.alwaysAdds(slice.get(i).trigger(), race.met.state())) {
+          earlier[later] |= 1 << racers.indexOf(i);
+        }
+      }
+    }
+    for (int first = 0; first < 1 << earlier.length; first++) {
+      long[] shift = new long[declared.count()];
+      boolean isPossible = true;
+      for (int i = 0; i < earlier.length; i++) {
+        boolean isFirst = (first >>> i & 1) != 0;
+        isPossible &= !isFirst || (earlier[i] & ~first) == 0;
+        int sign = (isFirst ? 1 : 0) - (race.added.get(racers.get(i)) ? 1 : 0);
+        long[] amounts = amounts(racers.get(i), race.met);
+        Arrays.setAll(shift, v -> Math.addExact(shift[v], Math.multiplyExact(amounts[v], sign)));
+      }
+      if (isPossible && !failsThroughout(slice.get(race.index), race.met, shift, slack)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean addsSomething(int index, InstanceState met) {
@@ -198,18 +292,20 @@ final class Margins {
     return false;
   }
 
-  /** An earlier racer may yet have to add its amounts, and a later one may have done so. */
-  private Box box(int index, List<Integer> racers, InstanceState met, long[] slack) {
-    Box box = new Box(Arrays.stream(slack).map(amount -> -amount).toArray(), slack.clone());
+  /** A racer that has added its amounts may yet have to, and any other may have done so. */
+  private Box box(Race race, List<Integer> racers) {
+    Box box =
+        new Box(Arrays.stream(race.slack).map(amount -> -amount).toArray(), race.slack.clone());
     for (int racer : racers) {
-      box.include(amounts(racer, met), racer < index ? -1 : 1);
+      box.include(amounts(racer, race.met), race.added.get(racer) ? -1 : 1);
     }
     return box;
   }
 
   /** Whether the last of an event and some of its earlier racers fails, whichever that is. */
-  private boolean anotherFailsInstead(
-      int index, List<Integer> racers, InstanceState met, long[] slack) {
+  private boolean anotherFailsInstead(Race race, List<Integer> racers) {
+    int index = race.index;
+    InstanceState met = race.met;
     SliceEvent event = slice.get(index);
     List<Integer> together = new ArrayList<>();
     List<Integer> others = new ArrayList<>();
@@ -230,7 +326,7 @@ final class Margins {
         others.add(later);
       }
     }
-    Box box = box(index, others, met, slack);
+    Box box = box(race, others);
     return failsThroughout(event, met, new long[0], box)
         && together.stream()
             .allMatch(last -> failsThroughout(slice.get(last), met, asLast(last, index, met), box));
@@ -274,15 +370,10 @@ final class Margins {
       Line[] lines, SliceEvent event, InstanceState met, long[] shift, long shiftNs) {
     met.load(frame, declared);
     for (int i = 0; i < shift.length; i++) {
-      frame.setNumber(i, frame.number(i) + shift[i]);
+      frame.setNumber(i, Math.addExact(frame.number(i), shift[i]));
     }
     frame.event(event.route().type(), event.bytes(), event.offset(), event.timeNs());
     return frame.stepShifted(lines, shiftNs);
-  }
-
-  private boolean addsAsUsual(int index, InstanceState met) {
-    SliceEvent event = slice.get(index);
-    return Arrays.equals(change(event.route().lines(met.state()), event, met), amounts(index, met));
   }
 
   /**
@@ -305,7 +396,11 @@ final class Margins {
                       .route()
                       .compile(
                           met.state(), steps.commutation.additions(event.trigger(), met.state())));
-      amounts = event.isLost() ? new long[declared.count()] : change(lines, event, met);
+      // From the initial values, since the amounts need not fit twice into the present totals.
+      amounts =
+          event.isLost()
+              ? new long[declared.count()]
+              : change(lines, event, met.withoutVariables());
       knownAmounts[index] = amounts;
     }
     return amounts;
@@ -316,7 +411,10 @@ final class Margins {
     if (step(lines, event, met, new long[0], 0) != null) {
       Arrays.setAll(change, frame::number);
       met.load(frame, declared);
-      Arrays.setAll(change, i -> declared.isText(i) ? 0 : change[i] - frame.number(i));
+      Arrays.setAll(
+          change, i -> declared.isText(i) ? 0 : Math.subtractExact(change[i], frame.number(i)));
+    } else if (frame.overflowed()) {
+      throw new ArithmeticException("an amount does not fit");
     }
     return change;
   }

@@ -1,227 +1,196 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.races.Orders.Stage;
+import io.slicewatch.engine.races.Orders.Outcome;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
  * Judges the events of a {@link SliceReplay} that change nothing. One that fails in the trace's
- * order must fail in every scenario that it could have met, whichever writers it came between.
+ * order must fail in every scenario that it could have met.
+ *
+ * <p>First it is held against all that the replay went through while it may have happened, which is
+ * cheap however many writers there were. That includes scenarios which tags rule out, so if one
+ * spares it and the writers are few, every order of those and the observer is tried.
  */
 final class Observers {
   /** An observer, and how many writers are before it in the trace. */
   private record Placed(SliceEvent event, int writersBefore) {}
 
   /**
-   * A group of writers that has been played.
+   * The replay after one of its moves.
    *
-   * @param first the index of its first writer
-   * @param latestNs it and all earlier groups had happened by then
+   * @param taken how many writers it had taken
+   * @param reachedNs an event that truly happened at or after this came after all the moves
+   * @param during the scenarios on the way from the point before
    */
-  private record Group(
-      List<SliceEvent> writers,
-      int first,
-      long latestNs,
-      List<Stage> stages,
-      List<Scenario> after) {}
-
-  /** The bits of a group's writers that are known to come before an observer, and after it. */
-  private record Sides(int earlier, int later) {}
+  private record Point(int taken, long reachedNs, List<Scenario> during, Doubt after) {}
 
   private final ScenarioSteps steps;
   private final Orders orders;
-  private final Stretch stretch;
-  private final List<Placed> inStretch = new ArrayList<>();
+  private final Writers writers;
   private final List<Placed> failing = new ArrayList<>();
-  private final List<Group> groups = new ArrayList<>();
-  private Scenario trace;
-  private int stepped;
-  private long neededNs = Long.MIN_VALUE;
-  private long floorNs = Long.MAX_VALUE;
+  private final List<Point> points = new ArrayList<>();
 
-  Observers(ScenarioSteps steps, Orders orders, Stretch stretch, Scenario trace) {
+  /** For each writer that was taken alone, the scenarios before it, and for any other none. */
+  private final List<List<Scenario>> metByWriter = new ArrayList<>();
+
+  /** The writers just before which a time fell due. */
+  private final BitSet afterDue = new BitSet();
+
+  private long neededNs = Long.MIN_VALUE;
+  private long laterFloorNs = Long.MAX_VALUE;
+
+  /** Finds the observers that fail in the trace's order, among all the events after a scenario. */
+  Observers(
+      ScenarioSteps steps,
+      Orders orders,
+      Writers writers,
+      Stretch stretch,
+      Scenario start,
+      List<SliceEvent> events) {
     this.steps = steps;
     this.orders = orders;
-    this.stretch = stretch;
-    this.trace = trace;
-  }
-
-  void add(SliceEvent event, int writersBefore) {
-    if (event.timeNs() <= stretch.untilNs()) {
-      inStretch.add(new Placed(event, writersBefore));
-      neededNs = Math.max(neededNs, event.span().lastNs());
-    } else {
-      floorNs = Math.min(floorNs, event.span().firstNs());
-    }
-  }
-
-  /** The writers that may have happened by this time must be played before {@link #judge}. */
-  long neededNs() {
-    return neededNs;
-  }
-
-  /** No known observer after the stretch happened before this. */
-  long floorNs() {
-    return floorNs;
-  }
-
-  /** Finds which of the observers before a writer fail in the trace's order. */
-  void reach(int writer) {
-    for (;
-        stepped < inStretch.size() && inStretch.get(stepped).writersBefore <= writer;
-        stepped++) {
-      SliceEvent event = inStretch.get(stepped).event;
-      trace = steps.reachAsRows(trace, event.timeNs());
-      if (!steps.asRows(trace, event).failures().isEmpty()) {
-        failing.add(inStretch.get(stepped));
+    this.writers = writers;
+    Scenario trace = start;
+    int writersBefore = 0;
+    for (int i = 0; i - writersBefore < events.size() - writers.events.size(); i++) {
+      SliceEvent event = events.get(i);
+      Scenario after = steps.asRows(steps.reachAsRows(trace, event.timeNs()), event);
+      trace = after.withoutFailures();
+      if (!steps.commutation.isObserver(event.trigger())) {
+        writersBefore++;
+      } else if (event.timeNs() <= stretch.untilNs() && after.hasFailed()) {
+        failing.add(new Placed(event, writersBefore));
+        neededNs = Math.max(neededNs, event.span().lastNs());
+      } else if (after.hasFailed() || event.timeNs() > stretch.horizonNs()) {
+        laterFloorNs = Math.min(laterFloorNs, event.span().firstNs());
       }
     }
   }
 
-  /** Takes what the trace's order has made of the binding, after a writer. */
-  void reached(Scenario after) {
-    trace = after;
+  /** The moves up to this true time must be made before {@link #judge}. */
+  long neededNs() {
+    return neededNs;
   }
 
-  /**
-   * Notes the scenarios in and after a group. The first call has no writers, and gives the start.
-   */
-  void passed(List<SliceEvent> writers, List<Stage> stages, List<Scenario> after) {
-    if (inStretch.isEmpty()) {
-      return;
+  /** No known observer that may fail after the stretch truly happened before this. */
+  long laterFloorNs() {
+    return laterFloorNs;
+  }
+
+  /** Notes where the replay starts, and then each point that it reaches. */
+  void passed(int taken, long reachedNs, List<Scenario> during, Doubt after) {
+    if (!failing.isEmpty()) {
+      afterDue.set(taken, !points.isEmpty() && points.getLast().taken == taken);
+      boolean isAlone = taken == metByWriter.size() + 1;
+      while (metByWriter.size() < taken) {
+        metByWriter.add(isAlone ? points.getLast().after.scenarios() : List.of());
+      }
+      points.add(new Point(taken, reachedNs, during, after));
     }
-    int first = groups.isEmpty() ? 0 : groups.getLast().first + groups.getLast().writers.size();
-    long latestNs = groups.isEmpty() ? Long.MIN_VALUE : groups.getLast().latestNs;
-    for (SliceEvent writer : writers) {
-      latestNs = Math.max(latestNs, writer.span().lastNs());
-    }
-    groups.add(new Group(writers, first, latestNs, stages, after));
   }
 
   /**
    * Reports the failures that are suspects, and the times of those that cannot be judged yet.
    *
-   * @param playedNs every writer that may have happened before this has been played
+   * @param playedNs every move before this true time has been made
    */
   void judge(long playedNs, Consumer<SliceEvent> suspects, LongConsumer undecided) {
-    int own = 0;
+    int place = 0;
     for (Placed observer : failing) {
-      SliceEvent event = observer.event;
-      while (own + 1 < groups.size() && groups.get(own + 1).first < observer.writersBefore) {
-        own++;
+      while (place + 1 < points.size() && points.get(place + 1).taken <= observer.writersBefore) {
+        place++;
       }
-      if (event.span().lastNs() >= playedNs) {
-        undecided.accept(event.timeNs());
-      } else if (!alwaysFails(observer, own)) {
-        suspects.accept(event);
+      if (observer.event.span().lastNs() >= playedNs) {
+        undecided.accept(observer.event.timeNs());
+      } else if (!alwaysFails(observer, place)) {
+        suspects.accept(observer.event);
       }
     }
   }
 
-  /** Whether an observer fails wherever it came, given the last group that starts before it. */
-  private boolean alwaysFails(Placed observer, int own) {
-    ScenarioSet met = new ScenarioSet();
-    int first = own;
-    while (first > 0 && groups.get(first).latestNs > observer.event.span().firstNs()) {
+  /** Judges an observer, given the last point that has taken no writer which is after it. */
+  private boolean alwaysFails(Placed observer, int place) {
+    SliceEvent event = observer.event;
+    int base = place;
+    while (base > 0 && points.get(base).reachedNs > event.span().firstNs()) {
+      base--;
+    }
+    Point start = points.get(base);
+    List<Scenario> states = points.get(lastGroupBy(place, base)).after.scenarios();
+    int firstRival = observer.writersBefore;
+    Proofs earlier = Proofs.before(event);
+    for (int i = observer.writersBefore - 1; i >= start.taken; i--) {
+      SliceEvent writer = writers.events.get(i);
+      firstRival =
+          earlier.covers(writer) || (commute(i, event, states) && !afterDue.get(i))
+              ? firstRival
+              : i;
+    }
+    List<SliceEvent> race =
+        new ArrayList<>(writers.events.subList(start.taken, observer.writersBefore));
+    race.add(event);
+    int rivalsEnd = observer.writersBefore;
+    Proofs later = Proofs.after(event);
+    for (int i = observer.writersBefore; writers.floorNs(i) < event.span().lastNs(); i++) {
+      SliceEvent writer = writers.events.get(i);
+      if (!later.covers(writer)) {
+        race.add(writer);
+        rivalsEnd = commute(i, event, states) ? rivalsEnd : i + 1;
+      }
+    }
+    return orders.alwaysFails(between(base, firstRival, rivalsEnd), event)
+        || failsInEveryOrder(start.after, race, observer.writersBefore - start.taken);
+  }
+
+  /** A sum that an observer commutes with stays where the trace has it: see {@link Margins}. */
+  private boolean commute(int writer, SliceEvent observer, List<Scenario> atObserver) {
+    SliceEvent event = writers.events.get(writer);
+    return steps.commutes(event, observer.trigger(), atObserver, false)
+        && steps.commutes(event, observer.trigger(), metByWriter.get(writer), false);
+  }
+
+  /** Goes back from a point to where its last writer had just been taken, but not past another. */
+  private int lastGroupBy(int point, int base) {
+    int first = point;
+    while (first > base && points.get(first - 1).taken == points.get(point).taken) {
       first--;
     }
-    List<Sides> sides = sides(observer, own, first + 1);
-    for (int i = first + 1; i < groups.size(); i++) {
-      Group group = groups.get(i);
-      int all = (1 << group.writers.size()) - 1;
-      int earlier = sides.get(i - first - 1).earlier;
-      int later = sides.get(i - first - 1).later;
-      if (earlier == all || later == all) {
-        continue;
-      }
-      for (Stage stage : group.stages) {
-        if (stage.scenarios().isEmpty()) {
-          return false;
-        } else if (stage.taken() == Stage.UNTRIED
-            || ((stage.taken() & earlier) == earlier && (stage.taken() & later) == 0)) {
-          stage.scenarios().forEach(met::add);
-        }
-      }
-    }
-    Group last = groups.get(own);
-    if (last.first + last.writers.size() <= observer.writersBefore) {
-      if (last.after.isEmpty()) {
-        return false;
-      }
-      last.after.forEach(met::add);
-    }
-    return orders.alwaysFails(met.list(), observer.event);
+    return first;
   }
 
   /**
-   * Places an observer in each group from one on. Like events cannot be told apart, so in a run of
-   * them it matters only how many are on each side. A sum that it commutes with counts as staying
-   * where the trace has it.
+   * Returns the scenarios from before one writer is taken until all before another have been, or
+   * none if nothing is known of some.
    */
-  private List<Sides> sides(Placed observer, int own, int from) {
-    int[] earlier = writersProved(observer, from, true);
-    int[] later = writersProved(observer, from, false);
-    List<Sides> sides = new ArrayList<>();
-    int run = 0;
-    for (int i = from; i < groups.size(); i++) {
-      sides.add(new Sides(earlier[i - from], later[i - from]));
-      if (i + 1 == groups.size() || !areAlike(groups.get(i), groups.get(i + 1))) {
-        sides.subList(run, sides.size()).sort(Comparator.comparingInt(s -> s.later - s.earlier));
-        run = sides.size();
-      }
+  private List<Scenario> between(int base, int firstWriter, int endWriter) {
+    int first = base;
+    while (first + 1 < points.size() && points.get(first + 1).taken <= firstWriter) {
+      first++;
     }
-    for (int i = from; i < groups.size(); i++) {
-      if (commutes(observer.event, own, i)) {
-        sides.set(
-            i - from,
-            groups.get(i).first < observer.writersBefore ? new Sides(1, 0) : new Sides(0, 1));
+    first = lastGroupBy(first, base);
+    ScenarioSet met = new ScenarioSet();
+    for (int i = first; i == first || points.get(i - 1).taken < endWriter; i++) {
+      Point point = points.get(i);
+      if (point.after.scenarios().isEmpty()) {
+        return List.of();
       }
+      (i == first ? List.<Scenario>of() : point.during).forEach(met::add);
+      point.after.scenarios().forEach(met::add);
     }
-    return sides;
+    return met.list();
   }
 
-  private boolean areAlike(Group one, Group other) {
-    int trigger = one.writers.getFirst().trigger();
-    return one.writers.size() == 1
-        && other.writers.size() == 1
-        && trigger == other.writers.getFirst().trigger()
-        && steps.commutation.isFieldless(trigger);
-  }
-
-  private boolean commutes(SliceEvent observer, int own, int index) {
-    List<SliceEvent> writers = groups.get(index).writers;
-    return writers.size() == 1
-        && steps.commutes(writers.getFirst(), observer.trigger(), groups.get(index - 1).after)
-        && steps.commutes(writers.getFirst(), observer.trigger(), groups.get(own).after);
-  }
-
-  /**
-   * For each group from one on, the bits of its writers that are proved to be on one side of an
-   * observer, directly or through other writers.
-   */
-  private int[] writersProved(Placed observer, int from, boolean areEarlier) {
-    int[] bits = new int[groups.size() - from];
-    List<SliceEvent> links = new ArrayList<>(List.of(observer.event));
-    for (int step = 0; step < bits.length; step++) {
-      int index = areEarlier ? bits.length - 1 - step : step;
-      Group group = groups.get(from + index);
-      for (int count = 0; count < group.writers.size(); count++) {
-        int i = areEarlier ? group.writers.size() - 1 - count : count;
-        SliceEvent writer = group.writers.get(i);
-        if ((group.first + i < observer.writersBefore) == areEarlier
-            && links.stream()
-                .anyMatch(link -> areEarlier ? writer.precedes(link) : link.precedes(writer))) {
-          bits[index] |= 1 << i;
-          if (links.size() <= Orders.MOST_EVENTS) {
-            links.add(writer);
-          }
-        }
-      }
-    }
-    return bits;
+  private boolean failsInEveryOrder(Doubt before, List<SliceEvent> race, int observer) {
+    Span span = race.stream().map(SliceEvent::span).reduce(Span::hull).orElseThrow();
+    Outcome outcome =
+        before.untriedUntilNs() < span.firstNs()
+            ? orders.tryAll(before.scenarios(), race, span)
+            : null;
+    return outcome != null && (outcome.alwaysFailing() >>> observer & 1) != 0;
   }
 }

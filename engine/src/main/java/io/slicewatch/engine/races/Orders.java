@@ -1,6 +1,6 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.rules.ast.Transition;
+import java.util.function.UnaryOperator;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayDeque;
@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,107 +19,165 @@ import org.jspecify.annotations.Nullable;
  * events take about n 2^n steps and not n factorial.
  */
 final class Orders {
-  /** More events than this in one race are not tried. */
-  static final int MOST_EVENTS = 16;
+  /** More events than this in one race are not tried. A set of them is the bits of a long. */
+  static final int MOST_EVENTS = 60;
 
   /** A race of up to this many gets {@link #MANY_STEPS}. A larger one must be nearly a chain. */
-  private static final int FEW_EVENTS = 8;
+  static final int FEW_EVENTS = 8;
 
   private static final int MANY_STEPS = 200_000;
   private static final int FEW_STEPS = 2000;
   private static final int MOST_SCENARIOS = 512;
 
-  /** The scenarios after some of a race's events, which are given as bits, have been taken. */
-  record Stage(int taken, List<Scenario> scenarios) {
-    /** Stands for any of the events of a race that was not tried. */
-    static final int UNTRIED = -1;
-  }
+  /** Where timers start timers, each scenario costs steps for as long as the doubt lasts. */
+  private static final int MOST_RUNNING_SCENARIOS = 48;
+
+  /**
+   * What the orders of a race come to.
+   *
+   * @param during the scenarios that there may be at any point of the race, with repeats
+   * @param alwaysFailing the bits of the events that fail in every order
+   */
+  record Outcome(
+      List<Scenario> after, List<Scenario> during, long alwaysFailing, boolean isTried) {}
 
   private final ScenarioSteps steps;
+  private final int mostScenarios;
   private int stepsLeft;
 
   Orders(ScenarioSteps steps) {
     this.steps = steps;
+    this.mostScenarios = steps.timersStartTimers ? MOST_RUNNING_SCENARIOS : MOST_SCENARIOS;
   }
 
   /**
-   * Returns the scenarios that some events can lead to, or null if there are too many to try.
+   * Takes some events, which are in the trace's order, in every order. Returns null if there are
+   * too many to try.
    *
    * @param span contains all the events, and is when any of them is taken to have failed
-   * @param stages receives the scenarios on the way
    */
-  @Nullable List<Scenario> tryAll(
-      List<Scenario> before, List<SliceEvent> events, Span span, List<Stage> stages) {
+  @Nullable Outcome tryAll(List<Scenario> before, List<SliceEvent> events, Span span) {
+    if (before.isEmpty() || events.size() > MOST_EVENTS) {
+      return null;
+    }
     stepsLeft = events.size() <= FEW_EVENTS ? MANY_STEPS : FEW_STEPS;
-    int[] earlier = earlierSets(events);
-    TreeMap<Integer, ScenarioSet> byTaken = new TreeMap<>();
-    byTaken.put(0, new ScenarioSet());
-    before.forEach(byTaken.firstEntry().getValue()::add);
-    while (true) {
-      Map.Entry<Integer, ScenarioSet> entry = byTaken.pollFirstEntry();
-      int taken = entry.getKey();
-      List<Scenario> scenarios = entry.getValue().list();
-      stages.add(new Stage(taken, scenarios));
-      if (stepsLeft < 0 || scenarios.size() > MOST_SCENARIOS) {
-        return null;
-      } else if (Integer.bitCount(taken) == events.size()) {
-        return scenarios;
-      }
+    long[] earlier = earlierSets(events);
+    long alwaysFailing = -1;
+    List<Scenario> during = new ArrayList<>();
+    TreeMap<Long, ScenarioSet> byTaken = new TreeMap<>();
+    List<Scenario> scenarios = before;
+    for (long taken = 0; Long.bitCount(taken) < events.size(); ) {
+      during.addAll(scenarios);
+      long byNs = soonestEndNs(events, taken);
       for (int i = 0; i < events.size(); i++) {
         if ((taken >>> i & 1) == 0 && (earlier[i] & ~taken) == 0) {
-          ScenarioSet after = byTaken.computeIfAbsent(taken | 1 << i, _ -> new ScenarioSet());
-          for (Scenario met : meeting(scenarios, events.get(i).span())) {
-            stepsLeft--;
-            steps.event(met, events.get(i), span).forEach(after::add);
-          }
+          ScenarioSet after = byTaken.computeIfAbsent(taken | 1L << i, _ -> new ScenarioSet());
+          alwaysFailing &= take(scenarios, events.get(i), byNs, span, after) ? -1 : ~(1L << i);
         }
       }
+      Map.Entry<Long, ScenarioSet> next = byTaken.pollFirstEntry();
+      taken = next.getKey();
+      scenarios = fewer(next.getValue().list());
+      if (stepsLeft < 0 || scenarios.size() > mostScenarios) {
+        return null;
+      }
     }
+    return new Outcome(scenarios, during, alwaysFailing, true);
+  }
+
+  /** The next event comes by this time, or else one that is left would come too late. */
+  private static long soonestEndNs(List<SliceEvent> events, long taken) {
+    long endNs = Long.MAX_VALUE;
+    for (int i = 0; i < events.size(); i++) {
+      endNs = (taken >>> i & 1) == 0 ? Math.min(endNs, events.get(i).span().lastNs()) : endNs;
+    }
+    return endNs;
+  }
+
+  /** If scenarios are too many, forgets their variables, and if need be when their timers fire. */
+  private List<Scenario> fewer(List<Scenario> scenarios) {
+    List<Scenario> vaguer = scenarios;
+    if (vaguer.size() > mostScenarios) {
+      vaguer = blurred(vaguer, InstanceState::withoutVariables);
+    }
+    if (vaguer.size() > mostScenarios) {
+      vaguer = blurred(vaguer, InstanceState::withOpenTimer);
+    }
+    return vaguer;
+  }
+
+  /** Leaves alone a level on which all agree, such as a child that ignores its parent's race. */
+  private static List<Scenario> blurred(
+      List<Scenario> scenarios, UnaryOperator<InstanceState> blur) {
+    List<Scenario> vaguer = scenarios;
+    for (int level = 0; level <= scenarios.getFirst().top(); level++) {
+      int at = level;
+      InstanceState first = scenarios.getFirst().instances()[at];
+      if (!scenarios.stream().allMatch(each -> first.covers(each.instances()[at]))) {
+        vaguer = ScenarioSet.map(vaguer, each -> each.with(at, blur.apply(each.instances()[at])));
+      }
+    }
+    return vaguer;
   }
 
   /** For each event, the bits of those that are known to come before it. */
-  private static int[] earlierSets(List<SliceEvent> events) {
-    int[] earlier = new int[events.size()];
+  private static long[] earlierSets(List<SliceEvent> events) {
+    long[] earlier = new long[events.size()];
     for (int later = 0; later < earlier.length; later++) {
       for (int i = 0; i < later; i++) {
-        earlier[later] |= events.get(i).precedes(events.get(later)) ? 1 << i : 0;
+        earlier[later] |= events.get(i).precedes(events.get(later)) ? 1L << i : 0;
       }
     }
     return earlier;
   }
 
-  /** Whether an event that changes nothing fails in each of some scenarios, whenever it came. */
-  boolean alwaysFails(List<Scenario> scenarios, SliceEvent observer) {
+  /** Whether an event fails in each of some scenarios, whenever it came. */
+  boolean alwaysFails(List<Scenario> scenarios, SliceEvent event) {
     stepsLeft = MANY_STEPS;
-    List<Scenario> met = meeting(scenarios, observer.span());
-    return stepsLeft >= 0
-        && !met.isEmpty()
-        && met.stream()
-            .flatMap(each ->
-                steps.event(each.withFailures(List.of()), observer, observer.span()).stream())
-            .noneMatch(after -> after.failures().isEmpty());
+    return !scenarios.isEmpty()
+        && take(scenarios, event, event.span().lastNs(), event.span(), new ScenarioSet())
+        && stepsLeft >= 0;
   }
 
-  /** The scenarios that an event in a span can meet: a timer in that span may have fired or not. */
-  private List<Scenario> meeting(List<Scenario> scenarios, Span span) {
-    if (scenarios.stream().allMatch(each -> each.earliestTimerNs() >= span.lastNs())) {
+  /**
+   * Collects what an event that comes by a time makes of some scenarios, and tells whether it
+   * failed in all.
+   */
+  private boolean take(
+      List<Scenario> scenarios, SliceEvent event, long byNs, Span span, ScenarioSet after) {
+    boolean alwaysFails = true;
+    for (Scenario met : meeting(scenarios, event, byNs)) {
+      stepsLeft--;
+      for (Scenario outcome : steps.event(met, event, span)) {
+        alwaysFails &= outcome.failures().size() > met.failures().size();
+        after.add(outcome);
+      }
+    }
+    return alwaysFails;
+  }
+
+  /** The scenarios that an event can meet by a time: a timer in its span may have fired or not. */
+  private List<Scenario> meeting(List<Scenario> scenarios, SliceEvent event, long byNs) {
+    Span span = event.span();
+    if (scenarios.stream().allMatch(each -> each.earliestTimerNs() >= byNs)) {
       return scenarios;
     }
     ScenarioSet met = new ScenarioSet();
-    Deque<Scenario> waiting = new ArrayDeque<>(fire(scenarios, Long.MAX_VALUE, span.firstNs()));
+    Deque<Scenario> waiting = new ArrayDeque<>(fireBefore(scenarios, span.firstNs()));
+    stepsLeft = waiting.isEmpty() ? -1 : stepsLeft;
     while (!waiting.isEmpty() && stepsLeft-- >= 0) {
       Scenario scenario = waiting.remove();
       if (!met.add(scenario)) {
         continue;
-      } else if (met.list().size() > MOST_SCENARIOS) {
+      } else if (met.size() > MOST_SCENARIOS) {
         stepsLeft = -1;
       }
       for (int level = 0; level <= scenario.top(); level++) {
-        InstanceState instance = scenario.instances()[level];
-        Span due = instance.due();
-        if (due.firstNs() < span.lastNs()) {
-          Span fired = new Span(due.firstNs(), Math.min(due.lastNs(), span.lastNs()));
-          fire(scenario, level, fired, waiting);
+        Moment due = scenario.instances()[level].deadline();
+        if (due.possible().firstNs() < byNs) {
+          // If it overtakes the event, then the two race.
+          Span racing = due.timeNs() >= event.timeNs() ? due.racing().hull(span) : due.racing();
+          waiting.addAll(fire(scenario, level, racing));
         }
       }
     }
@@ -128,72 +185,68 @@ final class Orders {
   }
 
   /**
-   * Fires the timers that may be due by one time and are sure to fire before another. The result is
-   * empty, which stands for knowing nothing, if that makes too many scenarios.
+   * Fires the timers that are sure to fire before a time. The result is empty, which stands for
+   * knowing nothing, if that makes too many scenarios.
    */
-  List<Scenario> fire(List<Scenario> scenarios, long dueByNs, long beforeNs) {
-    ScenarioSet settled = new ScenarioSet();
-    Deque<Scenario> waiting = new ArrayDeque<>(scenarios);
-    while (!waiting.isEmpty()) {
-      if (waiting.size() + settled.list().size() > 2 * MOST_SCENARIOS) {
-        return List.of();
+  List<Scenario> fireBefore(List<Scenario> scenarios, long timeNs) {
+    List<Scenario> reached = scenarios;
+    while (reached.stream().anyMatch(each -> each.overdueNs() < timeNs)) {
+      ScenarioSet next = new ScenarioSet();
+      for (Scenario scenario : reached) {
+        int level = scenario.firstOverdue();
+        Moment due = scenario.instances()[level].deadline();
+        (due.possible().lastNs() < timeNs ? fire(scenario, level, due.racing()) : List.of(scenario))
+            .forEach(next::add);
       }
-      Scenario scenario = waiting.remove();
-      int level = scenario.top();
-      while (level >= 0 && !isSure(scenario.instances()[level].due(), dueByNs, beforeNs)) {
-        level--;
-      }
-      if (level < 0) {
-        settled.add(scenario);
-      } else {
-        int before = waiting.size() + 1;
-        fire(scenario, level, scenario.instances()[level].due(), waiting);
-        if (waiting.size() > before) {
-          waiting = new ArrayDeque<>(ScenarioSet.distinct(waiting));
-        }
-      }
+      reached = fewer(next.list());
+      reached = reached.size() > MOST_SCENARIOS ? List.of() : reached;
     }
-    return settled.list();
-  }
-
-  static boolean isSure(Span due, long dueByNs, long beforeNs) {
-    return due.firstNs() <= dueByNs && due.lastNs() < beforeNs;
+    return reached;
   }
 
   /** A failure at an unknown moment is not noted, since it can stand for no particular one. */
-  private void fire(Scenario scenario, int level, Span when, Deque<Scenario> outcomes) {
+  private List<Scenario> fire(Scenario scenario, int level, Span racing) {
+
     InstanceState instance = scenario.instances()[level];
-    // With unknown values each timer may take any line, and the moments would multiply.
-    boolean isOpen = instance.hasOpenTimer() || instance.variables() == null;
-    steps.timer(
-        scenario,
-        level,
-        isOpen ? new Span(Long.MIN_VALUE, when.lastNs()) : when,
-        after -> outcomes.add(isOpen ? after.withFailures(scenario.failures()) : after));
+    // Unknown values let a timer take any line, and the moments of later timers would multiply.
+    boolean mayMultiply =
+        instance.variables() == null
+            && steps.timersStartTimers
+            && steps.rule.written().states().get(instance.state()).after().size() > 1;
+    if (!instance.hasOpenTimer() && !mayMultiply) {
+      return steps.timer(scenario, level, instance.deadline(), racing);
+    }
+    return steps.timer(scenario, level, instance.deadline().orEarlier(), racing).stream()
+        .map(after -> after.withFailures(scenario.failures()))
+        .toList();
   }
 
   /**
-   * Returns scenarios that cover whatever some events did by a time, without trying them: each
-   * instance that they reach may be in any state, with any values. If even those are too many the
-   * list is empty, which stands for knowing nothing from then on.
+   * Covers whatever some events did by a time, without trying their orders: each instance that they
+   * reach may be in any state, with any values. If even those are too many the scenarios are none,
+   * which stands for knowing nothing from then on.
    */
-  List<Scenario> anythingAfter(List<Scenario> before, List<SliceEvent> events, long byNs) {
-    List<Scenario> scenarios = before.stream().map(each -> each.withFailures(List.of())).toList();
+  Outcome anythingAfter(List<Scenario> before, List<SliceEvent> events, long byNs) {
+    List<Scenario> scenarios = ScenarioSet.map(before, Scenario::withoutFailures);
     for (int level = 0; !scenarios.isEmpty() && level <= scenarios.getFirst().top(); level++) {
       int at = level;
-      if (events.stream().anyMatch(event -> steps.reaches(event, at))) {
-        scenarios =
-            ScenarioSet.distinct(
-                scenarios.stream().map(each -> each.with(at, InstanceState.ABSENT)).toList());
+      if (events.stream().anyMatch(event -> steps.reaches(event, at))
+          && before.stream().anyMatch(each -> mayChange(each.instances()[at], at, events, byNs))) {
+        List<Scenario> rest =
+            ScenarioSet.map(scenarios, each -> each.with(at, InstanceState.ABSENT));
         List<InstanceState> any = anyInstance(level, byNs);
-        if (scenarios.size() * any.size() > MOST_SCENARIOS) {
-          return List.of();
-        }
         scenarios =
-            scenarios.stream().flatMap(each -> any.stream().map(i -> each.with(at, i))).toList();
+            rest.size() * any.size() > MOST_SCENARIOS
+                ? List.of()
+                : rest.stream().flatMap(each -> any.stream().map(i -> each.with(at, i))).toList();
       }
     }
-    return scenarios;
+    return new Outcome(scenarios, scenarios, 0, false);
+  }
+
+  private boolean mayChange(InstanceState instance, int level, List<SliceEvent> events, long byNs) {
+    return instance.due().firstNs() <= byNs
+        || events.stream().anyMatch(event -> steps.mayChange(event, level, instance));
   }
 
   private List<InstanceState> anyInstance(int level, long byNs) {
@@ -213,11 +266,8 @@ final class Orders {
       int state = waiting.remove();
       if (state >= 0 && !reached.get(state)) {
         reached.set(state);
-        rule.rule().states().get(state).after().stream()
-            .map(Transition::target)
-            .forEach(waiting::add);
-        IntStream.range(0, rule.rule().triggers().size())
-            .mapToObj(rule::route)
+        Arrays.stream(rule.timer(state).lines()).map(Line::target).forEach(waiting::add);
+        rule.routes().stream()
             .filter(route -> (route.mask() & ~rule.levels()[level]) == 0)
             .flatMap(route -> Arrays.stream(route.lines(state)))
             .map(Line::target)

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.wire.Protocol;
+import java.util.function.Consumer;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.Engine;
@@ -32,13 +34,26 @@ import java.util.function.ToIntFunction;
  * doubt. It may pick too many, which changes no verdict.
  */
 final class RaceSearch {
-  private record Searched(int rule, Binding parent, boolean inRows) {}
+  /** An event that is near more than this many of its key's is taken to race with one. */
+  private static final int MOST_RIVALS = 64;
+
+  /** Which of the bindings that contain one are picked with it. */
+  private enum Kin {
+    /** Those that the block has events of. */
+    IN_BLOCK,
+    IN_DOUBT,
+    ALL,
+    /** Those that can start a timer in the stretch, and have it fire there too. */
+    SOON_DUE
+  }
+
+  private record Searched(int rule, Binding parent, Kin kin) {}
 
   /** A rule whose instances that are due by a time have a stretch of the {@link DueKeys}. */
   private record DueRule(RuleRaces races, long lastNs, int from, int to) {}
 
-  /** By rule, the bindings to replay. Each is at a level, and in the engine's range. */
-  final Map<RuleRaces, Set<Binding>> picked = new LinkedHashMap<>();
+  /** The rules in which some binding has been {@linkplain RuleRaces#picked picked}. */
+  final Set<RuleRaces> picking = new LinkedHashSet<>();
 
   private final Engine engine;
   private final Sources sources;
@@ -105,6 +120,22 @@ final class RaceSearch {
     if (spans(cutNs, horizonNs, shortestTimerNs)) {
       chains.forEachRepeated(last -> searchTimers(last, kinds.of(chains, last).shortestTimerNs()));
     }
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      RuleRaces races = ofRule.apply(rule);
+      if (spans(cutNs, cutNs, races.shortestTimerNs())) {
+        races.routesOfOneType().forEach(pair -> searchDoubleSteps(races, pair));
+      }
+    }
+  }
+
+  /** An event that steps a binding twice has no second link, yet a timer may come in between. */
+  private void searchDoubleSteps(RuleRaces races, RuleRaces.RoutePair pair) {
+    for (int event = 0; event < block.size(); event++) {
+      if (block.timeNs(event) > cutNs && block.type(event) == pair.one().type().index()) {
+        pickCommon(
+            races, Binding.of(pair.one(), block, event), Binding.of(pair.other(), block, event));
+      }
+    }
   }
 
   /** Whether a timer that starts at one time may fire around another. */
@@ -124,7 +155,7 @@ final class RaceSearch {
       for (Use use : chains.keySet(link).uses) {
         int rule = use.route().rule().index();
         if (rules.get(rule) && spans(fromNs, toNs, ofRule.apply(rule).shortestTimerNs())) {
-          pick(ofRule.apply(rule), Binding.of(use.route(), block, chains.event(link)), true);
+          pick(ofRule.apply(rule), Binding.of(use.route(), block, chains.event(link)), Kin.SOON_DUE);
         }
       }
       link = chains.previous(link);
@@ -161,42 +192,41 @@ final class RaceSearch {
     for (int i = 0; i < matches.size(); i++) {
       if ((starts.isPreceded(i) || starts.outlasts(i))
           && done.add(slices.bindingOf(matches.get(i)))) {
-        pick(races, slices.bindingOf(matches.get(i)), true);
+        pick(races, slices.bindingOf(matches.get(i)), Kin.ALL);
       }
     }
   }
 
   /** Compares two lists of events, which are latest first. */
   private void search(RuleRaces races, Contest contest, List<Match> few, List<Match> many) {
+    Rivals rivals = new Rivals(block, many);
     Set<Binding> done = new HashSet<>();
-    int from = 0;
     for (Match one : few) {
-      long timeNs = block.timeNs(one.event());
-      long reachNs = mostEarlyNs + mostLateNs;
-      while (from < many.size() && block.timeNs(many.get(from).event()) > timeNs + reachNs) {
-        from++;
-      }
-      for (int i = from; i < many.size(); i++) {
-        Match other = many.get(i);
-        if (block.timeNs(other.event()) < timeNs - reachNs) {
-          break;
-        } else if (race(
-            Math.min(one.event(), other.event()), Math.max(one.event(), other.event()))) {
-          Binding binding = slices.bindingOf(one);
-          Binding another = slices.bindingOf(other);
-          if (!binding.equals(another)) {
-            pickCommon(races, binding, another);
-            continue;
-          } else if (done.add(binding) && !isSafe(races, contest, binding)) {
-            pick(races, binding, true);
-          }
-          break;
+      int tried = 0;
+      for (int i = rivals.first(one.event());
+          i != Rivals.NONE;
+          i = rivals.from(i + 1, one.event())) {
+        Match other = rivals.get(i);
+        boolean givesUp = ++tried > MOST_RIVALS && one.route().mask() == other.route().mask();
+        if (!givesUp && !race(one.event(), other.event())) {
+          continue;
         }
+        Binding binding = slices.bindingOf(one);
+        Binding another = givesUp ? binding : slices.bindingOf(other);
+        if (!binding.equals(another)) {
+          pickCommon(races, binding, another);
+          continue;
+        } else if (done.add(binding) && !isSafe(races, contest, binding)) {
+          pick(races, binding, Kin.ALL);
+        }
+        break;
       }
     }
   }
 
-  private boolean race(int earlier, int later) {
+  private boolean race(int event, int other) {
+    int earlier = Math.min(event, other);
+    int later = Math.max(event, other);
     return block.timeNs(later) > cutNs
         && block.latestNs(earlier) > block.earliestNs(later)
         && !SliceEvent.isProved(
@@ -220,14 +250,16 @@ final class RaceSearch {
     if (both == null) {
       return;
     } else if (both.equals(one) || both.equals(other)) {
-      pick(races, both, true);
+      pick(races, both, Kin.ALL);
       return;
     }
     if (both.mask() != races.rule().fullMask()) {
-      for (Binding child : children(races, one, true)) {
-        if (child.contains(other)) {
-          add(races, child);
-        }
+      if (searched.add(new Searched(races.rule().index(), both, Kin.ALL))) {
+        forEachChild(races, one, true, child -> {
+          if (child.contains(other)) {
+            add(races, child);
+          }
+        });
       }
     } else if (chains.last(both.hash(engine.program())) != KeyChains.NONE
         || races.steps().read(engine, both).own().isLive()
@@ -297,7 +329,7 @@ final class RaceSearch {
                 ? slices.matching(races.rule(), keys, _ -> true)
                 : slices.exactly(races.rule(), keys);
         if (matches.stream().anyMatch(match -> isNear(races, match.event(), due))) {
-          pick(races, binding, false);
+          pick(races, binding, Kin.IN_BLOCK);
         }
       }
     }
@@ -306,6 +338,13 @@ final class RaceSearch {
   private boolean isNear(RuleRaces races, int event, Span due) {
     return block.latestNs(event) >= due.firstNs()
         && (races.timersStartTimers() || block.earliestNs(event) <= due.lastNs());
+  }
+
+  /** Whether an event may start a deadline that counts from a badly timed event's stored time. */
+  boolean mayMeetBadTimes(RuleRaces races) {
+    StoredTimes stored = races.storedTimes();
+    return stored.decidesDeadlines
+        && (stored.hasAny() || ErrorGrade.errorNs(grade()) > StoredTimes.USUAL_ERROR_NS);
   }
 
   /**
@@ -317,9 +356,7 @@ final class RaceSearch {
   void searchRaced(BitSet doubting) {
     for (int rule = doubting.nextSetBit(0); rule >= 0; rule = doubting.nextSetBit(rule + 1)) {
       RuleRaces races = ofRule.apply(rule);
-      for (Binding due : races.raced.allDueBy(untilNs)) {
-        pick(races, due, false);
-      }
+      races.raced.forEachDueBy(untilNs, due -> pick(races, due, Kin.IN_BLOCK));
     }
     for (int link = 0; !doubting.isEmpty() && link < chains.links.count; link++) {
       for (Use use : chains.keySet(link).uses) {
@@ -333,46 +370,61 @@ final class RaceSearch {
 
   private void searchRaced(RuleRaces races, Route route, int link) {
     boolean isWhole = route.mask() == races.rule().fullMask();
-    if (races.commutation().isSteeredByTime(route.trigger())) {
-      pick(races, Binding.of(route, block, chains.event(link)), true);
+    if (races.commutation().isSteeredByTime(route.trigger()) || mayMeetBadTimes(races)) {
+      pick(races, Binding.of(route, block, chains.event(link)), Kin.ALL);
     } else if (!isWhole || races.raced.mayConcern(route.mask(), chains.links.hashes[link])) {
       Binding binding = Binding.of(route, block, chains.event(link));
       if (route.isLevel() && races.concerns(binding)) {
         add(races, binding);
       }
-      if (!isWhole) {
-        races.raced.containing(binding).forEach(child -> add(races, child));
+      if (!isWhole && searched.add(new Searched(races.rule().index(), binding, Kin.IN_DOUBT))) {
+        races.raced.forEachContaining(binding, child -> add(races, child));
       }
     }
   }
 
-  /** Picks a binding and those that contain it: the block's, and if so wanted the engine's. */
-  private void pick(RuleRaces races, Binding binding, boolean inRows) {
-    add(races, binding);
+  /** Picks a binding, and some of those that contain it. */
+  private void pick(RuleRaces races, Binding binding, Kin kin) {
+    Consumer<Binding> picker =
+        each -> {
+          if (kin != Kin.SOON_DUE || mayBeDueSoon(races, each)) {
+            add(races, each);
+          }
+        };
+    picker.accept(binding);
     if (binding.mask() != races.rule().fullMask()
-        && searched.add(new Searched(races.rule().index(), binding, inRows))) {
-      children(races, binding, inRows).forEach(child -> add(races, child));
+        && chains.last(binding.hash(engine.program())) != KeyChains.NONE
+        && searched.add(new Searched(races.rule().index(), binding, kin))) {
+      forEachChild(races, binding, kin != Kin.IN_BLOCK, picker);
     }
   }
 
-  private List<Binding> children(RuleRaces races, Binding parent, boolean inRows) {
+  private boolean mayBeDueSoon(RuleRaces races, Binding binding) {
+    if (races.shortestTimerNs() > 0 || races.steps().levelOf(binding.mask()) < 0) {
+      return true;
+    }
+    long floorNs = races.deadlineFloor().of(races.steps().read(engine, binding), cutNs);
+    return floorNs <= Times.plus(horizonNs, 2L * Protocol.MAX_ERROR_NS);
+  }
+
+  private void forEachChild(
+      RuleRaces races, Binding parent, boolean inRows, Consumer<Binding> visitor) {
     RuleVersion rule = races.rule();
-    List<Binding> children = new ArrayList<>();
     for (Match match : slices.matching(rule, parent, Route::isLevel)) {
-      children.add(slices.bindingOf(match));
+      visitor.accept(slices.bindingOf(match));
     }
     if (inRows) {
-      children.addAll(races.raced.containing(parent));
-      engine.forEachContaining(rule.index(), parent, row -> children.add(row.binding()));
+      races.raced.forEachContaining(parent, visitor);
+      engine.forEachContaining(rule.index(), parent, row -> visitor.accept(row.binding()));
     }
-    return children;
   }
 
   private void add(RuleRaces races, Binding binding) {
-    RuleVersion rule = races.rule();
-    if (Arrays.stream(rule.levels()).anyMatch(level -> level == binding.mask())
-        && engine.range().overlaps(binding.range(engine.program(), rule))) {
-      picked.computeIfAbsent(races, _ -> new LinkedHashSet<>()).add(binding);
+    if (races.steps().levelOf(binding.mask()) >= 0
+        && !races.picked.has(binding)
+        && engine.range().overlaps(binding.range(engine.program(), races.rule()))) {
+      races.picked.put(binding, new byte[0], Long.MAX_VALUE);
+      picking.add(races);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.gaps.SavedEntries;
+import java.util.function.Predicate;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -45,7 +47,10 @@ import org.jspecify.annotations.Nullable;
  * have lost the state from before the first.
  */
 public final class Races implements Lookahead, VerdictSink {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** It has all that is kept by binding in line, and not in pieces. */
+  private static final int FIRST_FORMAT = 1;
 
   /**
    * It names no events. Which race began a binding's doubt depends on when the binding was last
@@ -55,8 +60,6 @@ public final class Races implements Lookahead, VerdictSink {
       "race: events of this slice are closer to each other, or to a deadline, than their clocks can"
           + " order, and another order may not break the rule. A causal tag proves which of two"
           + " events came first.";
-
-  private record Replayed(RuleRaces races, Binding binding, SliceReplay replay) {}
 
   private final Engine engine;
   private final VerdictSink sink;
@@ -110,76 +113,42 @@ public final class Races implements Lookahead, VerdictSink {
       RuleRaces races = ofRule(rule);
       tidy(races, cutNs);
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
-      doubting.set(rule, races.raced.size() > 0 || races.commutation().isSteeredByTime());
+      doubting.set(rule, races.raced.size() > 0 || races.commutation().isSteeredByTime() || search.mayMeetBadTimes(races));
     }
     search.searchDeadlines(dueKeys, races -> worstErrorNs(races.oldestStartNs(cutNs)));
     search.searchEvents(overlaps, kinds, shortestTimerNs);
     search.searchRaced(doubting);
-    long untilNs = search.untilNs();
-    while (untilNs > cutNs) {
-      List<Replayed> replays =
-          replay(search.picked, slices, new Stretch(cutNs, untilNs, horizonNs));
-      long undecidedNs =
-          replays.stream()
-              .mapToLong(each -> each.replay.undecidedNs())
-              .min()
-              .orElse(Long.MAX_VALUE);
+    long untilNs = replay(search, slices, cutNs, horizonNs);
+    if (untilNs > cutNs) {
+      startJudging(rules, new FailureJudge(engine, slices));
+      gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
+      hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
+      if (ErrorGrade.errorNs(search.grade()) > StoredTimes.USUAL_ERROR_NS) {
+        Stretch given = new Stretch(cutNs, untilNs, horizonNs);
+        whenApplied = () -> noteStoredTimes(around, rules, given);
+      }
+    }
+    return untilNs;
+  }
+
+  /** Replays what was picked, as far as every failure can be judged, and returns that time. */
+  private long replay(RaceSearch search, Slices slices, long cutNs, long horizonNs) {
+    for (long untilNs = search.untilNs(); untilNs > cutNs; ) {
+      Stretch stretch = new Stretch(cutNs, untilNs, horizonNs);
+      List<Replays> all =
+          search.picking.stream().map(races -> new Replays(engine, races, slices, stretch)).toList();
+      long undecidedNs = all.stream().mapToLong(Replays::undecidedNs).min().orElse(Long.MAX_VALUE);
       if (undecidedNs == Long.MAX_VALUE) {
-        keep(replays, around, untilNs);
-        startJudging(rules, new FailureJudge(engine, slices));
-        gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
-        hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
-        if (ErrorGrade.errorNs(search.grade()) > StoredTimes.USUAL_ERROR_NS) {
-          Stretch given = new Stretch(cutNs, untilNs, horizonNs);
-          whenApplied = () -> noteStoredTimes(around, rules, given);
-        }
+        all.forEach(Replays::keep);
         return untilNs;
       }
       untilNs = undecidedNs - 1;
     }
-    return cutNs;
-  }
-
-  private List<Replayed> replay(
-      Map<RuleRaces, Set<Binding>> picked, Slices slices, Stretch stretch) {
-    List<Replayed> replays = new ArrayList<>();
-    picked.forEach((races, bindings) -> {
-      for (Binding binding : bindings) {
-        List<SliceEvent> events =
-            races
-                .storedTimes()
-                .mark(binding, slices.events(slices.after(races.rule(), binding, stretch.cutNs())));
-        RacedBinding start = races.start(engine, binding);
-        replays.add(
-            new Replayed(races, binding, new SliceReplay(races.steps(), start, events, stretch)));
-      }
-    });
-    return replays;
-  }
-
-  private void suspect(Replayed replayed, SliceReplay.Step step, EventBlock block) {
-    RuleRaces races = replayed.races;
-    Binding binding = replayed.binding;
-    SliceEvent event = step.event();
-    VerdictId id =
-        event == null
-            ? Verdicts.id(VIOLATION, binding, races.rule(), step.timeNs())
-            : Verdicts.id(
-                VIOLATION, binding, event.route(), engine.sources(), block, event.place());
-    races.suspects.add(id);
-    races.suspects.add(races.underGap(binding, step.timeNs(), id));
-  }
-
-  private void keep(List<Replayed> replays, EventBlock block, long untilNs) {
-    for (Replayed each : replays) {
-      each.replay.suspects.forEach(step -> suspect(each, step, block));
-      RacedBinding kept = each.replay.kept();
-      if (kept.isRedundant(untilNs)) {
-        each.races.raced.remove(each.binding);
-      } else {
-        each.races.raced.put(each.binding, kept.toBytes(), kept.dueNs(untilNs));
-      }
+    for (RuleRaces races : search.picking) {
+      races.picked.clear();
+      races.replayed.clear();
     }
+    return cutNs;
   }
 
   private void startJudging(BitSet rules, FailureJudge judge) {
@@ -232,7 +201,7 @@ public final class Races implements Lookahead, VerdictSink {
     } else if (cutNs >= races.rule().untilNs()) {
       races.clear();
     }
-    races.suspects.clear();
+    races.failures.clear();
     if (races.heldBack.size() > 0 && engine.gaps().holdsNothing(races.rule().index())) {
       races.heldBack.clear();
     }
@@ -281,7 +250,7 @@ public final class Races implements Lookahead, VerdictSink {
     }
     FailureJudge judge = judges[races.rule().index()];
     boolean isUnsure = judge != null && judge.isUnsure(races, verdict);
-    if (!isUnsure && !races.suspects.contains(verdict.id())) {
+    if (!isUnsure && !races.failures.isSuspect(verdict.id())) {
       return false;
     } else if (verdict.isViolation()) {
       sink.accept(Verdicts.suspect(verdict, REASON, List.of()));
@@ -335,36 +304,54 @@ public final class Races implements Lookahead, VerdictSink {
     return races;
   }
 
-  /** Writes what a snapshot of part of the engine's range must carry. */
-  public void write(ByteWriter out, PositionRange part) {
+  /** Writes what a snapshot must carry besides its {@linkplain #snapshotEntries entries}. */
+  public void write(ByteWriter out) {
     out.writeByte(FORMAT);
     Arrays.stream(gradeUntilNs).forEach(out::writeLong);
-    List<RuleRaces> kept =
-        Arrays.stream(byRule).filter(Objects::nonNull).filter(races -> !races.isEmpty()).toList();
-    out.writeVarint(kept.size());
-    for (RuleRaces races : kept) {
-      out.writeVarint(races.rule().index());
-      races.write(out, binding -> part.overlaps(binding.range(engine.program(), races.rule())));
-    }
   }
 
   /** Takes in what {@link #write} wrote, once for each snapshot that is being merged. */
   public void read(ByteReader in) {
     int format = in.readByte();
-    if (format != FORMAT) {
+    if (format != FORMAT && format != FIRST_FORMAT) {
       throw new IllegalArgumentException("races are saved in the unknown format " + format);
     }
-    followProgram();
     Arrays.setAll(gradeUntilNs, grade -> Math.max(gradeUntilNs[grade], in.readLong()));
     hasSeenErrors = worstErrorNs(Long.MIN_VALUE) > 0;
-    for (int left = in.readCount(); left > 0; left--) {
-      int rule = in.readCount();
-      if (rule >= byRule.length) {
-        throw new IllegalArgumentException("a snapshot has races of a rule that the program lacks");
-      }
-      RuleRaces races = ofRule(rule);
-      races.read(in, each -> engine.range().overlaps(each.range(engine.program(), races.rule())));
+    for (int left = format == FIRST_FORMAT ? in.readCount() : 0; left > 0; left--) {
+      RuleRaces races = saved(in.readCount());
+      races.readFirstFormat(in, isIn(engine.range(), races));
     }
+  }
+
+  /** Copies what is kept about the bindings in part of the engine's range. */
+  public SavedEntries snapshotEntries(PositionRange part) {
+    SavedEntries saved = new SavedEntries(room);
+    for (RuleRaces races : byRule) {
+      for (int map = 0; races != null && map < races.maps().size(); map++) {
+        saved.add(races.rule().index(), map, races.maps().get(map), isIn(part, races));
+      }
+    }
+    return saved;
+  }
+
+  /** Takes in one piece of those. */
+  public void restoreEntries(byte[] piece) {
+    ByteReader in = new ByteReader(piece, 0, piece.length);
+    RuleRaces races = saved(in.readCount());
+    SavedEntries.read(in, races.maps().get(in.readCount()), isIn(engine.range(), races));
+  }
+
+  private RuleRaces saved(int rule) {
+    followProgram();
+    if (rule >= byRule.length) {
+      throw new IllegalArgumentException("a snapshot has races of a rule that the program lacks");
+    }
+    return ofRule(rule);
+  }
+
+  private Predicate<Binding> isIn(PositionRange part, RuleRaces races) {
+    return binding -> part.overlaps(binding.range(engine.program(), races.rule()));
   }
 
   /** How many bindings are in doubt, or in the middle of a race. */

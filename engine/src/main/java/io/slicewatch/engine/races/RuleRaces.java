@@ -15,23 +15,35 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** All that one engine keeps about one rule's races. */
 final class RuleRaces {
+  /** Two ways in which the rule binds events of one type. */
+  record RoutePair(Route one, Route other) {}
+
   /** Holds a {@link RacedBinding} for each binding that needs one. */
   final BindingMap raced;
 
   /** Holds what {@link Margins} remembers of failures. */
   final BindingMap crossings;
 
-  /** The IDs under which the failures that are only suspects may yet be raised. */
-  final Set<VerdictId> suspects = new HashSet<>();
+  /** The bindings to replay in this stretch. Each is at a level, and in the engine's range. */
+  final BindingMap picked;
+
+  /** Holds the {@link RacedBinding} that each of those has come to, until all are known. */
+  final BindingMap replayed;
+
+  final ReplayedFailures failures;
 
   /**
    * Half of the ID of each binding's suspects that a gap holds back, and that a race bears on too.
@@ -43,13 +55,15 @@ final class RuleRaces {
   private StoredTimes storedTimes;
   private ScenarioSteps steps;
   private int[] masks = {};
+  private final List<RoutePair> routesOfOneType = new ArrayList<>();
+  private DeadlineFloor deadlineFloor;
   private long shortestTimerNs;
   private long longestTimerNs;
-  private boolean timersStartTimers;
 
   RuleRaces(Engine engine, RuleVersion rule, Room room, Glimpse scratch) {
     this.scratch = scratch;
     this.steps = new ScenarioSteps(rule, scratch);
+    this.deadlineFloor = new DeadlineFloor(steps);
     measure();
     int[] parts = Arrays.stream(masks).filter(mask -> mask != rule.fullMask()).toArray();
     this.raced = new BindingMap(room, engine.program(), parts);
@@ -57,12 +71,16 @@ final class RuleRaces {
     this.storedTimes = new StoredTimes(rule, badTimes);
     this.heldBack = new BindingMap(room, engine.program(), new int[0]);
     this.crossings = new BindingMap(room, engine.program(), new int[0]);
+    this.picked = new BindingMap(room, engine.program(), new int[0]);
+    this.replayed = new BindingMap(room, engine.program(), new int[0]);
+    this.failures = new ReplayedFailures(new BindingMap(room, engine.program(), new int[0]));
   }
 
   /** Moves to the same version in a newer program. */
   void follow(RuleVersion rule) {
     if (!rule.equals(steps.rule)) {
       steps = new ScenarioSteps(rule, scratch);
+      deadlineFloor = new DeadlineFloor(steps);
       storedTimes = new StoredTimes(rule, badTimes);
       measure();
     }
@@ -71,24 +89,32 @@ final class RuleRaces {
   private void measure() {
     RuleVersion rule = steps.rule;
     masks = rule.routes().stream().mapToInt(Route::mask).distinct().toArray();
+    routesOfOneType.clear();
+    List<Route> routes = rule.routes();
+    for (int i = 0; i < routes.size(); i++) {
+      Route route = routes.get(i);
+      routes.subList(0, i).stream()
+          .filter(earlier -> earlier.type().index() == route.type().index())
+          .forEach(earlier -> routesOfOneType.add(new RoutePair(earlier, route)));
+    }
     shortestTimerNs = Timer.NEVER;
     longestTimerNs = 0;
-    timersStartTimers = false;
     for (int state = 0; state < rule.stateCount(); state++) {
       Timer timer = rule.timer(state);
       if (timer.exists()) {
         shortestTimerNs = Math.min(shortestTimerNs, timer.durationNs());
         longestTimerNs =
             Math.max(longestTimerNs, timer.isComputed() ? Timer.NEVER : timer.durationNs());
-        timersStartTimers |=
-            Arrays.stream(timer.lines())
-                .anyMatch(line -> line.target() >= 0 && rule.timer(line.target()).exists());
       }
     }
   }
 
   ScenarioSteps steps() {
     return steps;
+  }
+
+  DeadlineFloor deadlineFloor() {
+    return deadlineFloor;
   }
 
   StoredTimes storedTimes() {
@@ -113,13 +139,17 @@ final class RuleRaces {
     return shortestTimerNs;
   }
 
+  List<RoutePair> routesOfOneType() {
+    return routesOfOneType;
+  }
+
   boolean timersStartTimers() {
-    return timersStartTimers;
+    return steps.timersStartTimers;
   }
 
   /** No deadline after a time follows from an event before the one that this returns. */
   long oldestStartNs(long timeNs) {
-    return timersStartTimers || longestTimerNs == Timer.NEVER
+    return steps.timersStartTimers || longestTimerNs == Timer.NEVER
         ? Long.MIN_VALUE
         : Times.plus(timeNs, -longestTimerNs);
   }
@@ -133,15 +163,40 @@ final class RuleRaces {
 
   /** Returns where a replay of a binding starts, when the engine's rows are at the rule's cut. */
   RacedBinding start(Engine engine, Binding binding) {
-    int top = steps.levelOf(binding.mask());
-    for (int level = top; level >= 0 && raced.size() > 0; level--) {
-      byte[] bytes = raced.get(binding.project(rule().levels()[level]));
-      if (bytes != null) {
-        RacedBinding kept = RacedBinding.fromBytes(bytes, rule());
-        return level == top ? kept : kept.extendedBy(steps.read(engine, binding));
+    RacedBinding own = find(binding);
+    return own != null ? own : inherited(binding, steps.read(engine, binding));
+  }
+
+  /**
+   * Stores where a binding's next replay starts, unless {@link #start} would find the same without
+   * it. What its parents keep must be up to date.
+   */
+  void keep(Binding binding, byte[] bytes, long cutNs) {
+    RacedBinding kept = RacedBinding.fromBytes(bytes, rule());
+    RacedBinding implied = inherited(binding, kept.trace());
+    if (kept.pending().isEmpty()
+        && kept.trace().deadlineNs() > cutNs
+        && Arrays.equals(bytes, implied.toBytes())) {
+      raced.remove(binding);
+    } else {
+      raced.put(binding, bytes, Math.min(kept.dueNs(), implied.dueNs()));
+    }
+  }
+
+  /** A binding with some instances, and with the doubt of the nearest parent that has any. */
+  private RacedBinding inherited(Binding binding, Scenario instances) {
+    for (int level = instances.top() - 1; level >= 0; level--) {
+      RacedBinding parent = find(binding.project(rule().levels()[level]));
+      if (parent != null) {
+        return parent.extendedBy(instances);
       }
     }
-    return new RacedBinding(steps.read(engine, binding), null, List.of());
+    return RacedBinding.of(instances);
+  }
+
+  private @Nullable RacedBinding find(Binding binding) {
+    byte[] bytes = raced.get(binding);
+    return bytes == null ? null : RacedBinding.fromBytes(bytes, rule());
   }
 
   /** The ID of the suspect that a gap makes of a violation. */
@@ -170,30 +225,25 @@ final class RuleRaces {
     return false;
   }
 
-  private List<BindingMap> maps() {
+  /** All that a snapshot carries. The order is part of the stored format. */
+  List<BindingMap> maps() {
     return List.of(raced, crossings, heldBack, badTimes);
   }
 
-  void write(ByteWriter out, Predicate<Binding> isWanted) {
-    for (BindingMap map : maps()) {
-      map.forEach((binding, value, dueNs) -> {
-        if (isWanted.test(binding)) {
-          out.writeVarint(binding.mask());
-          out.writeBytes(binding.keys());
-          out.writeBytes(value);
-          out.writeLong(dueNs);
-        }
-      });
-      out.writeVarint(Binding.EMPTY.mask());
-    }
-  }
-
-  void read(ByteReader in, Predicate<Binding> isWanted) {
+  /** Takes in the maps as format 1 had them. */
+  void readFirstFormat(ByteReader in, Predicate<Binding> isWanted) {
     for (BindingMap map : maps()) {
       for (int mask; (mask = in.readCount()) != Binding.EMPTY.mask(); ) {
         Binding binding = new Binding(mask, in.readBytes());
         byte[] value = in.readBytes();
         long dueNs = in.readLong();
+        if (map.equals(raced)) {
+          RacedBinding kept = FirstFormat.racedBinding(value, rule());
+          value = kept.toBytes();
+          dueNs = Math.min(dueNs, kept.dueNs());
+        } else if (map.equals(crossings)) {
+          value = FirstFormat.crossing(value);
+        }
         if (isWanted.test(binding)) {
           map.put(binding, value, dueNs);
         }
@@ -202,12 +252,14 @@ final class RuleRaces {
   }
 
   boolean isEmpty() {
-    return raced.size() + crossings.size() + heldBack.size() + badTimes.size() + suspects.size()
-        == 0;
+    return raced.size() + crossings.size() + heldBack.size() + badTimes.size() == 0
+        && failures.isEmpty();
   }
 
   void clear() {
     maps().forEach(BindingMap::clear);
-    suspects.clear();
+    picked.clear();
+    replayed.clear();
+    failures.clear();
   }
 }

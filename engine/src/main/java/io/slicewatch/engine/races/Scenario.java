@@ -7,14 +7,20 @@ import io.slicewatch.engine.Glimpse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
- * What one order of its events has made of a {@link Binding}. It never changes.
+ * What some orders of its events have made of a {@link Binding}. It never changes.
+ *
+ * <p>Scenarios are compared and joined by their instances alone. So the instances that a binding
+ * may have never depend on its failures, and a child works out the same ones for its parent as the
+ * parent does.
  *
  * @param instances for each level inside the binding, its own last
- * @param failures when its own instance recently failed, less the failures that were reported
+ * @param failures the recent ones of its own instance in all of these orders, less the failures
+ *     that were reported
  */
-record Scenario(InstanceState[] instances, List<Span> failures) {
+record Scenario(InstanceState[] instances, List<Failure> failures) {
   /** The level of the binding's own instance. */
   int top() {
     return instances.length - 1;
@@ -47,38 +53,43 @@ record Scenario(InstanceState[] instances, List<Span> failures) {
     return new Scenario(changed, failures);
   }
 
-  Scenario withFailures(List<Span> others) {
+  Scenario withOwnDeadline(UnaryOperator<Moment> change) {
+    InstanceState own = own();
+    return with(top(), new InstanceState(own.state(), own.variables(), change.apply(own.deadline())));
+  }
+
+  boolean hasFailed() {
+    return !failures.isEmpty();
+  }
+
+  Scenario withFailures(List<Failure> others) {
     return new Scenario(instances, others);
   }
 
-  Scenario failing(Span when) {
-    List<Span> more = new ArrayList<>(failures);
-    more.add(when);
+  Scenario withoutFailures() {
+    return hasFailed() ? withFailures(List.of()) : this;
+  }
+
+  Scenario failing(Failure failure) {
+    List<Failure> more = new ArrayList<>(failures);
+    more.add(failure);
     return withFailures(more);
   }
 
   /** Forgets the failures that were over before a time. */
   Scenario forgetting(long beforeNs) {
-    return failures.isEmpty()
-        ? this
-        : withFailures(failures.stream().filter(when -> when.lastNs() >= beforeNs).toList());
+    return hasFailed()
+        ? withFailures(failures.stream().filter(each -> each.lastNs() >= beforeNs).toList())
+        : this;
   }
 
-  /** The index of the first failure that may have happened in a span, or -1. */
-  int failureIn(Span span) {
-    for (int i = 0; i < failures.size(); i++) {
-      if (failures.get(i).overlaps(span)) {
-        return i;
-      }
-    }
-    return -1;
+  boolean hasStandIn(Failure failure) {
+    return failures.stream().anyMatch(failure::standsFor);
   }
 
-  /** Takes out the failure that {@link #failureIn} finds. */
-  Scenario reporting(Span span) {
-    List<Span> rest = new ArrayList<>(failures);
-    rest.remove(failureIn(span));
-    return withFailures(rest);
+  /** Takes out the failure that stands for a violation. */
+  Scenario reporting(Failure violation) {
+    return withFailures(violation.takenFrom(failures));
   }
 
   /** The level whose deadline is first. */
@@ -95,11 +106,6 @@ record Scenario(InstanceState[] instances, List<Span> failures) {
     return instances[firstDue()].deadlineNs();
   }
 
-  /** When the timer with the first deadline truly fires. */
-  Span due() {
-    return instances[firstDue()].due();
-  }
-
   /** No timer fires before this. */
   long earliestTimerNs() {
     long earliestNs = Long.MAX_VALUE;
@@ -109,9 +115,23 @@ record Scenario(InstanceState[] instances, List<Span> failures) {
     return earliestNs;
   }
 
+  /** The level whose timer is the first that is sure to have fired. */
+  int firstOverdue() {
+    int first = 0;
+    for (int level = 1; level < instances.length; level++) {
+      first = instances[level].due().lastNs() < instances[first].due().lastNs() ? level : first;
+    }
+    return first;
+  }
+
+  /** By this time some timer is sure to have fired. */
+  long overdueNs() {
+    return instances[firstOverdue()].due().lastNs();
+  }
+
   /** A hash that is the same for scenarios that resemble each other. */
   int likeness() {
-    int hash = failures.size();
+    int hash = 0;
     for (InstanceState instance : instances) {
       hash = 31 * (31 * hash + instance.state()) + Arrays.hashCode(instance.variables());
     }
@@ -124,25 +144,23 @@ record Scenario(InstanceState[] instances, List<Span> failures) {
         return false;
       }
     }
-    return failures.equals(other.failures);
+    return true;
   }
 
-  /** Whether this has no failure that another lacks, and no instance, from a level on, either. */
-  boolean covers(Scenario other, int fromLevel) {
-    for (int level = fromLevel; level < instances.length; level++) {
-      InstanceState mine = instances[level];
-      if (!mine.resembles(other.instances[level])
-          || !mine.due().contains(other.instances[level].due())) {
+  boolean covers(Scenario other) {
+    for (int level = 0; level < instances.length; level++) {
+      if (!instances[level].covers(other.instances[level])) {
         return false;
       }
     }
-    return failures.equals(other.failures);
+    return true;
   }
 
-  Scenario hull(Scenario other) {
+  /** Stands for both this and one that it {@link #resembles}. */
+  Scenario join(Scenario other) {
     InstanceState[] wider = new InstanceState[instances.length];
     Arrays.setAll(wider, level -> instances[level].hull(other.instances[level]));
-    return new Scenario(wider, failures);
+    return new Scenario(wider, Failure.common(failures, other.failures));
   }
 
   /** A child's scenario that has these instances as its parents, and the rest of another's. */
@@ -153,24 +171,12 @@ record Scenario(InstanceState[] instances, List<Span> failures) {
   }
 
   void write(ByteWriter out) {
-    out.writeVarint(instances.length);
-    for (InstanceState instance : instances) {
-      instance.write(out);
-    }
-    out.writeVarint(failures.size());
-    for (Span when : failures) {
-      out.writeLong(when.firstNs());
-      out.writeLong(when.lastNs());
-    }
+    out.writeAll(List.of(instances), InstanceState::write);
+    out.writeAll(failures, Failure::write);
   }
 
   static Scenario read(ByteReader in) {
-    InstanceState[] instances = new InstanceState[in.readCount()];
-    Arrays.setAll(instances, _ -> InstanceState.read(in));
-    List<Span> failures = new ArrayList<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      failures.add(new Span(in.readLong(), in.readLong()));
-    }
-    return new Scenario(instances, failures);
+    return new Scenario(
+        in.readAll(InstanceState::read).toArray(InstanceState[]::new), in.readAll(Failure::read));
   }
 }

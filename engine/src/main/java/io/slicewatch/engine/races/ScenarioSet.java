@@ -2,30 +2,28 @@ package io.slicewatch.engine.races;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
-/** Collects scenarios in a fixed order, and joins those that differ only in their timers' spans. */
+/** Collects scenarios in a fixed order, and joins those that resemble each other. */
 final class ScenarioSet {
   private final List<Scenario> members = new ArrayList<>(2);
   private int[] likenesses = new int[2];
 
-  static List<Scenario> distinct(Collection<Scenario> scenarios) {
+  /** Changes each of some scenarios, and joins those that then resemble each other. */
+  static List<Scenario> map(List<Scenario> scenarios, UnaryOperator<Scenario> change) {
     ScenarioSet set = new ScenarioSet();
-    scenarios.forEach(set::add);
+    scenarios.forEach(each -> set.add(change.apply(each)));
     return set.members;
   }
 
-  /** Adds a scenario, and tells whether that made the set cover any more. */
+  /** Adds a scenario, and tells whether the set now stands for any more than it did. */
   boolean add(Scenario scenario) {
     int likeness = scenario.likeness();
     for (int i = 0; i < members.size(); i++) {
       if (likenesses[i] == likeness && members.get(i).resembles(scenario)) {
-        if (members.get(i).covers(scenario, 0)) {
-          return false;
-        }
-        members.set(i, members.get(i).hull(scenario));
-        return true;
+        Scenario old = members.set(i, members.get(i).join(scenario));
+        return !old.covers(scenario) || !old.failures().equals(members.get(i).failures());
       }
     }
     if (members.size() == likenesses.length) {
@@ -34,6 +32,10 @@ final class ScenarioSet {
     likenesses[members.size()] = likeness;
     members.add(scenario);
     return true;
+  }
+
+  int size() {
+    return members.size();
   }
 
   List<Scenario> list() {

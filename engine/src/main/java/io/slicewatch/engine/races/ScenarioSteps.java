@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +28,23 @@ final class ScenarioSteps {
   final RuleVersion rule;
   final Commutation commutation;
   final Frame frame;
+  final boolean timersStartTimers;
+  final boolean hasRoughSums;
+  final InstanceState fresh;
 
   private final Variables declared;
   private final Glimpse glimpse;
-  private final InstanceState fresh;
 
   /** The glimpse is scratch space, which all rules of an engine may share. */
   ScenarioSteps(RuleVersion rule, Glimpse glimpse) {
     this.rule = rule;
     this.commutation = new Commutation(rule);
+    this.timersStartTimers =
+        IntStream.range(0, rule.stateCount())
+            .mapToObj(state -> rule.timer(state).lines())
+            .flatMap(Arrays::stream)
+            .anyMatch(line -> line.target() >= 0 && rule.timer(line.target()).exists());
+    this.hasRoughSums = commutation.hasRoughSums();
     this.declared = rule.variables();
     this.glimpse = glimpse;
     this.frame = glimpse.frame;
@@ -69,19 +77,33 @@ final class ScenarioSteps {
     return level < event.levels() && (event.route().mask() & ~rule.levels()[level]) == 0;
   }
 
+  /** Whether an event can change an instance at a level, or create one where there is none. */
+  boolean mayChange(SliceEvent event, int level, InstanceState instance) {
+    return reaches(event, level)
+        && (instance.isLive()
+            ? event.route().lines(instance.state()).length > 0
+            : event.route().level() == level);
+  }
+
   /** The instance that a binding's own event steps, or copies. */
   InstanceState met(Scenario scenario) {
     InstanceState original = scenario.original(scenario.top());
     return original.state() == Glimpse.ABSENT ? fresh : original;
   }
 
-  /** Whether an event commutes with a trigger's in each of some scenarios, or if none, always. */
-  boolean commutes(SliceEvent event, int trigger, List<Scenario> scenarios) {
+  /**
+   * Whether an event commutes with a trigger's in each of some scenarios, or if none, always.
+   *
+   * @param isRoughEnough whether sums that commute only roughly will do
+   */
+  boolean commutes(SliceEvent event, int trigger, List<Scenario> scenarios, boolean isRoughEnough) {
     boolean inEach = !scenarios.isEmpty();
     for (Scenario scenario : scenarios) {
       inEach &=
           scenario.earliestTimerNs() >= event.span().lastNs()
-              && commutation.commute(event.trigger(), trigger, scenario.stateMet());
+              && (isRoughEnough
+                  ? commutation.commuteRoughly(event.trigger(), trigger, scenario.stateMet())
+                  : commutation.commute(event.trigger(), trigger, scenario.stateMet()));
     }
     return inEach || commutation.alwaysCommute(event.trigger(), trigger);
   }
@@ -100,17 +122,19 @@ final class ScenarioSteps {
         && event(trace, event, event.span()).size() > 1;
   }
 
-  /** Takes an event as the rows do: with one outcome, and with no failure if it was lost. */
+  /** Takes an event as the rows do: with one outcome, and not at all if it was lost. */
   Scenario asRows(Scenario trace, SliceEvent event) {
-    if (event.isLost() && !commutation.isFieldless(event.trigger())) {
-      return trace;
-    }
-    Scenario after = event(trace, event, event.span()).getFirst();
-    return event.isLost() ? after.withFailures(trace.failures()) : after;
+    return event.isLost()
+        ? trace
+        : event(trace, event, Moment.inRow(event.timeNs(), event.errorNs())).getFirst();
   }
 
-  /** Returns what an event may make of a scenario. A failure is noted as happening in a span. */
-  List<Scenario> event(Scenario scenario, SliceEvent event, Span span) {
+  /** Returns what an event may make of a scenario, given a span in which it races with any step. */
+  List<Scenario> event(Scenario scenario, SliceEvent event, Span racing) {
+    return event(scenario, event, new Moment(event.timeNs(), event.timerStart(), racing));
+  }
+
+  private List<Scenario> event(Scenario scenario, SliceEvent event, Moment moment) {
     List<Scenario> outcomes = List.of(scenario);
     for (int level = scenario.top(); level >= 0; level--) {
       InstanceState before = scenario.instances()[level];
@@ -124,12 +148,22 @@ final class ScenarioSteps {
         continue;
       }
       List<Scenario> stepped = new ArrayList<>(outcomes.size());
-      for (Taken taken : take(before, event)) {
+      // If it has overtaken a deadline, then the two race.
+      Span span =
+          before.deadlineNs() < event.timeNs() && !before.hasOpenTimer()
+              ? moment.racing().hull(before.deadline().racing())
+              : moment.racing();
+      for (Taken taken : take(before, event, moment)) {
         Line line = taken.line;
         boolean isKept = !isCopy || (line == null ? !taken.after.isLive() : line.keepsCopy());
         for (Scenario outcome : outcomes) {
           stepped.add(
-              after(outcome, level, isKept ? taken.after : InstanceState.ABSENT, line, span));
+              after(
+                  outcome,
+                  level,
+                  isKept ? taken.after : InstanceState.ABSENT,
+                  line,
+                  new Failure(event.timeNs(), span)));
         }
       }
       outcomes = stepped;
@@ -137,56 +171,56 @@ final class ScenarioSteps {
     return outcomes;
   }
 
-  /** Fires the timer at a level, at some moment of a span. */
-  void timer(Scenario scenario, int level, Span span, Consumer<Scenario> outcomes) {
+  /** Returns what the timer at a level may make of a scenario. A failure is noted in a span. */
+  List<Scenario> timer(Scenario scenario, int level, Moment moment, Span span) {
     InstanceState before = scenario.instances()[level];
     frame.timer(before.deadlineNs());
     Line[] lines = rule.timer(before.state()).lines();
-    for (Taken taken : take(before, lines, true, before.deadlineNs(), span, 0)) {
-      outcomes.accept(after(scenario, level, taken.after, taken.line, span));
-    }
+    return take(before, lines, true, moment, 0).stream()
+        .map(taken ->
+            after(scenario, level, taken.after, taken.line, new Failure(moment.timeNs(), span)))
+        .toList();
   }
 
-  /** Fires the first deadline as the rows do. */
-  Scenario timerAsRows(Scenario trace) {
-    List<Scenario> outcomes = new ArrayList<>(1);
-    timer(trace, trace.firstDue(), trace.due(), outcomes::add);
-    return outcomes.getFirst();
+  /** Fires the timer at a level as the rows do. */
+  Scenario timerAsRows(Scenario trace, int level) {
+    Moment deadline = trace.instances()[level].deadline();
+    return timer(trace, level, deadline, deadline.racing()).getFirst();
   }
 
   /** Fires the deadlines before a time as the rows do, and notes none of their failures. */
   Scenario reachAsRows(Scenario trace, long timeNs) {
     Scenario reached = trace;
     while (reached.deadlineNs() < timeNs) {
-      reached = timerAsRows(reached).withFailures(List.of());
+      reached = timerAsRows(reached, reached.firstDue()).withoutFailures();
     }
     return reached;
   }
 
   private static Scenario after(
-      Scenario scenario, int level, InstanceState instance, @Nullable Line line, Span span) {
+      Scenario scenario, int level, InstanceState instance, @Nullable Line line, Failure failure) {
     Scenario changed = scenario.with(level, instance);
     return line != null && line.fails() && level == scenario.top()
-        ? changed.failing(span)
+        ? changed.failing(failure)
         : changed;
   }
 
-  private List<Taken> take(InstanceState before, SliceEvent event) {
+  private List<Taken> take(InstanceState before, SliceEvent event, Moment moment) {
     Line[] lines = event.route().lines(before.state());
     if (lines.length == 0) {
       return List.of(new Taken(before, null));
     }
     boolean knowsFields = !event.isLost() || commutation.isFieldless(event.trigger());
-    Span span = event.timerStart();
+
     load(event);
-    List<Taken> taken = take(before, lines, knowsFields, event.timeNs(), span, 0);
-    if (taken.size() > 1 || !commutation.isSteeredByTime(event.trigger())) {
+    List<Taken> taken = take(before, lines, knowsFields, moment, 0);
+    if (taken.size() > 1 || !commutation.testsTime(event.trigger())) {
       return taken;
     }
     List<Taken> all = new ArrayList<>(taken);
     for (int sign = -1; sign <= 1; sign += 2) {
       long shiftNs = sign * elapsedErrorNs(before, event);
-      Taken other = take(before, lines, knowsFields, event.timeNs(), span, shiftNs).getFirst();
+      Taken other = take(before, lines, knowsFields, moment, shiftNs).getFirst();
       if (all.stream().noneMatch(each -> Objects.equals(each.line, other.line))) {
         all.add(other);
       }
@@ -205,20 +239,20 @@ final class ScenarioSteps {
   }
 
   /** Steps an instance with the event or timer that the frame has. */
-  private List<Taken> take(
-      InstanceState before,
-      Line[] lines,
-      boolean knowsFields,
-      long timeNs,
-      Span span,
-      long shiftNs) {
+  private List<Taken> take(InstanceState before, Line[] lines, boolean knowsFields, Moment moment, long shiftNs) {
     boolean knowsVariables = before.variables() != null;
-    if (!knowsFields || (!knowsVariables && Arrays.stream(lines).anyMatch(this::testsVariables))) {
+    if (!knowsFields
+        || (!knowsVariables && Arrays.stream(lines).anyMatch(ScenarioSteps::testsVariables))) {
       List<Taken> all = new ArrayList<>();
       for (Line line : lines) {
+        Expr guard = line.source().guard();
+        boolean isDecided = guard == null || (knowsFields && Formulas.isOfEvent(guard));
+        if (awaitsEdit(guard, moment) || (isDecided && !frame.holds(line) && !frame.overflowed())) {
+          continue;
+        }
         byte[] variables = line.sets() ? null : before.variables();
-        all.add(new Taken(moved(before, line, variables, false, timeNs, span), line));
-        if (line.source().guard() == null) {
+        all.add(new Taken(moved(before, line, variables, false, moment), line));
+        if (isDecided && !frame.overflowed()) {
           return all;
         }
       }
@@ -233,10 +267,19 @@ final class ScenarioSteps {
     boolean isKnown = knowsVariables || overwritesAll(line);
     byte[] variables =
         isKnown && line.sets() ? InstanceState.pack(frame, declared) : before.variables();
-    return List.of(new Taken(moved(before, line, variables, isKnown, timeNs, span), line));
+    return List.of(new Taken(moved(before, line, variables, isKnown, moment), line));
   }
 
-  private boolean testsVariables(Line line) {
+  /** Whether a line was spliced in for an edit that a step comes before. */
+  private static boolean awaitsEdit(@Nullable Expr guard, Moment moment) {
+    Expr first =
+        guard instanceof Expr.Binary both && both.operator() == Expr.Operator.AND
+            ? both.left()
+            : guard;
+    return first instanceof Expr.InForce edit && moment.timeNs() < edit.fromNs();
+  }
+
+  static boolean testsVariables(Line line) {
     return Formulas.reads(line.source().guard(), Expr.VariableRef.class);
   }
 
@@ -253,23 +296,22 @@ final class ScenarioSteps {
       Line line,
       byte @Nullable [] variables,
       boolean isInFrame,
-      long timeNs,
-      Span span) {
+      Moment moment) {
     int target = line.target();
     if (target == Line.DONE) {
       return InstanceState.ABSENT;
     } else if (target == Line.STAY) {
-      return new InstanceState(before.state(), variables, before.deadlineNs(), before.due());
+      return new InstanceState(before.state(), variables, before.deadline());
     }
     Timer timer = rule.timer(target);
     if (!timer.exists()) {
       return InstanceState.untimed(target, variables);
     } else if (timer.isComputed() && !isInFrame) {
-      return enteredBy(target, variables, span.lastNs());
+      return enteredBy(target, variables, moment.possible().lastNs());
     }
-    long deadlineNs = timer.isComputed() ? frame.deadlineNs() : timer.fixedDeadlineNs(timeNs);
-    Span due = deadlineNs == Timer.NEVER ? Span.NEVER : span.plus(deadlineNs - timeNs);
-    return new InstanceState(target, variables, deadlineNs, due);
+    long deadlineNs =
+        timer.isComputed() ? frame.deadlineNs() : timer.fixedDeadlineNs(moment.timeNs());
+    return new InstanceState(target, variables, moment.movedTo(deadlineNs));
   }
 
   /** An instance that entered a state at some unknown moment up to a time. */
@@ -279,6 +321,6 @@ final class ScenarioSteps {
       return InstanceState.untimed(state, variables);
     }
     long lastNs = timer.isComputed() ? Timer.NEVER : Times.plus(timeNs, timer.durationNs());
-    return new InstanceState(state, variables, timeNs, new Span(Long.MIN_VALUE, lastNs));
+    return new InstanceState(state, variables, Moment.anyUpTo(timeNs, lastNs));
   }
 }

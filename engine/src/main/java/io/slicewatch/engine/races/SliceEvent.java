@@ -67,6 +67,11 @@ record SliceEvent(
     return ErrorGrade.errorNs(ErrorGrade.of((int) widestNs));
   }
 
+  /** When a timer that this event starts counts from, as far as a row can tell. */
+  Span timerStartInRow() {
+    return Span.around(timeNs, errorNs());
+  }
+
   /** Whether this is known to have come before an event that is later in the trace. */
   boolean precedes(SliceEvent later) {
     return span.lastNs() <= later.span.firstNs()
@@ -147,9 +152,15 @@ record SliceEvent(
     out.writeVarint(levels);
     out.writeBytes(Arrays.copyOfRange(bytes, offset, end));
     out.writeVarint(storedErrorNs);
+    out.writeVarint(timeNs - timerStart.firstNs());
   }
 
   static SliceEvent read(ByteReader in, RuleVersion rule) {
+    SliceEvent event = readWithoutTimerStart(in, rule);
+    return event.withTimerStart(Span.around(event.timeNs, in.readVarint()));
+  }
+
+  static SliceEvent readWithoutTimerStart(ByteReader in, RuleVersion rule) {
     Route route = rule.routes().get(in.readCount());
     long timeNs = in.readLong();
     Span span = new Span(timeNs - in.readVarint(), timeNs + in.readVarint());

@@ -42,7 +42,7 @@ final class Slices {
   /** Returns the events that bind exactly these keys, in the trace's order. */
   List<Match> exactly(RuleVersion rule, Binding binding) {
     Predicate<Route> isExact = route -> route.mask() == binding.mask();
-    return binding.mask() == rule.fullMask()
+    return binding.mask() == rule.fullMask() || chains.last(binding.hash(program)) == KeyChains.NONE
         ? matching(rule, binding, isExact)
         : ofParents.computeIfAbsent(
             new Key(rule.index(), binding), _ -> matching(rule, binding, isExact));

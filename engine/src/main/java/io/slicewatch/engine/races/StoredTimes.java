@@ -5,8 +5,10 @@ import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.BindingMap;
+import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -14,9 +16,12 @@ import io.slicewatch.wire.Protocol;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Remembers which bindings may hold a badly timed event's {@code time} in a variable, as a sliding
@@ -33,7 +38,14 @@ final class StoredTimes {
   private final RuleVersion rule;
   private final BindingMap map;
   private final BitSet storing = new BitSet();
+
+  /** The triggers that can start a timer and leave an older time in a deadline's variable. */
+  private final BitSet startingFromOld = new BitSet();
+
   private final long memoryNs;
+
+  /** Whether a state can be entered with a deadline that counts from an earlier step's time. */
+  final boolean decidesDeadlines;
 
   /** The map holds, for each error that a binding has stored, the last time that it did. */
   StoredTimes(RuleVersion rule, BindingMap map) {
@@ -43,6 +55,21 @@ final class StoredTimes {
     List<Transition> lines = text.states().stream().flatMap(s -> s.on().stream()).toList();
     List<Expr> parts = new ArrayList<>();
     lines.forEach(line -> line.forEachExpr(parts::add));
+    text.states().forEach(state -> deadlineOf(state).forEach(parts::add));
+    List<Transition> all = text.states().stream().flatMap(s -> s.transitions().stream()).toList();
+    Set<Expr> times = timesInDeadlines(text, all);
+    boolean decides = false;
+    for (Transition line : all) {
+      State entered = line.target() < 0 ? null : text.states().get(line.target());
+      if (entered != null && entered.deadline() != null) {
+        decides |= keepsAny(line, deadlineOf(entered), times);
+        // A timer with a fixed wait may lead to one that is computed.
+        if (keepsAny(line, List.copyOf(times), times)) {
+          line.triggers().forEach(trigger -> startingFromOld.set(text.triggers().indexOf(trigger)));
+        }
+      }
+    }
+    this.decidesDeadlines = decides;
     long longestNs =
         parts.stream()
             .mapToLong(e -> e instanceof Expr.IntLiteral n && n.isDuration() ? n.value() : 0)
@@ -50,12 +77,51 @@ final class StoredTimes {
             .orElse(0);
     this.memoryNs = longestNs == 0 ? DAY_NS : Times.plus(longestNs, 2 * Protocol.MAX_ERROR_NS);
     boolean testsTime = lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.Time.class));
-    for (Transition line : testsTime ? lines : List.<Transition>of()) {
+    for (Transition line : testsTime || decidesDeadlines ? lines : List.<Transition>of()) {
       if (line.assignments().stream()
           .anyMatch(set -> Formulas.reads(set.value(), Expr.Time.class))) {
         line.triggers().forEach(trigger -> storing.set(text.triggers().indexOf(trigger)));
       }
     }
+  }
+
+  /** The parts of a state's computed deadline. */
+  private static List<Expr> deadlineOf(State state) {
+    List<Expr> parts = new ArrayList<>();
+    if (state.deadline() instanceof Deadline.At at) {
+      at.timeNs().forEach(parts::add);
+    }
+    return parts;
+  }
+
+  /** The variables that hold a step's time, and that some state's deadline counts from. */
+  private static Set<Expr> timesInDeadlines(Rule text, List<Transition> lines) {
+    Set<Expr> times =
+        lines.stream()
+            .flatMap(line -> line.assignments().stream())
+            .filter(set -> Formulas.reads(set.value(), Expr.Time.class))
+            .map(Transition.Assignment::variable)
+            .collect(Collectors.toCollection(HashSet::new));
+    times.retainAll(text.states().stream().flatMap(state -> deadlineOf(state).stream()).toList());
+    return times;
+  }
+
+  /** Whether a line leaves one of some variables as it was. */
+  private static boolean keepsAny(Transition line, List<Expr> parts, Set<Expr> times) {
+    return parts.stream()
+        .filter(times::contains)
+        .anyMatch(
+            time -> line.assignments().stream().noneMatch(set -> set.variable().equals(time)));
+  }
+
+  /** Whether some binding may hold a badly timed event's time. */
+  boolean hasAny() {
+    return map.size() > 0;
+  }
+
+  /** Whether an event with exactly this binding has stored one. */
+  boolean has(Binding binding) {
+    return map.has(binding);
   }
 
   boolean isNeeded() {
@@ -94,7 +160,11 @@ final class StoredTimes {
         worstNs =
             Times.plus(stored.getValue(), memoryNs) > event.timeNs() ? stored.getKey() : worstNs;
       }
-      marked.add(event.meeting(worstNs));
+      SliceEvent met = event.meeting(worstNs);
+      marked.add(
+          decidesDeadlines && startingFromOld.get(event.trigger()) && worstNs > event.errorNs()
+              ? met.withTimerStart(Span.around(event.timeNs(), worstNs))
+              : met);
       if (event.errorNs() > USUAL_ERROR_NS && storing.get(event.trigger())) {
         lastNsByError.merge(event.errorNs(), event.timeNs(), Math::max);
       }
@@ -112,7 +182,9 @@ final class StoredTimes {
 
   /** Forgets what no event after a cut can meet. */
   void forget(long cutNs) {
-    map.allDueBy(cutNs).forEach(map::remove);
+    for (Binding due = map.firstDueBy(cutNs); due != null; due = map.firstDueBy(cutNs)) {
+      map.remove(due);
+    }
     map.trim();
   }
 }

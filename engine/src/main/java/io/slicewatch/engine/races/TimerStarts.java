@@ -53,9 +53,8 @@ final class TimerStarts {
     return laterLastNs[index] < events.get(index).span().lastNs();
   }
 
-  /** The event, with a timer that starts as early as a later one's could, or as late as a time. */
-  SliceEvent widened(int index, long lastNs) {
-    SliceEvent event = events.get(index);
-    return event.withTimerStart(event.timerStart().hull(new Span(laterFirstNs[index], lastNs)));
+  /** Whether the orders of an event and the later ones of its family must be tried. */
+  boolean isUneven(int index) {
+    return isPreceded(index) || outlasts(index);
   }
 }

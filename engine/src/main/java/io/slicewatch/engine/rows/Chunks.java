@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
  * GAPS   = a piece of: the length of what the gap hooks saved, that, and what races saved
  * DOUBTS = a piece of what the gap hooks keep by binding
  * ROWS   = { rule's index, rule's key, level, widths, { a row as in RowCodec, its keys }, 0 }
+ * RACES  = a piece of what races keep by binding
  * END    = how many rows there were
  * </pre>
  */
@@ -22,6 +23,7 @@ final class Chunks {
   static final int END = 2;
   static final int GAPS = 3;
   static final int DOUBTS = 4;
+  static final int RACES = 5;
 
   static final int VERSION = 5;
 

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.gaps.VerdictQueue;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -51,6 +52,7 @@ public final class RowEngine implements Engine {
   private final List<RuleRun> started = new ArrayList<>();
   private final Inspector inspector;
   private final DueScan dueScan = new DueScan(store);
+  private final VerdictQueue verdicts;
   private final Races races;
   private final Watchers watchers;
   private final Timers timers;
@@ -68,9 +70,10 @@ public final class RowEngine implements Engine {
     this.sources = sources;
     this.familySize = familySize;
     this.inspector = new Inspector(store, sources);
-    this.races = new Races(this, sink);
+    this.verdicts = new VerdictQueue(sink);
+    this.races = new Races(this, verdicts);
     this.watchers = new Watchers(new Doubts(this, range, races));
-    store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes();
+    store.doubtBytes = () -> watchers.hooks.bytes() + races.bytes() + verdicts.bytes();
     Stepper stepper =
         new Stepper(
             store,
@@ -227,6 +230,9 @@ public final class RowEngine implements Engine {
     if (!watchers.interest(rule).isIdle()) {
       watchers.tell(rule, hooks -> hooks.advanced(rule, timeNs));
     }
+    if (!verdicts.flush(program.rule(rule).name())) {
+      return false;
+    }
     cutsNs[rule] = timeNs;
     return true;
   }
@@ -319,10 +325,10 @@ public final class RowEngine implements Engine {
   }
 
   /** Returns what a snapshot must carry of the reasoning about gaps and races. */
-  byte[] saveDoubts(PositionRange part) {
+  byte[] saveDoubts() {
     ByteWriter out = new ByteWriter(256);
     out.writeBytes(watchers.hooks.snapshot());
-    races.write(out, part);
+    races.write(out);
     return out.toArray();
   }
 
@@ -469,6 +475,7 @@ public final class RowEngine implements Engine {
       store.close();
       watchers.hooks.close();
       races.close();
+      verdicts.close();
     }
   }
 

@@ -70,6 +70,8 @@ final class SnapshotReader implements Restore {
       gaps.writeRaw(in.array(), in.skip(length), length);
     } else if (kind == Chunks.DOUBTS) {
       engine.gaps().restoreEntries(in.readBytes());
+    } else if (kind == Chunks.RACES) {
+      engine.races().restoreEntries(in.readBytes());
     } else if (kind == Chunks.ROWS) {
       while (in.hasMore()) {
         readRun(in, codec);

@@ -61,6 +61,7 @@ final class SnapshotWriter implements Snapshot {
 
   private final byte[] gaps;
   private final SavedEntries doubts;
+  private final SavedEntries races;
 
   private int gapsWritten;
   private int chunks;
@@ -74,7 +75,8 @@ final class SnapshotWriter implements Snapshot {
     this.store = store;
     this.filter = range.equals(engine.range()) ? null : range;
     this.doubts = engine.gaps().snapshotEntries(range);
-    this.gaps = engine.saveDoubts(range);
+    this.gaps = engine.saveDoubts();
+    this.races = engine.races().snapshotEntries(range);
     this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
     for (RuleRun run : runs) {
       for (Table table : run.tables) {
@@ -107,6 +109,9 @@ final class SnapshotWriter implements Snapshot {
     if (piece != null) {
       Chunks.start(out, Chunks.DOUBTS, chunks);
       out.writeBytes(piece);
+    } else if (chunks > 0 && (piece = races.next()) != null) {
+      Chunks.start(out, Chunks.RACES, chunks);
+      out.writeBytes(piece);
     } else if (chunks > 0 && gapsWritten < gaps.length) {
       int length = Math.min(CHUNK_BYTES, gaps.length - gapsWritten);
       Chunks.start(out, Chunks.GAPS, chunks);
@@ -133,6 +138,7 @@ final class SnapshotWriter implements Snapshot {
       copies.values().forEach(store.pages::free);
       store.snapshots.remove(this);
       doubts.close();
+      races.close();
     }
     closed = true;
   }

@@ -6,8 +6,8 @@ import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.TraceEvent;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +84,30 @@ final class RacesTest {
     assertThat(verdicts.getFirst().suspect()).isTrue();
     assertThat(verdicts.getFirst().reason()).startsWith("race:");
     assertThat(keptBindings).isZero();
+  }
+
+  @Test
+  void aBusyKeyRacesOnlyWithAnotherSourcesEvent() {
+    String rules =
+        """
+        event tick(counter: key, n: int)
+        rule counts per counter {
+          var count: int = 0
+          state start { on tick if n != count + 1 set count = n fail "out of turn"
+                        on tick set count = count + 1 }
+        }
+        """;
+    for (long n = 1; n <= 20_000; n++) {
+      emit(n / 10, "a", "tick", Map.of("counter", "alone", "n", n == 20_000 ? 0 : n));
+      emit(n / 10, "a", "tick", Map.of("counter", "shared", "n", n));
+    }
+    emit(2001, "b", "tick", Map.of("counter", "shared", "n", 19_990L));
+
+    assertThat(check(rules)).contains("violation: out of turn");
+    assertThat(verdicts)
+        .filteredOn(Verdict::isViolation)
+        .allMatch(verdict -> verdict.binding().get("counter").equals("alone"));
+    assertThat(verdicts).hasSize(2);
   }
 
   @Test
@@ -197,6 +221,18 @@ final class RacesTest {
     emit(0, "risk", "close", Map.of("account", "a"));
     emit(100, "ops", "close", Map.of("account", "a"));
     hold(200, "ops", "h");
+    emit(SECOND, "pay", "release", holdOf("h"));
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("violation: new hold on a closed account");
+  }
+
+  @Test
+  void anEventSurelyBeforeAFailureSettlesAnEarlierRace() {
+    Map<String, Object> account = Map.of("account", "a");
+    emit(0, "risk", "close", account);
+    Stamped reopen = emit(100, "ops", "reopen", account);
+    emit(200, "auth", "close", account, reopen.tag());
+    hold(300, "auth", "h");
     emit(SECOND, "pay", "release", holdOf("h"));
 
     assertThat(check(Tallyfin.TEXT)).containsExactly("violation: new hold on a closed account");
@@ -415,6 +451,19 @@ final class RacesTest {
         .singleElement()
         .asString()
         .startsWith("suspect");
+  }
+
+  @Test
+  void aLiftedHoldMayHaveComeWhileItsAccountWasBrieflyOpen() {
+    emit(0, "risk", "close", Map.of("account", "a"));
+    emit(SECOND, "auth", "reopen", Map.of("account", "a"));
+    emit(SECOND + 100_000, "risk", "close", Map.of("account", "a"));
+    TraceEvent lifted =
+        TraceEvent.of("hold", "auth", RandomCase.START_NS + 1_600_000_000, holdOf("h"));
+    events.add(new Stamped(lifted, 601 * ERROR_NS, 0, Tags.NONE));
+    emit(2 * SECOND, "pay", "release", holdOf("h"));
+
+    assertThat(check(Tallyfin.TEXT)).containsExactly("suspect: new hold on a closed account");
   }
 
   @Test

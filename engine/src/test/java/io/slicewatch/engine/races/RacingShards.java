@@ -1,5 +1,8 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.Map;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
@@ -32,6 +35,8 @@ final class RacingShards {
   private final List<Stamped> events;
   private final List<Entry> log = new ArrayList<>();
   private final List<String> sources;
+  private Map<Stamped, Long> refusedNs = Map.of();
+  private List<GapNotice> notices = List.of();
 
   /** Logs events, in each source's order, as entries of up to {@code entryEvents}. */
   RacingShards(Program program, List<Stamped> events, long endNs, int entryEvents) {
@@ -48,6 +53,17 @@ final class RacingShards {
       long frontierNs = to == order.size() ? endNs : earliestNs(order.get(to)) - 1;
       log.add(new Entry(order.subList(from, to), frontierNs));
     }
+  }
+
+  /**
+   * Adds news of gaps, and has some events refused.
+   *
+   * @param refusedNs when each of those happened: a late one before its place, a dropped one at it
+   */
+  RacingShards withGaps(Map<Stamped, Long> refusedNs, List<GapNotice> notices) {
+    this.refusedNs = refusedNs;
+    this.notices = notices;
+    return this;
   }
 
   private long earliestNs(int event) {
@@ -117,6 +133,10 @@ final class RacingShards {
     void runTo(int entries, long stepNs) {
       while (next < entries) {
         log.get(next).events.forEach(this::route);
+        long passedNs = next == 0 ? Long.MIN_VALUE : log.get(next - 1).frontierNs;
+        notices.stream()
+            .filter(news -> news.atNs() > passedNs && news.atNs() <= log.get(next).frontierNs)
+            .forEach(router::route);
         byte[] batch = router.take(0);
         router.clear();
         if (batch != null) {
@@ -145,11 +165,13 @@ final class RacingShards {
     private void route(int sequence) {
       Stamped stamped = events.get(sequence);
       router.setTiming(stamped.earlyNs(), stamped.lateNs(), stamped.tagNs());
+      long ownNs = refusedNs.getOrDefault(stamped, 0L);
+      int flags = ownNs == 0 ? 0 : ownNs == stamped.timeNs() ? EventBlock.LOST : EventBlock.LATE;
       for (EventType type : program.typesNamed(stamped.event().type())) {
-        byte[] fields = stamped.event().encode(type.schema(), false);
+        byte[] fields = stamped.event().encode(type.schema(), flags != 0);
         int source = sources.indexOf(stamped.event().source());
         router.route(
-            type.index(), 0, stamped.timeNs(), 0, source, sequence, fields, 0, fields.length, -1);
+            type.index(), flags, stamped.timeNs(), ownNs, source, sequence, fields, 0, fields.length, -1);
       }
     }
 

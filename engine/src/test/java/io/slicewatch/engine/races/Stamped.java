@@ -9,6 +9,21 @@ record Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
     return event.timeNs();
   }
 
+  long earliestNs() {
+    return timeNs() - earlyNs;
+  }
+
+  long latestNs() {
+    return timeNs() + lateNs;
+  }
+
+  /** Whether its source or its tag puts an event that is later in the trace after this one. */
+  boolean isProvedBefore(Stamped later) {
+    return incarnation() == later.incarnation()
+        || later.tagNs == timeNs()
+        || (later.tagNs > timeNs() && Tags.isSignedBy(later.tagNs, incarnation()));
+  }
+
   long incarnation() {
     return event.source().hashCode();
   }
@@ -16,5 +31,18 @@ record Stamped(TraceEvent event, int earlyNs, int lateNs, long tagNs) {
   /** A tag that this event's source hands out after it. */
   long tag() {
     return Tags.sign(timeNs(), incarnation());
+  }
+
+  @Override
+  public String toString() {
+    return "%d [%d, %d] %s %s%s, after %d"
+        .formatted(
+            timeNs(),
+            earliestNs(),
+            latestNs(),
+            event.source(),
+            event.type(),
+            event.fields(),
+            tagNs);
   }
 }

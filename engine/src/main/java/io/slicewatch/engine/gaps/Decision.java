@@ -1,0 +1,46 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * As much of a {@link Ruling} as its verdict needs.
+ *
+ * @param isSuspect whether the step fails, if only in some world
+ * @param drops the dropped events behind it
+ */
+record Decision(
+    Ruling.Kind kind,
+    boolean isSuspect,
+    String message,
+    @Nullable Cause cause,
+    List<Stretch> drops) {
+
+  static Decision of(Ruling ruling, List<Stretch> drops) {
+    return new Decision(
+        ruling.kind(), ruling.move().fails(), ruling.message(), ruling.cause(), drops);
+  }
+
+  void write(ByteWriter out) {
+    out.writeByte(kind.ordinal());
+    out.writeByte(isSuspect ? 1 : 0);
+    out.writeString(message);
+    out.writeByte(cause == null ? 0 : 1);
+    if (cause != null) {
+      DoubtCodec.writeCause(out, cause);
+    }
+    DoubtCodec.writeAll(out, drops, DoubtCodec::writeNotice);
+  }
+
+  static Decision read(ByteReader in) {
+    return new Decision(
+        Ruling.Kind.values()[in.readByte()],
+        in.readByte() != 0,
+        in.readString(),
+        in.readByte() == 0 ? null : DoubtCodec.readCause(in),
+        in.readAll(DoubtCodec::readStretch));
+  }
+}

@@ -1,0 +1,57 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.gaps.BindingMap;
+import io.slicewatch.wire.Keys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the replays of one stretch found out about the failures that the rows are about to raise. It
+ * is off the heap, since one event can fail all of a parent's children.
+ */
+final class ReplayedFailures {
+  private static final int SUSPECT = 1;
+  private static final int TRIED = 2;
+
+  private final BindingMap map;
+
+  ReplayedFailures(BindingMap map) {
+    this.map = map;
+  }
+
+  /** Notes an ID under which a failure that is only a suspect may be raised. */
+  void suspect(VerdictId id) {
+    map.put(key(SUSPECT, id), new byte[0], Long.MAX_VALUE);
+  }
+
+  boolean isSuspect(VerdictId id) {
+    return !isEmpty() && map.has(key(SUSPECT, id));
+  }
+
+  /** See {@link SliceReplay#tried}. */
+  void tried(VerdictId violation, Span group) {
+    ByteWriter out = new ByteWriter(16);
+    group.write(out);
+    map.put(key(TRIED, violation), out.toArray(), Long.MAX_VALUE);
+  }
+
+  @Nullable Span triedAround(VerdictId violation) {
+    byte[] bytes = isEmpty() ? null : map.get(key(TRIED, violation));
+    return bytes == null ? null : Span.read(new ByteReader(bytes, 0, bytes.length));
+  }
+
+  boolean isEmpty() {
+    return map.size() == 0;
+  }
+
+  void clear() {
+    map.clear();
+  }
+
+  private static Binding key(int kind, VerdictId id) {
+    return new Binding(kind, Keys.pack(id.toString()));
+  }
+}

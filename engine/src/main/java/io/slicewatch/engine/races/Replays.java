@@ -1,0 +1,183 @@
+package io.slicewatch.engine.races;
+
+import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.races.SliceReplay.Step;
+import io.slicewatch.engine.races.SliceReplay.Stretch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Replays the bindings of one rule that were picked for a stretch, one at a time. A parent may have
+ * millions of children, so what they come to waits off the heap until the stretch is certain.
+ *
+ * <p>Children with no event of their own have the same slice. Those that ignore all of it need no
+ * replay, and the rest share one if they differ only in {@linkplain FarDeadlines far deadlines}.
+ */
+final class Replays {
+  private static final int MOST_SHARED_SLICES = 16;
+  private static final int MOST_SHARED_RESULTS = 256;
+
+  private record Result(
+      RacedBinding kept, List<Step> suspects, Map<Step, Span> tried, long undecidedNs) {}
+
+  /** The events of bindings that have none of their own, and their results by how they start. */
+  private record SharedSlice(
+      List<SliceEvent> events, BitSet heedingStates, Span extent, Map<ByteBuffer, Result> known) {}
+
+  private final Engine engine;
+  private final RuleRaces races;
+  private final Slices slices;
+  private final Stretch stretch;
+
+  /** By the parts of a binding that the slice comes from. */
+  private final Map<List<Binding>, SharedSlice> shared = new HashMap<>();
+
+  private long undecidedNs = Long.MAX_VALUE;
+
+  /** Plays them all. Nothing changes for later stretches until {@link #keep}. */
+  Replays(Engine engine, RuleRaces races, Slices slices, Stretch stretch) {
+    this.engine = engine;
+    this.races = races;
+    this.slices = slices;
+    this.stretch = stretch;
+    races.failures.clear();
+    races.replayed.clear();
+    races.picked.forEach((binding, _, _) -> replay(binding));
+  }
+
+  /** The time of the first failure that cannot be judged without seeing further, if any. */
+  long undecidedNs() {
+    return undecidedNs;
+  }
+
+  /** Stores where the next replays start. Parents go first, since children take after them. */
+  void keep() {
+    races.picked.clear();
+    for (int level : races.rule().levels()) {
+      races.replayed.forEach((binding, kept, _) -> {
+        if (binding.mask() == level) {
+          races.keep(binding, kept, stretch.untilNs());
+        }
+      });
+    }
+    races.replayed.clear();
+  }
+
+  private void replay(Binding binding) {
+    RacedBinding start = races.start(engine, binding);
+    List<Binding> parts = partsThatMatter(binding);
+    if (parts.contains(binding)) {
+      Result result = play(start, events(binding));
+      note(binding, result, result.kept);
+      return;
+    }
+    if (shared.size() == MOST_SHARED_SLICES && !shared.containsKey(parts)) {
+      shared.clear();
+    }
+    SharedSlice slice = shared.computeIfAbsent(parts, _ -> share(events(binding)));
+    if (!ignores(start.trace().own(), slice) || races.raced.has(binding)) {
+      replayShared(binding, start, slice);
+    }
+  }
+
+  private void replayShared(Binding binding, RacedBinding start, SharedSlice slice) {
+    FarDeadlines far = new FarDeadlines(races.rule(), start, slice.extent);
+    RacedBinding alike = far.hide(start);
+    if (slice.known.size() == MOST_SHARED_RESULTS) {
+      slice.known.clear();
+    }
+    Result result =
+        slice.known.computeIfAbsent(
+            ByteBuffer.wrap(alike.toBytes()), _ -> play(alike, slice.events));
+    RacedBinding kept = far.restore(result.kept);
+    if (kept == null) {
+      result = play(start, slice.events);
+      kept = result.kept;
+    }
+    note(binding, result, kept);
+  }
+
+  /** The parts of a binding that have events in the block, or a badly timed stored time. */
+  private List<Binding> partsThatMatter(Binding binding) {
+    List<Binding> parts = new ArrayList<>(2);
+    for (int mask : races.masks()) {
+      if ((mask & ~binding.mask()) == 0) {
+        Binding part = binding.project(mask);
+        if (races.storedTimes().has(part) || !slices.exactly(races.rule(), part).isEmpty()) {
+          parts.add(part);
+        }
+      }
+    }
+    return parts;
+  }
+
+  private List<SliceEvent> events(Binding binding) {
+    return races
+        .storedTimes()
+        .mark(binding, slices.events(slices.after(races.rule(), binding, stretch.cutNs())));
+  }
+
+  private SharedSlice share(List<SliceEvent> events) {
+    BitSet heeding = new BitSet();
+    events.stream()
+        .map(SliceEvent::route)
+        .distinct()
+        .forEach(route -> {
+          for (int state = 0; state < races.rule().stateCount(); state++) {
+            heeding.set(state, heeding.get(state) || route.lines(state).length > 0);
+          }
+        });
+    Span extent =
+        events.stream()
+            .map(SliceEvent::span)
+            .reduce(new Span(stretch.cutNs(), stretch.horizonNs()), Span::hull);
+    return new SharedSlice(events, heeding, extent, new HashMap<>());
+  }
+
+  private static boolean ignores(InstanceState own, SharedSlice slice) {
+    return own.isLive()
+        && !slice.heedingStates.get(own.state())
+        && FarDeadlines.isAfter(own.deadline(), slice.extent);
+  }
+
+  private Result play(RacedBinding start, List<SliceEvent> events) {
+    SliceReplay replay = new SliceReplay(races.steps(), start, events, stretch);
+    return new Result(replay.kept(), replay.suspects, replay.tried, replay.undecidedNs());
+  }
+
+  private void note(Binding binding, Result result, RacedBinding kept) {
+    undecidedNs = Math.min(undecidedNs, result.undecidedNs);
+    if (undecidedNs != Long.MAX_VALUE) {
+      return;
+    }
+    for (Step step : result.suspects) {
+      VerdictId id = violationId(binding, step);
+      races.failures.suspect(id);
+      races.failures.suspect(races.underGap(binding, step.timeNs(), id));
+    }
+    result.tried.forEach((step, group) -> races.failures.tried(violationId(binding, step), group));
+    races.replayed.put(binding, kept.toBytes(), Long.MAX_VALUE);
+  }
+
+  private VerdictId violationId(Binding binding, Step step) {
+    SliceEvent event = step.event();
+    return event == null
+        ? Verdicts.id(VIOLATION, binding, races.rule(), step.timeNs())
+        : Verdicts.id(
+            VIOLATION,
+            binding,
+            event.route(),
+            engine.sources(),
+            slices.chains.block(),
+            event.place());
+  }
+}

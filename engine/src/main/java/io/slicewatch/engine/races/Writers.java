@@ -1,0 +1,160 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Times;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * The events of a slice that can change an instance, in the trace's order. It cuts them into
+ * <em>groups</em>, each as short as it can be with no event in it that races, to any effect, with a
+ * later one. Most groups are one event.
+ */
+final class Writers {
+  /** The end of a group that may race with an event that is not known yet. */
+  static final int UNKNOWN = -1;
+
+  final List<SliceEvent> events;
+
+  private final TimerStarts timerStarts;
+  private final ScenarioSteps steps;
+  private final long horizonNs;
+  private final BitSet triggers = new BitSet();
+  private final long[] floorsNs;
+
+  /** For each writer, the last of the unbroken run of its source's that it is in. */
+  private final int[] runEnds;
+
+  /** Takes all the writers that may have happened by a time, and perhaps some later ones. */
+  Writers(ScenarioSteps steps, List<SliceEvent> events, long horizonNs) {
+    this.steps = steps;
+    this.events = events;
+    this.horizonNs = horizonNs;
+    this.timerStarts = new TimerStarts(steps.commutation, events);
+    this.floorsNs = new long[events.size() + 1];
+    floorsNs[events.size()] = Times.plus(horizonNs, 1);
+    this.runEnds = new int[events.size()];
+    for (int i = events.size() - 1; i >= 0; i--) {
+      boolean goesOn =
+          i + 1 < events.size() && events.get(i + 1).incarnation() == events.get(i).incarnation();
+      runEnds[i] = goesOn ? runEnds[i + 1] : i;
+      floorsNs[i] = Math.min(floorsNs[i + 1], events.get(i).span().firstNs());
+      triggers.set(events.get(i).trigger());
+    }
+  }
+
+  /** No writer from an index on, known or not, truly happened before this time. */
+  long floorNs(int index) {
+    return floorsNs[index];
+  }
+
+  /** The time of a writer in the trace, or the end of time after the last. */
+  long timeNs(int index) {
+    return index < events.size() ? events.get(index).timeNs() : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the index after the group that starts at one, or {@link #UNKNOWN}. A group that is too
+   * large to try is cut off just past that size.
+   *
+   * @param scenarios what the writers before it may have made of the binding
+   */
+  int groupEnd(int first, List<Scenario> scenarios) {
+    if (steps.hasRoughSums) {
+      int end = groupEnd(first, scenarios, Orders.FEW_EVENTS);
+      if (end - first <= Orders.FEW_EVENTS) {
+        return end;
+      }
+    }
+    return groupEnd(first, scenarios, Orders.MOST_EVENTS);
+  }
+
+  /** Sums that commute roughly are kept apart only in a search for more than a few events. */
+  private int groupEnd(int first, List<Scenario> scenarios, int mostEvents) {
+    int limit = first + mostEvents;
+    int end = first + 1;
+    for (int member = first; member < end; member++) {
+      if (member == events.size() || events.get(member).span().lastNs() > horizonNs) {
+        return UNKNOWN;
+      }
+      // Once an event may come after a racer, the state that it meets is no longer known.
+      boolean isAlone =
+          member == first
+              && lastRacer(first, limit, scenarios, scenarios, mostEvents > Orders.FEW_EVENTS)
+                  == first;
+      if (!isAlone && end <= limit) {
+        end =
+            Math.clamp(lastRacer(member, limit, scenarios, List.of(), false) + 1L, end, limit + 1);
+      }
+    }
+    return end;
+  }
+
+  /**
+   * The index of the last writer that races to some effect with one, or else its own. The search
+   * ends at the first from a limit on.
+   *
+   * @param met the scenarios that the writer meets, or none if those are not known
+   */
+  private int lastRacer(
+      int index, int limit, List<Scenario> scenarios, List<Scenario> met, boolean isRoughEnough) {
+    SliceEvent event = events.get(index);
+    if (floorsNs[index + 1] >= event.span().lastNs()) {
+      return index;
+    }
+    BitSet rivals = rivals(index, met, isRoughEnough);
+    // Taking the event first would fire these timers, or might, before a writer that came earlier.
+    long missedNs = lastDueNs(scenarios, Span::lastNs, event.span().firstNs());
+    long nearNs = lastDueNs(scenarios, Span::firstNs, event.span().lastNs());
+    Proofs followers = Proofs.after(event);
+    int last = index;
+    for (int i = index + 1;
+        i < events.size()
+            && last < limit
+            && floorsNs[i] < event.span().lastNs()
+            && (!rivals.isEmpty() || floorsNs[i] <= Math.max(nearNs, missedNs));
+        i++) {
+      SliceEvent later = events.get(i);
+      if ((!followers.covers(later)
+              && (rivals.get(later.trigger()) || later.span().firstNs() <= missedNs))
+          || later.span().lastNs() <= nearNs) {
+        last = i;
+      }
+      // The rest of a run of its own source's follow it too, and can add no proof that matters.
+      if (later.incarnation() == event.incarnation()
+          && nearNs < floorsNs[i]
+          && (followers.isFull() || floorsNs[runEnds[i] + 1] >= event.span().lastNs())) {
+        i = runEnds[i];
+      }
+    }
+    return last;
+  }
+
+  /** The triggers whose order with a writer matters in some scenarios, or if none, at all. */
+  private BitSet rivals(int index, List<Scenario> scenarios, boolean isRoughEnough) {
+    SliceEvent event = events.get(index);
+    // With uneven bounds, one of two like events may have kept the other's timer from firing.
+    boolean isUneven = timerStarts.isUneven(index);
+    int family = steps.commutation.timerFamily(event.trigger());
+    BitSet rivals = new BitSet();
+    for (int other = triggers.nextSetBit(0); other >= 0; other = triggers.nextSetBit(other + 1)) {
+      rivals.set(
+          other,
+          !steps.commutes(event, other, scenarios, isRoughEnough)
+              || (isUneven && steps.commutation.timerFamily(other) == family));
+    }
+    return rivals;
+  }
+
+  /** The last time before a limit that is one end of the span in which a running timer fires. */
+  private static long lastDueNs(List<Scenario> scenarios, ToLongFunction<Span> end, long beforeNs) {
+    long lastNs = Long.MIN_VALUE;
+    for (Scenario scenario : scenarios) {
+      for (InstanceState instance : scenario.instances()) {
+        long dueNs = end.applyAsLong(instance.due());
+        lastNs = dueNs < beforeNs ? Math.max(lastNs, dueNs) : lastNs;
+      }
+    }
+    return lastNs;
+  }
+}

@@ -1,0 +1,94 @@
+package io.slicewatch.engine.races;
+
+import static io.slicewatch.engine.RandomCase.START_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Tags;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** What scenarios of one key's stamped events share. Times are in ms. */
+abstract class StampedScenarios {
+  static final int MS = 1_000_000;
+
+  private static final int SHAKES = 30;
+
+  /** Failures are listed up to here, and the engines run a little further. */
+  long endMs = 25_000;
+
+  private final List<Stamped> events = new ArrayList<>();
+  private final Map<Stamped, Long> refusedNs = new HashMap<>();
+  private final List<GapNotice> notices = new ArrayList<>();
+
+  static long at(long ms) {
+    return START_NS + ms * MS;
+  }
+
+  void emit(long ms, int boundMs, String source, String type) {
+    emit(ms, boundMs, source, type, 0);
+  }
+
+  /** The event has the keys {@code k} and {@code j}, and the number {@code n}. */
+  void emit(long ms, int boundMs, String source, String type, long n) {
+    TraceEvent event = TraceEvent.of(type, source, at(ms), Map.of("k", "k1", "j", "j1", "n", n));
+    events.add(new Stamped(event, boundMs * MS, boundMs * MS, Tags.NONE));
+  }
+
+  /** Has the last event dropped. */
+  void lost() {
+    refusedNs.put(events.getLast(), events.getLast().timeNs());
+  }
+
+  /** Has the last event refused as late, where it is, though it happened at an earlier time. */
+  void lateFrom(long ms) {
+    refusedNs.put(events.getLast(), at(ms));
+  }
+
+  /** A source died, and may have emitted events of one type in this stretch. */
+  void gap(String type, long fromMs, long untilMs) {
+    Gap gap = new Gap(notices.size() + 1L, "gone", List.of(type), at(fromMs), Gap.Reason.DIED);
+    notice(new GapNotice.Stretch(at(fromMs), gap, at(untilMs)));
+  }
+
+  void notice(GapNotice notice) {
+    notices.add(notice);
+  }
+
+  /** Gives the kind and time of each failure, once engines that are cut differently agree. */
+  List<String> failures(String rules) {
+    Program program = Program.of(RuleSet.compile(rules));
+    List<String> whole = failures(shards(program, events.size()).whole());
+    for (int seed = 0; seed < SHAKES; seed++) {
+      long stepNs = endMs * MS / (seed % 2 == 0 ? 50 : 500);
+      assertThat(failures(shards(program, 1).shaken(new SplittableRandom(seed), stepNs)))
+          .as("after restarts and splits")
+          .isEqualTo(whole);
+    }
+    return whole;
+  }
+
+  private RacingShards shards(Program program, int entryEvents) {
+    return new RacingShards(program, events, at(endMs + 5000), entryEvents)
+        .withGaps(refusedNs, notices);
+  }
+
+  private List<String> failures(RacingShards shards) {
+    return shards.verdicts.stream()
+        .filter(v -> (v.isViolation() || v.suspect()) && v.timeNs() <= at(endMs))
+        .map(StampedScenarios::summary)
+        .toList();
+  }
+
+  private static String summary(Verdict verdict) {
+    return (verdict.isViolation() ? "violation " : "suspect ") + (verdict.timeNs() - at(0)) / MS;
+  }
+}
