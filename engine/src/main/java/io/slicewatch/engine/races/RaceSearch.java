@@ -199,7 +199,7 @@ final class RaceSearch {
 
   /** Compares two lists of events, which are latest first. */
   private void search(RuleRaces races, Contest contest, List<Match> few, List<Match> many) {
-    Rivals rivals = new Rivals(block, many);
+    Rivals rivals = new Rivals(block, sources, many);
     Set<Binding> done = new HashSet<>();
     for (Match one : few) {
       int tried = 0;

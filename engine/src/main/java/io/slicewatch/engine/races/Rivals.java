@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.races.Slices.Match;
 import java.util.List;
@@ -14,6 +15,7 @@ final class Rivals {
   static final int NONE = -1;
 
   private final EventBlock block;
+  private final Sources sources;
   private final List<Match> matches;
 
   /** For each, the earliest that it or any later event may have happened. */
@@ -25,9 +27,10 @@ final class Rivals {
   /** For each, the index of the next that has another source. */
   private final int[] runEnds;
 
-  Rivals(EventBlock block, List<Match> matches) {
+  Rivals(EventBlock block, Sources sources, List<Match> matches) {
     int count = matches.size();
     this.block = block;
+    this.sources = sources;
     this.matches = matches;
     this.floorsNs = new long[count];
     this.ceilingsNs = new long[count];
@@ -63,7 +66,7 @@ final class Rivals {
 
   /** Does the same from an index on. */
   int from(int index, int event) {
-    boolean isOwn = index < matches.size() && source(index) == block.source(event);
+    boolean isOwn = index < matches.size() && source(index) == block.source(event) && Sources.isOrdered(sources.incarnation(source(index)));
     int next = isOwn ? runEnds[index] : index;
     return next < matches.size() && ceilingsNs[next] >= block.earliestNs(event) ? next : NONE;
   }

@@ -72,6 +72,11 @@ record SliceEvent(
     return Span.around(timeNs, errorNs());
   }
 
+  /** Whether both are of one source, which keeps its events in order. */
+  boolean sharesOrderWith(SliceEvent other) {
+    return incarnation == other.incarnation && Sources.isOrdered(incarnation);
+  }
+
   /** Whether this is known to have come before an event that is later in the trace. */
   boolean precedes(SliceEvent later) {
     return span.lastNs() <= later.span.firstNs()
@@ -83,7 +88,7 @@ record SliceEvent(
    * that is merely later proves nothing, since it may come from a third source with a fast clock.
    */
   static boolean isProved(long timeNs, long incarnation, long laterTagNs, long laterIncarnation) {
-    return incarnation == laterIncarnation
+    return (incarnation == laterIncarnation && Sources.isOrdered(incarnation))
         || laterTagNs == timeNs
         || (laterTagNs > timeNs && Tags.isSignedBy(laterTagNs, incarnation));
   }

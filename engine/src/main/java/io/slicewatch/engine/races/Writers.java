@@ -36,7 +36,7 @@ final class Writers {
     this.runEnds = new int[events.size()];
     for (int i = events.size() - 1; i >= 0; i--) {
       boolean goesOn =
-          i + 1 < events.size() && events.get(i + 1).incarnation() == events.get(i).incarnation();
+          i + 1 < events.size() && events.get(i).sharesOrderWith(events.get(i + 1));
       runEnds[i] = goesOn ? runEnds[i + 1] : i;
       floorsNs[i] = Math.min(floorsNs[i + 1], events.get(i).span().firstNs());
       triggers.set(events.get(i).trigger());
@@ -121,7 +121,7 @@ final class Writers {
         last = i;
       }
       // The rest of a run of its own source's follow it too, and can add no proof that matters.
-      if (later.incarnation() == event.incarnation()
+      if (event.sharesOrderWith(later)
           && nearNs < floorsNs[i]
           && (followers.isFull() || floorsNs[runEnds[i] + 1] >= event.span().lastNs())) {
         i = runEnds[i];
