@@ -1,10 +1,10 @@
 package io.slicewatch.engine;
 
-import java.util.function.BiConsumer;
-import java.util.Collection;
 import io.slicewatch.wire.Varints;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
 
 /** A growing array for the engine's stored formats. {@link ByteReader} reads it back. */
 public final class ByteWriter {

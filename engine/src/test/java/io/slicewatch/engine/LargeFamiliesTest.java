@@ -1,6 +1,5 @@
 package io.slicewatch.engine;
 
-import java.util.ArrayList;
 import static io.slicewatch.engine.RandomCase.START_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import io.slicewatch.wire.Tags;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -113,7 +113,8 @@ final class LargeFamiliesTest {
     } else if (which == Case.A_RACING_REOPEN_FIRST) {
       shard.send(MS, 0, 0, "reopen", "");
     }
-    int flags = which == Case.A_DROP ? EventBlock.LOST : which == Case.LATENESS ? EventBlock.LATE : 0;
+    int flags =
+        which == Case.A_DROP ? EventBlock.LOST : which == Case.LATENESS ? EventBlock.LATE : 0;
     shard.send(MS / 10, 1, flags, "close", "");
     switch (which) {
       case A_RACING_REOPEN -> shard.send(MS / 10, 0, 0, "reopen", "");

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.wire.Keys;
 import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
@@ -15,6 +14,7 @@ import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +54,8 @@ final class Judge implements Case.TimerListener {
     this.cases = cases;
     this.rows = rows;
     this.sink = sink;
-    this.awaited = new ScratchMap<>(room, rows.program(), Decision::write, (_, in) -> Decision.read(in));
+    this.awaited =
+        new ScratchMap<>(room, rows.program(), Decision::write, (_, in) -> Decision.read(in));
     this.heldBack = new HeldBack(room, rows.program(), cases.shape().masks, cases.timeline);
   }
 
@@ -205,7 +206,8 @@ final class Judge implements Case.TimerListener {
     if (owned && decision == null && !cases.abandoned.has(binding)) {
       sink.accept(violation);
     } else if (owned) {
-      Decision exact = new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of());
+      Decision exact =
+          new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of());
       carryOut(decision == null ? exact : decision, binding, violation);
     }
   }
@@ -243,12 +245,14 @@ final class Judge implements Case.TimerListener {
     Decision decision = decided;
     if (cases.abandoned.has(binding)) {
       List<Stretch> drops = cases.abandoned.drops(binding);
-      decision = new Decision(Ruling.Kind.DOUBTFUL, decided.isSuspect(), decided.message(), null, drops);
+      decision =
+          new Decision(Ruling.Kind.DOUBTFUL, decided.isSuspect(), decided.message(), null, drops);
     }
     Verdict violation = reworded(draft, decision.message());
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
-            && cases.canOnlyHaveHastened(Objects.requireNonNull(decision.cause()), draft.timeNs()))) {
+            && cases.canOnlyHaveHastened(
+                Objects.requireNonNull(decision.cause()), draft.timeNs()))) {
       sink.accept(violation);
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();
@@ -266,7 +270,8 @@ final class Judge implements Case.TimerListener {
         }
       }
       String reason = Explanations.reason(gaps) + note;
-      sink.accept(inconclusive(violation, id, reason, Explanations.describe(gaps), decision.isSuspect()));
+      sink.accept(
+          inconclusive(violation, id, reason, Explanations.describe(gaps), decision.isSuspect()));
     }
   }
 

@@ -1,13 +1,10 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.function.Consumer;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Takes one rule's lost and late events, whose keys are known.
@@ -51,11 +48,14 @@ final class Losses {
     if (shape.isFlat() && !shape.isFull(trigger)) {
       cases.marker.partial(event, false);
     }
-    forEachTouched(event, false, doubt -> {
-      tellDrift(doubt, event);
-      judge.dropped(doubt, cases.rowOf(doubt.binding), doubt.attempt(step), event, drop);
-      follow(doubt, step, event, drop);
-    });
+    forEachTouched(
+        event,
+        false,
+        doubt -> {
+          tellDrift(doubt, event);
+          judge.dropped(doubt, cases.rowOf(doubt.binding), doubt.attempt(step), event, drop);
+          follow(doubt, step, event, drop);
+        });
   }
 
   private void follow(Case doubt, Step step, Occasion.Event event, Stretch drop) {
@@ -79,16 +79,19 @@ final class Losses {
       judge.heldBack.forget(event.binding(), Drops.span(event, drop).gap().fromNs());
     }
     boolean pins = shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger));
-    forEachTouched(event, pins, doubt -> {
-      tellDrift(doubt, event);
-      if (shape.isWriter(trigger)) {
-        admit(doubt, shape.mask(trigger), wasAllowedFor);
-        doubt.blame(drop);
-      }
-      Instance row = cases.rowOf(doubt.binding);
-      judge.dropped(doubt, row, doubt.attempt(event.step(shape)), event, drop);
-      keep(doubt, event);
-    });
+    forEachTouched(
+        event,
+        pins,
+        doubt -> {
+          tellDrift(doubt, event);
+          if (shape.isWriter(trigger)) {
+            admit(doubt, shape.mask(trigger), wasAllowedFor);
+            doubt.blame(drop);
+          }
+          Instance row = cases.rowOf(doubt.binding);
+          judge.dropped(doubt, row, doubt.attempt(event.step(shape)), event, drop);
+          keep(doubt, event);
+        });
   }
 
   /**

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.gaps.Marks.Mark;

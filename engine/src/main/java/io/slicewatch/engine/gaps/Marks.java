@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.function.Consumer;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -10,6 +9,7 @@ import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -66,7 +66,8 @@ final class FailureJudge {
           .equals(verdict.isViolation() ? id : races.underGap(binding, verdict.timeNs(), id))) {
         InstanceState met = races.steps().met(races.steps().read(engine, binding));
         Margins.Ruling ruling =
-            slice.margins.judge(index, met, crossing(engine, races, binding), races.failures.triedAround(id));
+            slice.margins.judge(
+                index, met, crossing(engine, races, binding), races.failures.triedAround(id));
         Crossing crossing = ruling.crossing();
         if (crossing != null) {
           races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);

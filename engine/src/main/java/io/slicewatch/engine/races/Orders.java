@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.function.UnaryOperator;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

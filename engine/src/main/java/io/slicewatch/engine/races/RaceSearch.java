@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.wire.Protocol;
-import java.util.function.Consumer;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.Engine;
@@ -14,17 +12,17 @@ import io.slicewatch.engine.races.KeyLinks.Use;
 import io.slicewatch.engine.races.Slices.Match;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 
@@ -155,7 +153,8 @@ final class RaceSearch {
       for (Use use : chains.keySet(link).uses) {
         int rule = use.route().rule().index();
         if (rules.get(rule) && spans(fromNs, toNs, ofRule.apply(rule).shortestTimerNs())) {
-          pick(ofRule.apply(rule), Binding.of(use.route(), block, chains.event(link)), Kin.SOON_DUE);
+          pick(
+              ofRule.apply(rule), Binding.of(use.route(), block, chains.event(link)), Kin.SOON_DUE);
         }
       }
       link = chains.previous(link);
@@ -255,11 +254,15 @@ final class RaceSearch {
     }
     if (both.mask() != races.rule().fullMask()) {
       if (searched.add(new Searched(races.rule().index(), both, Kin.ALL))) {
-        forEachChild(races, one, true, child -> {
-          if (child.contains(other)) {
-            add(races, child);
-          }
-        });
+        forEachChild(
+            races,
+            one,
+            true,
+            child -> {
+              if (child.contains(other)) {
+                add(races, child);
+              }
+            });
       }
     } else if (chains.last(both.hash(engine.program())) != KeyChains.NONE
         || races.steps().read(engine, both).own().isLive()

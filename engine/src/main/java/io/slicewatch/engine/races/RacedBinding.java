@@ -1,11 +1,11 @@
 package io.slicewatch.engine.races;
 
-import java.util.function.UnaryOperator;
-import java.util.ArrayList;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.gaps.SavedEntries;
-import java.util.function.Predicate;
-import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
-
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -15,22 +11,20 @@ import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +107,11 @@ public final class Races implements Lookahead, VerdictSink {
       RuleRaces races = ofRule(rule);
       tidy(races, cutNs);
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
-      doubting.set(rule, races.raced.size() > 0 || races.commutation().isSteeredByTime() || search.mayMeetBadTimes(races));
+      doubting.set(
+          rule,
+          races.raced.size() > 0
+              || races.commutation().isSteeredByTime()
+              || search.mayMeetBadTimes(races));
     }
     search.searchDeadlines(dueKeys, races -> worstErrorNs(races.oldestStartNs(cutNs)));
     search.searchEvents(overlaps, kinds, shortestTimerNs);
@@ -136,7 +134,9 @@ public final class Races implements Lookahead, VerdictSink {
     for (long untilNs = search.untilNs(); untilNs > cutNs; ) {
       Stretch stretch = new Stretch(cutNs, untilNs, horizonNs);
       List<Replays> all =
-          search.picking.stream().map(races -> new Replays(engine, races, slices, stretch)).toList();
+          search.picking.stream()
+              .map(races -> new Replays(engine, races, slices, stretch))
+              .toList();
       long undecidedNs = all.stream().mapToLong(Replays::undecidedNs).min().orElse(Long.MAX_VALUE);
       if (undecidedNs == Long.MAX_VALUE) {
         all.forEach(Replays::keep);

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.races.Slices.Match;
 import java.util.List;
 
@@ -66,7 +66,10 @@ final class Rivals {
 
   /** Does the same from an index on. */
   int from(int index, int event) {
-    boolean isOwn = index < matches.size() && source(index) == block.source(event) && Sources.isOrdered(sources.incarnation(source(index)));
+    boolean isOwn =
+        index < matches.size()
+            && source(index) == block.source(event)
+            && Sources.isOrdered(sources.incarnation(source(index)));
     int next = isOwn ? runEnds[index] : index;
     return next < matches.size() && ceilingsNs[next] >= block.earliestNs(event) ? next : NONE;
   }

@@ -2,7 +2,6 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Glimpse;
 import io.slicewatch.engine.Times;
@@ -17,12 +16,8 @@ import io.slicewatch.rules.program.Timer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

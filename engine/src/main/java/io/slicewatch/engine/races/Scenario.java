@@ -55,7 +55,8 @@ record Scenario(InstanceState[] instances, List<Failure> failures) {
 
   Scenario withOwnDeadline(UnaryOperator<Moment> change) {
     InstanceState own = own();
-    return with(top(), new InstanceState(own.state(), own.variables(), change.apply(own.deadline())));
+    return with(
+        top(), new InstanceState(own.state(), own.variables(), change.apply(own.deadline())));
   }
 
   boolean hasFailed() {

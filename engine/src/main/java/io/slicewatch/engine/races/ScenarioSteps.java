@@ -239,7 +239,8 @@ final class ScenarioSteps {
   }
 
   /** Steps an instance with the event or timer that the frame has. */
-  private List<Taken> take(InstanceState before, Line[] lines, boolean knowsFields, Moment moment, long shiftNs) {
+  private List<Taken> take(
+      InstanceState before, Line[] lines, boolean knowsFields, Moment moment, long shiftNs) {
     boolean knowsVariables = before.variables() != null;
     if (!knowsFields
         || (!knowsVariables && Arrays.stream(lines).anyMatch(ScenarioSteps::testsVariables))) {

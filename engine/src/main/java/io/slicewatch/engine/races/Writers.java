@@ -35,8 +35,7 @@ final class Writers {
     floorsNs[events.size()] = Times.plus(horizonNs, 1);
     this.runEnds = new int[events.size()];
     for (int i = events.size() - 1; i >= 0; i--) {
-      boolean goesOn =
-          i + 1 < events.size() && events.get(i).sharesOrderWith(events.get(i + 1));
+      boolean goesOn = i + 1 < events.size() && events.get(i).sharesOrderWith(events.get(i + 1));
       runEnds[i] = goesOn ? runEnds[i + 1] : i;
       floorsNs[i] = Math.min(floorsNs[i + 1], events.get(i).span().firstNs());
       triggers.set(events.get(i).trigger());

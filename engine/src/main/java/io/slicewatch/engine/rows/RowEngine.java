@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.gaps.VerdictQueue;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -20,6 +19,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.VerdictQueue;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Timer;

@@ -33,8 +33,7 @@ final class EveryTruthPropertyTest {
 
   static Stream<RacedTrace> traces() {
     // In the last a sum races with events long before the cut.
-    return IntStream.concat(RandomCase.seeds(200), IntStream.of(41343))
-        .mapToObj(RacedTrace::new);
+    return IntStream.concat(RandomCase.seeds(200), IntStream.of(41343)).mapToObj(RacedTrace::new);
   }
 
   private static Finding finding(Verdict verdict) {
@@ -53,7 +52,10 @@ final class EveryTruthPropertyTest {
   }
 
   private static List<Finding> violations(List<Verdict> verdicts) {
-    return verdicts.stream().filter(Verdict::isViolation).map(EveryTruthPropertyTest::finding).toList();
+    return verdicts.stream()
+        .filter(Verdict::isViolation)
+        .map(EveryTruthPropertyTest::finding)
+        .toList();
   }
 
   /** An overflow freezes its instance and its copies, even in steps that are taken to commute. */

@@ -1,14 +1,13 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.gaps.GapNotice;
-import java.util.Map;
 import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
@@ -18,6 +17,7 @@ import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -171,7 +171,16 @@ final class RacingShards {
         byte[] fields = stamped.event().encode(type.schema(), flags != 0);
         int source = sources.indexOf(stamped.event().source());
         router.route(
-            type.index(), flags, stamped.timeNs(), ownNs, source, sequence, fields, 0, fields.length, -1);
+            type.index(),
+            flags,
+            stamped.timeNs(),
+            ownNs,
+            source,
+            sequence,
+            fields,
+            0,
+            fields.length,
+            -1);
       }
     }
 
