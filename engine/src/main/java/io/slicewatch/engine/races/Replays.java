@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.races.SliceReplay.Tried;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -27,7 +28,7 @@ final class Replays {
   private static final int MOST_SHARED_RESULTS = 256;
 
   private record Result(
-      RacedBinding kept, List<Step> suspects, Map<Step, Span> tried, long undecidedNs) {}
+      RacedBinding kept, List<Step> suspects, List<Tried> tried, long undecidedNs) {}
 
   /** The events of bindings that have none of their own, and their results by how they start. */
   private record SharedSlice(
@@ -164,7 +165,7 @@ final class Replays {
       races.failures.suspect(id);
       races.failures.suspect(races.underGap(binding, step.timeNs(), id));
     }
-    result.tried.forEach((step, group) -> races.failures.tried(violationId(binding, step), group));
+    result.tried.forEach(each -> races.failures.tried(violationId(binding, each.step()), each.group()));
     races.replayed.put(binding, kept.toBytes(), Long.MAX_VALUE);
   }
 

@@ -40,14 +40,14 @@ final class SliceReplay {
     static final Step EARLIER = new Step(Long.MIN_VALUE, null);
   }
 
+  /** A failing step, and the times in the trace of its group's first and last events. */
+  record Tried(Step step, Span group) {}
+
   /** The stretch's failures that are only suspects. */
   final List<Step> suspects = new ArrayList<>();
 
-  /**
-   * The stretch's failures in groups whose every order was tried, each with the times in the trace
-   * of its group's first and last events.
-   */
-  final Map<Step, Span> tried = new IdentityHashMap<>();
+  /** The stretch's failures in groups whose every order was tried. */
+  final List<Tried> tried = new ArrayList<>();
 
   private final ScenarioSteps steps;
   private final Orders orders;
@@ -186,8 +186,8 @@ final class SliceReplay {
       SliceEvent event = group.get(i);
       boolean fails = takeInTrace(event);
       if (fails && stretch.holds(event.timeNs()) && outcome.isTried()) {
-        tried.put(
-            new Step(event.timeNs(), event), new Span(first.timeNs(), group.getLast().timeNs()));
+        Span times = new Span(first.timeNs(), group.getLast().timeNs());
+        tried.add(new Tried(new Step(event.timeNs(), event), times));
       }
       if (fails && (outcome.alwaysFailing() >>> i & 1) != 0) {
         doubt = Objects.requireNonNull(doubt).reporting(new Failure(event.timeNs(), span));
