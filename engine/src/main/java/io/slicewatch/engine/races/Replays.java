@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.races.SliceReplay.Tried;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -9,6 +8,7 @@ import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.races.SliceReplay.Step;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
+import io.slicewatch.engine.races.SliceReplay.Tried;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -165,7 +165,8 @@ final class Replays {
       races.failures.suspect(id);
       races.failures.suspect(races.underGap(binding, step.timeNs(), id));
     }
-    result.tried.forEach(each -> races.failures.tried(violationId(binding, each.step()), each.group()));
+    result.tried.forEach(
+        each -> races.failures.tried(violationId(binding, each.step()), each.group()));
     races.replayed.put(binding, kept.toBytes(), Long.MAX_VALUE);
   }
 

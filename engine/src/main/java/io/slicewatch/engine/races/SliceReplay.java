@@ -2,9 +2,7 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.races.Orders.Outcome;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
