@@ -32,18 +32,6 @@ final class LargeFamiliesTest {
   private static final long MS = 1_000_000;
   private static final int HOLDS = 60_000;
   private static final int PAIRS = 1000;
-  private static final String RULES =
-      """
-      event hold(account: key, hold: key)
-      event release(account: key, hold: key)
-      event close(account: key)
-      event reopen(account: key)
-      rule holds_end_with_account per account, hold {
-        state start   { on hold -> open  %s }
-        state open    { on release -> done  on close %s  after 7d -> done }
-        state closing { on release -> done  on reopen -> open  after %s fail "still open" -> done }
-      }
-      """;
   private static final String PARENT = "on release fail \"unknown\"  on close -> closing";
 
   /** What comes with the account's close, and how many violations and suspects that gives. */
@@ -63,7 +51,18 @@ final class LargeFamiliesTest {
     private final String expected;
 
     Case(String inStart, String onClose, String wait, int violations, int suspects) {
-      this.rules = RULES.formatted(inStart, onClose, wait);
+      this.rules =
+      """
+      event hold(account: key, hold: key)
+      event release(account: key, hold: key)
+      event close(account: key)
+      event reopen(account: key)
+      rule holds_end_with_account per account, hold {
+        state start   { on hold -> open  %s }
+        state open    { on release -> done  on close %s  after 7d -> done }
+        state closing { on release -> done  on reopen -> open  after %s fail "still open" -> done }
+      }
+      """.formatted(inStart, onClose, wait);
       this.expected = violations + " violations, " + suspects + " suspects";
     }
   }

@@ -13,13 +13,13 @@ final class FirstFormat {
   static RacedBinding racedBinding(byte[] bytes, RuleVersion rule) {
     ByteReader in = new ByteReader(bytes, 0, bytes.length);
     Scenario trace = scenario(in);
-    Doubt doubt =
-        in.readByte() == 0
-            ? null
-            : new Doubt(
-                in.readAll(FirstFormat::scenario),
-                List.of(),
-                Math.max(in.readLong(), in.readLong()));
+    Doubt doubt = null;
+    if (in.readByte() != 0) {
+      List<Scenario> scenarios = in.readAll(FirstFormat::scenario);
+      long untriedUntilNs = in.readLong();
+      long restartedByNs = in.readLong();
+      doubt = new Doubt(scenarios, List.of(), Math.max(untriedUntilNs, restartedByNs));
+    }
     return new RacedBinding(
         trace, doubt, in.readAll(each -> SliceEvent.readWithoutTimerStart(each, rule)));
   }

@@ -46,7 +46,7 @@ record Moment(long timeNs, Span possible, Span racing) {
 
   /** Whether the two are near enough to be followed as one. */
   boolean resembles(Moment other) {
-    return isOpen() || other.isOpen()
+    return (isOpen() || other.isOpen())
         ? isOpen() == other.isOpen()
         : isAround(other.timeNs) && other.isAround(timeNs);
   }

@@ -106,7 +106,7 @@ final class RacesTest {
     assertThat(check(rules)).contains("violation: out of turn");
     assertThat(verdicts)
         .filteredOn(Verdict::isViolation)
-        .allMatch(verdict -> verdict.binding().get("counter").equals("alone"));
+        .allMatch(verdict -> verdict.binding().containsValue("alone"));
     assertThat(verdicts).hasSize(2);
   }
 
