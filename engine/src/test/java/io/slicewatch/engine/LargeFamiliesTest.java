@@ -52,17 +52,18 @@ final class LargeFamiliesTest {
 
     Case(String inStart, String onClose, String wait, int violations, int suspects) {
       this.rules =
-      """
-      event hold(account: key, hold: key)
-      event release(account: key, hold: key)
-      event close(account: key)
-      event reopen(account: key)
-      rule holds_end_with_account per account, hold {
-        state start   { on hold -> open  %s }
-        state open    { on release -> done  on close %s  after 7d -> done }
-        state closing { on release -> done  on reopen -> open  after %s fail "still open" -> done }
-      }
-      """.formatted(inStart, onClose, wait);
+          """
+          event hold(account: key, hold: key)
+          event release(account: key, hold: key)
+          event close(account: key)
+          event reopen(account: key)
+          rule holds_end_with_account per account, hold {
+            state start   { on hold -> open  %s }
+            state open    { on release -> done  on close %s  after 7d -> done }
+            state closing { on release -> done  on reopen -> open  after %s fail "still open" -> done }
+          }
+          """
+              .formatted(inStart, onClose, wait);
       this.expected = violations + " violations, " + suspects + " suspects";
     }
   }
