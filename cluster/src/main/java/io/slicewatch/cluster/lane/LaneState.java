@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class LaneState implements RecordSink {
   private static final int HEAD_VERSION = 4;
 
-  /** Among the types that have been used, stands for those that there was no room to list. */
-  static final String ANY_TYPE = "undeclared";
-
   /**
    * Sources that post and have ended are kept whole up to this weight. One weighs {@link
    * #SOURCE_WEIGHT}, and one more for each of its types.

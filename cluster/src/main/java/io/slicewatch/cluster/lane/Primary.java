@@ -18,6 +18,7 @@ import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Reply;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A lane during one term as primary: it serves emitters, and decides when to write an entry.
@@ -110,7 +111,7 @@ final class Primary implements ClientListener {
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
     posts = new Posts(draft, clock, watch, registry, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
-    marks = new ChangeMarks(context, clock, lane);
+    marks = new ChangeMarks(context, services, lane);
     feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
     admission =
         new Admission(
@@ -140,12 +141,17 @@ final class Primary implements ClientListener {
         afterCommit(() -> context.send(from, retired));
       }
       case LaneMessage.Dismiss dismiss -> {
-        gaps.dismiss(dismiss.gapId());
+        gaps.dismiss(
+            dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward -> {
-        LaneMessage answer = posts.take(forward.post(), forward.refused(), admission.horizonNs());
+        int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
+        LaneMessage answer =
+            forward.change() < change
+                ? new Post.Stale(change)
+                : posts.take(forward.post(), forward.refused(), admission.horizonNs());
         draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));
         endLargeEntry();
         prompter.postWaits();
