@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class SmallHeapsTest {
   private static final long MEMORY_BYTES = 512 << 20;
   private static final Shape SHAPE = new Shape(3, 3, 1, 1, MEMORY_BYTES, Duration.ofSeconds(30));
-  private static final String TEXT = "x".repeat(4000);
+  private static final String TEXT = "x".repeat(800);
   private static final String RULES =
       """
       event note(id: key, text: text)
@@ -52,7 +52,7 @@ class SmallHeapsTest {
           });
 
       rig.world.hosts().forEach(host -> host.disk().setSyncTime(Duration.ofSeconds(2)));
-      rig.play(15_000, 2, i -> sources.get(i % 4).emit("note", note(i)));
+      rig.play(75_000, 2, i -> sources.get(i % 4).emit("note", note(i)));
       rig.world.hosts().forEach(host -> host.disk().setSyncTime(Duration.ofMillis(1)));
       sources.getFirst().emit("note", note(0));
       rig.await(() -> !rig.violated("once", "id").isEmpty());
@@ -66,8 +66,8 @@ class SmallHeapsTest {
   void aStartingNodeReadsNoWholeLogFileAndTrustsNoDamagedLength() {
     try (ShardRig rig = new ShardRig(RULES, SHAPE)) {
       Application source = rig.source("app", "note");
-      rig.play(5_000, 10, i -> source.emit("note", note(i)));
-      rig.run(130);
+      rig.play(25_000, 10, i -> source.emit("note", note(i)));
+      rig.run(160);
       ShardCopy copy =
           rig.copies().stream()
               .filter(each -> rig.cluster.map().log(0).open().holders().contains(each.node()))
@@ -84,8 +84,9 @@ class SmallHeapsTest {
       host.disk().takeLongestRead();
 
       rig.cluster.boot(host);
-      rig.await(() -> rig.status(copy).rows() == 5_000);
+      rig.run(5);
 
+      assertThat(rig.status(copy).rows()).isEqualTo(25_000);
       assertThat(host.disk().takeLongestRead()).isLessThan(5 << 20);
     }
   }
