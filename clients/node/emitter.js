@@ -2,11 +2,12 @@
 'use strict';
 
 const { setTimeout: sleep } = require('node:timers/promises');
-const { Spool, clientsFolder } = require('./spool');
+const { SpoolFolder } = require('./spool');
 const tags = require('./tags');
 
 const NAME = /^[A-Za-z]\w{0,511}$/;
 const MAX_EVENT_CHARS = 256 << 10;
+const MAX_KEY_CHARS = 512;
 const MAX_AHEAD_NS = 1000000000n;
 // Signing a tag moves the source's time on a little, so one that is this far ahead does not sign.
 const MAX_SIGNING_LIFT_NS = 2000000n;
@@ -24,17 +25,39 @@ function asJson(value) {
   return Number.isInteger(value) && !Number.isSafeInteger(value) ? null : value;
 }
 
-function describe(event, fields, trace) {
+function orNull(value) {
   try {
-    const members = { '@event': event, trace };
+    return JSON.stringify(value) ?? 'null';
+  } catch {
+    return 'null';
+  }
+}
+
+const join = (texts) => `{${texts.map(([name, text]) => `${orNull(name)}:${text}`).join(',')}}`;
+
+/** Gives an event as JSON, and whether that is whole. If not, it has what may be keys. */
+function describe(event, fields, trace) {
+  const members = { '@event': event ?? null, trace };
+  const typeAlone = () => ({ body: join([['@event', orNull(event)]]), isWhole: false });
+  try {
     for (const name of Object.keys(fields)) {
       members[name] = asJson(fields[name]);
     }
-    const body = JSON.stringify(members);
-    return typeof event === 'string' && body.length <= MAX_EVENT_CHARS ? body : null;
   } catch {
-    return null;
+    return typeAlone();
   }
+  const texts = () =>
+    Object.entries(members)
+      .filter(([, value]) => value !== undefined)
+      .map(([name, value]) => [name, orNull(value)]);
+  let body = orNull(members);
+  // A null is a wrong field only if the rules declare it.
+  body = body === 'null' ? join(texts()) : body;
+  if (body.length <= MAX_EVENT_CHARS) {
+    return { body, isWhole: true };
+  }
+  body = join(texts().filter(([, text]) => text.length <= 6 * MAX_KEY_CHARS));
+  return body.length <= MAX_EVENT_CHARS ? { body, isWhole: false } : typeAlone();
 }
 
 /** One source of events. See emitter.d.ts. */
@@ -47,8 +70,8 @@ class Emitter {
       throw new TypeError("a source's name is a string of at most 512 bytes");
     }
     this._source = source;
-    this._openSpool = () => new Spool(clientsFolder(spoolDir), source, events, bufferBytes);
-    this._spool = this._openSpool();
+    this._folder = new SpoolFolder(spoolDir, source, [...events], bufferBytes);
+    this._spool = this._folder.open();
     this._lastEventNs = 0n;
     this._lastNs = 0n;
     this._quietUntilNs = 0n;
@@ -63,9 +86,10 @@ class Emitter {
     const { after, trace } = options || {};
     let problem;
     try {
-      problem = this._write(describe(event, fields, trace), tags.parse(after));
+      problem = this._write(event, describe(event, fields, trace), tags.parse(after));
     } catch (error) {
-      problem = `lost an event, and cannot tell the agent: ${error.message}`;
+      this._folder.dropWithoutSpool(event);
+      problem = `is dropping events, because it cannot make a spool: ${error.message}`;
     }
     if (problem) {
       this._warn(problem);
@@ -74,27 +98,28 @@ class Emitter {
   }
 
   /** Returns what went wrong, if anything did. */
-  _write(body, causeNs) {
-    this._spool = this._spool || this._openSpool();
+  _write(event, { body, isWhole }, causeNs) {
+    this._spool = this._spool || this._folder.open();
     const momentNs = process.hrtime.bigint();
-    if (body === null) {
-      this._spool.drop(momentNs);
-      return 'dropped an event that is too large, or cannot be written as JSON';
-    }
     const nowNs = this._nowNs(momentNs);
     const isFuture = causeNs > nowNs + MAX_AHEAD_NS;
+    let problem = isWhole ? null : 'dropped an event that is too large, or has no fields';
     let json = body;
     if (isFuture) {
-      json = `${body.slice(0, -1)},"@lost":true}`;
+      problem = 'dropped an event whose tag is over 1 s ahead of the cluster';
     } else if (causeNs !== tags.NONE) {
-      json = `${body.slice(0, -1)},"@after":"${tags.toText(causeNs)}"}`;
+      json = `${json.slice(0, -1)},"@after":"${tags.toText(causeNs)}"}`;
+    }
+    if (problem) {
+      json = `${json.slice(0, -1)},"@lost":true}`;
     }
     this._lastNs = latest(nowNs, this._lastNs + 1n, isFuture ? 0n : causeNs + 1n);
     this._lastEventNs = this._lastNs;
     if (!this._spool.append(momentNs, this._lastNs, json)) {
+      this._spool.drop(momentNs, event);
       return 'is dropping events, because its buffer is full';
     }
-    return isFuture ? 'dropped an event whose tag is over 1 s ahead of the cluster' : null;
+    return problem;
   }
 
   _nowNs(momentNs) {

@@ -10,19 +10,6 @@ const SEGMENT_BYTES = 1 << 20;
 const MAX_SOCKET_PATH_BYTES = 107;
 const OFFSET_LIFETIME_NS = 100000000n;
 
-/** Makes the folder that the agent watches. No other user may own the default. */
-function clientsFolder(spoolDir) {
-  const chosen = spoolDir || process.env.SLICEWATCH_SPOOL_DIR;
-  const root = path.resolve(chosen || `/dev/shm/slicewatch-${process.geteuid()}`);
-  fs.mkdirSync(root, { mode: 0o700, recursive: true });
-  if (!chosen && fs.lstatSync(root).uid !== process.geteuid()) {
-    throw new Error(`${root} belongs to another user. Set SLICEWATCH_SPOOL_DIR`);
-  }
-  const folder = path.join(root, 'clients');
-  fs.mkdirSync(folder, { mode: 0o700, recursive: true });
-  return folder;
-}
-
 /** Listens on a Unix socket without keeping the process alive, and returns what stops that. */
 function listen(socket) {
   const connections = new Set();
@@ -51,6 +38,7 @@ class Spool {
     this.incarnation = BigInt(`0x${name}`);
     this.folder = path.join(parent, name);
     this.mostSegments = Math.max(2, Math.floor(bufferBytes / SEGMENT_BYTES));
+    this.types = new Set(events);
     this.segment = 0;
     this.segmentBytes = 0;
     this.unwrittenDrops = null;
@@ -61,14 +49,20 @@ class Spool {
       throw new Error(`${parent} is too long a path for a Unix socket`);
     }
     fs.mkdirSync(this.folder, { mode: 0o700 });
-    this.stopListening = listen(this.file('alive'));
-    this.drops = this.create('drops');
-    fs.writeSync(this.drops, Buffer.alloc(16));
-    this.log = this.create('0.log');
-    const boot = fs.readFileSync('/proc/sys/kernel/random/boot_id', 'ascii').trim();
-    const header = { version: 1, source, incarnation: name, events, boot };
-    fs.writeFileSync(this.file('draft'), JSON.stringify(header));
-    fs.renameSync(this.file('draft'), this.file('source.json'));
+    try {
+      this.stopListening = listen(this.file('alive'));
+      this.drops = this.create('drops');
+      fs.writeSync(this.drops, Buffer.alloc(16));
+      this.log = this.create('0.log');
+      const boot = fs.readFileSync('/proc/sys/kernel/random/boot_id', 'ascii').trim();
+      const header = { version: 1, source, incarnation: name, events, boot };
+      fs.writeFileSync(this.file('draft'), JSON.stringify(header));
+      fs.renameSync(this.file('draft'), this.file('source.json'));
+    } catch (error) {
+      this.close();
+      fs.rmSync(this.folder, { recursive: true, force: true });
+      throw error;
+    }
   }
 
   file(name) {
@@ -92,7 +86,7 @@ class Spool {
     return momentNs + this.offsetNs;
   }
 
-  /** Writes an event to the log. If there is no room, it records a drop and returns false. */
+  /** Writes an event to the log. It returns false if there is no room. */
   append(momentNs, timeNs, event) {
     const gap = this.unwrittenDrops ? `gap ${this.unwrittenDrops.join(' ')}\n` : '';
     const line = `${gap}${momentNs} ${timeNs} ${event}\n`;
@@ -110,16 +104,28 @@ class Spool {
     } catch {
       // The file system is full.
     }
-    this.drop(momentNs);
     return false;
   }
 
   /** Records a drop in place, which needs no room. */
-  drop(momentNs) {
+  drop(momentNs, event) {
+    this.markType(event);
     this.unwrittenDrops = [this.unwrittenDrops ? this.unwrittenDrops[0] : momentNs, momentNs];
     const bytes = Buffer.alloc(16);
     this.unwrittenDrops.forEach((ns, i) => bytes.writeBigInt64BE(ns, 8 * i));
     fs.writeSync(this.drops, bytes, 0, bytes.length, 0);
+  }
+
+  /** An empty file can be made on a full file system. */
+  markType(event) {
+    if (typeof event === 'string' && !this.types.has(event) && /^[A-Za-z]\w*$/.test(event)) {
+      try {
+        fs.closeSync(this.create(`type-${event}`));
+        this.types.add(event);
+      } catch {
+        // The drop is still a gap for the other types.
+      }
+    }
   }
 
   hasRoom() {
@@ -144,10 +150,46 @@ class Spool {
 
   /** The agent closes the source once nobody listens on its socket. */
   close() {
-    fs.closeSync(this.log);
-    fs.closeSync(this.drops);
-    this.stopListening();
+    const files = [this.log, this.drops].filter((file) => file !== undefined);
+    files.forEach((file) => fs.closeSync(file));
+    this.stopListening?.();
   }
 }
 
-module.exports = { Spool, clientsFolder };
+/** Where one source's spools go, and what it has dropped for want of one. */
+class SpoolFolder {
+  constructor(spoolDir, source, events, bufferBytes) {
+    const chosen = spoolDir || process.env.SLICEWATCH_SPOOL_DIR;
+    this.root = path.resolve(chosen || `/dev/shm/slicewatch-${process.geteuid()}`);
+    this.isDefault = !chosen;
+    this.settings = [source, events, bufferBytes];
+    this.untold = null;
+  }
+
+  /** Makes a spool in the folder that the agent watches. No other user may own the default. */
+  open() {
+    fs.mkdirSync(this.root, { mode: 0o700, recursive: true });
+    if (this.isDefault && fs.lstatSync(this.root).uid !== process.geteuid()) {
+      throw new Error(`${this.root} belongs to another user. Set SLICEWATCH_SPOOL_DIR`);
+    }
+    const folder = path.join(this.root, 'clients');
+    fs.mkdirSync(folder, { mode: 0o700, recursive: true });
+    const spool = new Spool(folder, ...this.settings);
+    if (this.untold) {
+      this.untold.types.forEach((event) => spool.drop(this.untold.firstNs, event));
+      spool.drop(this.untold.lastNs);
+      this.untold = null;
+    }
+    return spool;
+  }
+
+  /** The next spool tells of it. */
+  dropWithoutSpool(event) {
+    const momentNs = process.hrtime.bigint();
+    this.untold ??= { firstNs: momentNs, types: new Set() };
+    this.untold.lastNs = momentNs;
+    this.untold.types.add(event);
+  }
+}
+
+module.exports = { SpoolFolder };

@@ -18,26 +18,40 @@ class Source:
     """Numbers its events, so that a request can be repeated on any node."""
 
     def __init__(self, name, cluster):
-        self.identity = {"source": name, "incarnation": uuid.uuid4().hex}
-        self.sequence = 0
+        self.name = name
         self.nodes = itertools.cycle(cluster.split(","))
         self.node = next(self.nodes)
+        self.incarnation = None
+        self.sequence = 0
 
     def send(self, *events):
-        """Returns once the events are on two disks."""
-        query = urllib.parse.urlencode({**self.identity, "sequence": self.sequence})
+        """Returns once the events are on two disks. A ValueError says that some are a gap."""
         body = "\n".join(map(json.dumps, events)).encode()
+        # Until an answer says which number is next, only a new incarnation is safe to go on with.
+        incarnation, self.incarnation = self.incarnation, None
+        if incarnation is None:
+            incarnation, self.sequence = uuid.uuid4().hex, 0
+        query = {"source": self.name, "incarnation": incarnation, "sequence": self.sequence}
+        status, answer = self.post(urllib.parse.urlencode(query), body)
+        if status != 410:
+            # A 422 uses up its numbers, and a 400 does not.
+            self.sequence = answer.get("next_sequence", self.sequence)
+            self.incarnation = incarnation
+        if status != 200:
+            raise ValueError(answer["error"])
+        return answer
+
+    def post(self, query, body):
+        """Repeats a request, on one node after another, until its answer is final."""
         while True:
             try:
                 url = f"http://{self.node}/v1/events?{query}"
                 with urllib.request.urlopen(url, body, timeout=10) as response:
-                    answer = json.load(response)
-                self.sequence = answer["next_sequence"]
-                return answer
+                    return response.status, json.load(response)
             except urllib.error.HTTPError as refusal:
-                if refusal.code not in (429, 503):
-                    raise ValueError(json.load(refusal)["error"]) from None
-                time.sleep(int(refusal.headers["Retry-After"]))
+                if refusal.code != 429 and refusal.code < 500:
+                    return refusal.code, json.load(refusal)
+                time.sleep(int(refusal.headers.get("Retry-After", 1)))
             except (OSError, http.client.HTTPException):
                 time.sleep(0.1)
             self.node = next(self.nodes)

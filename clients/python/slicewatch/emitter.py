@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import logging
 import os
@@ -14,9 +15,10 @@ from decimal import Decimal
 from uuid import UUID
 
 from . import tags
-from .spool import Spool, clients_folder
+from .spool import Spool, SpoolFolder
 
 _MAX_EVENT_BYTES = 256 << 10
+_MAX_KEY_CHARS = 512
 _MAX_AHEAD_NS = 1_000_000_000
 # Signing a tag moves the source's time on a little, so one that is this far ahead does not sign.
 _MAX_SIGNING_LIFT_NS = 2_000_000
@@ -26,13 +28,50 @@ _UNWATCHED_WARNING_NS = 5_000_000_000
 
 _logger = logging.getLogger("slicewatch")
 _emitters: weakref.WeakSet[Emitter] = weakref.WeakSet()
+# By process, since a child may inherit a lock that is held.
+_fork_locks: dict[int, threading.RLock] = {}
 
 
 def _as_json(value: object) -> str | None:
     return str(value) if isinstance(value, (Decimal, UUID)) else None
 
 
-_encode = json.JSONEncoder(separators=(",", ":"), default=_as_json).encode
+_encode = json.JSONEncoder(separators=(",", ":"), default=_as_json, allow_nan=False).encode
+
+
+def _or_null(value: object) -> str:
+    try:
+        return _encode(value)
+    except Exception:
+        return "null"
+
+
+def _describe(event: str, fields: Mapping[str, object], trace: str | None) -> tuple[bytes, bool]:
+    """Gives an event as JSON, and whether that is whole. If not, it has what may be keys."""
+    members: dict[str, object] = {"@event": event}
+    try:
+        members = {**dict(fields), **members}
+    except Exception:
+        return b'{"@event":%b}' % _or_null(event).encode(), False
+    if trace:
+        members["trace"] = trace
+    try:
+        body = _encode(members)
+    except Exception:
+        # A null is a wrong field only if the rules declare it.
+        body = _join({name: _or_null(value) for name, value in members.items()})
+    if len(body) <= _MAX_EVENT_BYTES:
+        return body.encode(), True
+    texts = {name: _or_null(value) for name, value in members.items()}
+    body = _join({name: text for name, text in texts.items() if len(text) <= 6 * _MAX_KEY_CHARS})
+    if len(body) > _MAX_EVENT_BYTES:
+        body = _join({"@event": texts["@event"]})
+    return body.encode(), False
+
+
+def _join(texts: Mapping[str, str]) -> str:
+    members = (f"{_encode(name)}:{text}" for name, text in texts.items() if isinstance(name, str))
+    return "{" + ",".join(members) + "}"
 
 
 class Emitter:
@@ -55,20 +94,18 @@ class Emitter:
         if len(source.encode()) > 512:
             raise ValueError("a source's name is at most 512 bytes")
         self._source = source
-        self._events = names
-        self._spool_dir = spool_dir
-        self._buffer_bytes = buffer_bytes
+        self._folder = SpoolFolder(spool_dir, source, names, buffer_bytes)
+        self._pid = os.getpid()
         self._lock = threading.RLock()
-        self._spool: Spool | None = self._open_spool()
+        # A signal handler or a finalizer may emit in the middle of an emit. Each depth of that has
+        # a spool of its own.
+        self._spools = {0: self._folder.open()}
+        self._depth = 0
         self._last_event_ns = 0
         self._last_ns = 0
         self._watched_by_ns: int | None = time.monotonic_ns() + _UNWATCHED_WARNING_NS
         self._quiet_until_ns = 0
         _emitters.add(self)
-
-    def _open_spool(self) -> Spool:
-        folder = clients_folder(self._spool_dir)
-        return Spool(folder, self._source, self._events, self._buffer_bytes)
 
     def emit(
         self,
@@ -84,12 +121,18 @@ class Emitter:
         It returns false if the event was dropped, which is a gap.
         """
         cause_ns = tags.parse(after)
-        body = self._describe(event, fields, trace)
+        body, is_whole = _describe(event, fields, trace)
+        self._notice_fork()
         with self._lock:
+            depth = self._depth
             try:
-                problem = self._write(body, cause_ns)
+                self._depth = depth + 1
+                problem = self._write(self._spool_at(depth), event, body, is_whole, cause_ns)
             except OSError as error:
-                problem = f"lost an event, and cannot tell the agent: {error}"
+                self._folder.drop_without_spool(event)
+                problem = f"is dropping events, because it cannot make a spool: {error}"
+            finally:
+                self._depth = depth
         if problem:
             self._warn(problem)
         elif self._watched_by_ns and time.monotonic_ns() > self._watched_by_ns:
@@ -98,35 +141,29 @@ class Emitter:
                 self._warn("is not watched yet. Is `slicewatch agent` running on this host?")
         return not problem
 
-    @staticmethod
-    def _describe(event: str, fields: Mapping[str, object], trace: str | None) -> bytes | None:
-        try:
-            members = dict(fields)
-            members["@event"] = event
-            if trace:
-                members["trace"] = trace
-            body = _encode(members).encode()
-        except Exception:
-            return None
-        return body if len(body) <= _MAX_EVENT_BYTES else None
+    def _spool_at(self, depth: int) -> Spool:
+        spool = self._spools.get(depth)
+        if spool is None or not spool.is_intact():
+            spool = self._spools[depth] = self._folder.open()
+        return spool
 
-    def _write(self, body: bytes | None, cause_ns: int) -> str | None:
+    def _write(
+        self, spool: Spool, event: str, body: bytes, is_whole: bool, cause_ns: int
+    ) -> str | None:
         """Returns what went wrong, if anything did."""
-        spool = self._spool = self._spool or self._open_spool()
         moment_ns = time.monotonic_ns()
-        if body is None:
-            spool.drop(moment_ns)
-            return "dropped an event that is too large, or cannot be written as JSON"
         now_ns = self._now_ns(spool, moment_ns)
-        problem = None
+        problem = None if is_whole else "dropped an event that is too large, or has no fields"
         if cause_ns > now_ns + _MAX_AHEAD_NS:
-            body = body[:-1] + b',"@lost":true}'
             cause_ns = tags.NONE
             problem = "dropped an event whose tag is over 1 s ahead of the cluster"
         elif cause_ns:
             body = body[:-1] + b',"@after":"%b"}' % tags.to_text(cause_ns).encode()
-        self._last_ns = self._last_event_ns = max(now_ns, self._last_ns + 1, cause_ns + 1)
-        if not spool.append(moment_ns, self._last_ns, body):
+        if problem:
+            body = body[:-1] + b',"@lost":true}'
+        time_ns = self._last_ns = self._last_event_ns = max(now_ns, self._last_ns + 1, cause_ns + 1)
+        if not spool.append(moment_ns, time_ns, body):
+            spool.drop(moment_ns, event)
             return "is dropping events, because its buffer is full"
         return problem
 
@@ -140,18 +177,24 @@ class Emitter:
     def tag(self, after: str | bytes | None = None) -> str:
         """Gives a causal tag that follows every event so far, and a received tag if given one."""
         received_ns = tags.parse(after)
+        self._notice_fork()
         with self._lock:
             if received_ns > self._last_event_ns + _QUIET_NS:
                 return tags.to_text(received_ns)
-            if self._spool:
-                now_ns = self._now_ns(self._spool, time.monotonic_ns())
+            spool = self._spools.get(0)
+            if spool:
+                now_ns = self._now_ns(spool, time.monotonic_ns())
                 if self._last_ns - now_ns <= _MAX_SIGNING_LIFT_NS:
-                    self._last_ns = tags.sign(max(now_ns, self._last_ns), self._spool.incarnation)
+                    self._last_ns = tags.sign(max(now_ns, self._last_ns), spool.incarnation)
             return tags.to_text(max(self._last_ns, received_ns))
 
     def is_watched(self) -> bool:
         """Tells whether the cluster has heard of this source, and so waits for its events."""
-        spool = self._spool
+        self._notice_fork()
+        with self._lock:
+            if 0 in self._spools:
+                self._try_to_open()
+            spool = self._spools.get(0)
         return spool is not None and spool.is_watched()
 
     def wait_until_watched(self, timeout: float = 2.0) -> bool:
@@ -163,10 +206,14 @@ class Emitter:
 
     def close(self) -> None:
         """Ends the source, as the end of the process does. The agent sends what is left."""
+        self._notice_fork(reopens=False)
         with self._lock:
-            if self._spool:
-                self._spool.close()
-                self._spool = None
+            spools, self._spools = self._spools, {}
+            self._folder.forget_parent()
+            # One that is in the middle of an emit is closed when that lets go of it.
+            for depth, spool in spools.items():
+                if depth >= self._depth:
+                    spool.close()
 
     def __enter__(self) -> Emitter:
         return self
@@ -179,17 +226,28 @@ class Emitter:
             self._quiet_until_ns = time.monotonic_ns() + 60_000_000_000
             _logger.warning("the source %s %s", self._source, problem)
 
-    def _restart_in_child(self) -> None:
-        """A forked process is a source of its own, under the same name."""
-        self._lock = threading.RLock()
-        if self._spool:
-            self.close()
-            self._spool = self._open_spool()
+    def _notice_fork(self, reopens: bool = True) -> None:
+        """A forked process is a source of its own. Some servers fork without Python's hooks."""
+        if self._pid == os.getpid():
+            return
+        with _fork_locks.setdefault(os.getpid(), threading.RLock()):
+            if self._pid != os.getpid():
+                parent = self._spools.get(0)
+                self._lock, self._spools, self._depth = threading.RLock(), {}, 0
+                self._folder.forked_from(parent)
+                self._pid = os.getpid()
+                if parent and reopens:
+                    with self._lock:
+                        self._try_to_open()
+
+    def _try_to_open(self) -> None:
+        with contextlib.suppress(OSError):
+            self._spool_at(0)
 
 
 def _restart_all_in_child() -> None:
     for emitter in list(_emitters):
-        emitter._restart_in_child()
+        emitter._notice_fork()
 
 
 os.register_at_fork(after_in_child=_restart_all_in_child)

@@ -2,52 +2,131 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
+import re
 import secrets
+import shutil
 import socket
 import struct
 import time
+import weakref
 from pathlib import Path
 
 SEGMENT_BYTES = 1 << 20
 _MAX_SOCKET_PATH_BYTES = 107
 _OFFSET_LIFETIME_NS = 100_000_000
+_MARK_COVERS_NS = 100_000_000
 
 
-def clients_folder(spool_dir: str | os.PathLike[str] | None) -> Path:
-    """Makes the folder that the agent watches. No other user may own the default."""
-    chosen = spool_dir or os.environ.get("SLICEWATCH_SPOOL_DIR")
-    root = Path(chosen or f"/dev/shm/slicewatch-{os.geteuid()}").absolute()
-    root.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if not chosen and root.lstat().st_uid != os.geteuid():
-        raise PermissionError(f"{root} belongs to another user. Set SLICEWATCH_SPOOL_DIR")
-    (root / "clients").mkdir(mode=0o700, exist_ok=True)
-    return root / "clients"
+class SpoolFolder:
+    """Where one source's spools go, and what it has dropped for want of one."""
+
+    def __init__(
+        self,
+        spool_dir: str | os.PathLike[str] | None,
+        source: str,
+        events: list[str],
+        buffer_bytes: int,
+    ):
+        chosen = spool_dir or os.environ.get("SLICEWATCH_SPOOL_DIR")
+        self._root = Path(chosen or f"/dev/shm/slicewatch-{os.geteuid()}").absolute()
+        self._is_default = not chosen
+        self._source = source
+        self._events = events
+        self._buffer_bytes = buffer_bytes
+        self._parent: Spool | None = None
+        # The first and last moment at which each type was dropped, and no agent could be told.
+        self._untold: dict[str, tuple[int, int]] = {}
+
+    def open(self) -> Spool:
+        """Makes a spool in the folder that the agent watches. No other user may own the default."""
+        root = self._root
+        root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if self._is_default and root.lstat().st_uid != os.geteuid():
+            raise PermissionError(f"{root} belongs to another user. Set SLICEWATCH_SPOOL_DIR")
+        (root / "clients").mkdir(mode=0o700, exist_ok=True)
+        spool = Spool(root / "clients", self._source, self._events, self._buffer_bytes)
+        for moment_ns, event in sorted((ns, e) for e, ends in self._untold.items() for ns in ends):
+            spool.drop(moment_ns, event)
+        self._untold = {}
+        self._parent = None
+        return spool
+
+    def forked_from(self, parent: Spool | None) -> None:
+        """Keeps the parent's source open until the child has its own, to tell of drops there."""
+        self._parent = parent or self._parent
+        self._untold = {}
+
+    def forget_parent(self) -> None:
+        self._parent = None
+
+    def drop_without_spool(self, event: str) -> None:
+        moment_ns = time.monotonic_ns()
+        if not (self._parent and self._parent.mark_loss(moment_ns, event)):
+            first_ns, _ = self._untold.get(str(event), (moment_ns, 0))
+            self._untold[str(event)] = (first_ns, moment_ns)
+
+
+class _File:
+    """A descriptor that is never used once the application has closed it, as a daemon does."""
+
+    def __init__(self, descriptor: int):
+        self.descriptor = descriptor
+        self._opened = os.fstat(descriptor)
+        self.close = weakref.finalize(self, _close_if_same, descriptor, self._opened)
+        # The application's own exit handlers may still emit.
+        self.close.atexit = False
+
+    def is_intact(self) -> bool:
+        try:
+            now = os.fstat(self.descriptor)
+        except OSError:
+            return False
+        return now.st_nlink > 0 and os.path.samestat(now, self._opened)
+
+
+def _close_if_same(descriptor: int, opened: os.stat_result) -> None:
+    with contextlib.suppress(OSError):
+        if os.path.samestat(os.fstat(descriptor), opened):
+            os.close(descriptor)
 
 
 class Spool:
-    """One incarnation of a source. It is for one thread at a time."""
+    """One incarnation of a source. It is for one call at a time, and closes when collected."""
 
     def __init__(self, parent: Path, source: str, events: list[str], buffer_bytes: int):
         self.incarnation = secrets.randbits(64)
         self._folder = parent / f"{self.incarnation:016x}"
+        self._types = set(events)
         self._most_segments = max(2, buffer_bytes // SEGMENT_BYTES)
         self._segment = 0
         self._segment_bytes = 0
         self._unwritten_drops: tuple[int, int] | None = None
+        self._marked_until_ns = 0
         self._offset_ns = time.time_ns() - time.monotonic_ns()
         self._offset_until_ns = 0
 
         if len(os.fsencode(self._folder / "alive")) > _MAX_SOCKET_PATH_BYTES:
             raise ValueError(f"{parent} is too long a path for a Unix socket")
         self._folder.mkdir(mode=0o700)
-        self._alive = socket.socket(socket.AF_UNIX)
-        self._alive.bind(str(self._folder / "alive"))
-        self._alive.listen()
-        self._drops = self._create("drops")
-        os.write(self._drops, bytes(16))
-        self._log = self._create("0.log")
+        with contextlib.ExitStack() as undo:
+            undo.callback(shutil.rmtree, self._folder, ignore_errors=True)
+            with socket.socket(socket.AF_UNIX) as alive:
+                alive.bind(str(self._folder / "alive"))
+                alive.listen()
+                self._alive = _File(alive.detach())
+            undo.callback(self._alive.close)
+            self._drops = self._create("drops")
+            undo.callback(self._drops.close)
+            os.write(self._drops.descriptor, bytes(16))
+            self._log = self._create("0.log")
+            undo.callback(self._log.close)
+            self._write_header(source, events)
+            undo.pop_all()
+
+    def _write_header(self, source: str, events: list[str]) -> None:
         header = {
             "version": 1,
             "source": source,
@@ -58,8 +137,12 @@ class Spool:
         (self._folder / "draft").write_text(json.dumps(header))
         (self._folder / "draft").rename(self._folder / "source.json")
 
-    def _create(self, name: str) -> int:
-        return os.open(self._folder / name, os.O_WRONLY | os.O_CREAT, 0o600)
+    def _create(self, name: str) -> _File:
+        return _File(os.open(self._folder / name, os.O_WRONLY | os.O_CREAT, 0o600))
+
+    def is_intact(self) -> bool:
+        """Tells whether its log is still open, and has not been deleted."""
+        return self._log.is_intact()
 
     def cluster_time_ns(self, moment_ns: int) -> int:
         """Adds the agent's offset to a monotonic time, or the wall clock's until there is one."""
@@ -72,13 +155,13 @@ class Spool:
         return moment_ns + self._offset_ns
 
     def append(self, moment_ns: int, time_ns: int, event: bytes) -> bool:
-        """Writes an event to the log. If there is no room, it records a drop and returns false."""
+        """Writes an event to the log. It returns false if there is no room."""
         line = b"%d %d %b\n" % (moment_ns, time_ns, event)
         if self._unwritten_drops:
             line = b"gap %d %d\n" % self._unwritten_drops + line
         try:
             if self._has_room():
-                written = os.write(self._log, line)
+                written = os.write(self._log.descriptor, line)
                 if written == len(line):
                     self._segment_bytes += written
                     self._unwritten_drops = None
@@ -87,14 +170,35 @@ class Spool:
                 self._segment_bytes = SEGMENT_BYTES
         except OSError:
             pass
-        self.drop(moment_ns)
         return False
 
-    def drop(self, moment_ns: int) -> None:
+    def drop(self, moment_ns: int, event: str) -> None:
         """Records a drop in place, which needs no room."""
+        self._mark_type(event)
         first_ns = self._unwritten_drops[0] if self._unwritten_drops else moment_ns
         self._unwritten_drops = (first_ns, moment_ns)
-        os.pwrite(self._drops, struct.pack(">qq", first_ns, moment_ns), 0)
+        if self._drops.is_intact():
+            os.pwrite(self._drops.descriptor, struct.pack(">qq", first_ns, moment_ns), 0)
+
+    def mark_loss(self, moment_ns: int, event: str) -> bool:
+        """Records a drop of another process, and returns whether it could."""
+        self._mark_type(event)
+        if moment_ns > self._marked_until_ns and self._mark(f"lost-{moment_ns}"):
+            self._marked_until_ns = moment_ns + _MARK_COVERS_NS
+        return moment_ns <= self._marked_until_ns and self._alive.is_intact()
+
+    def _mark_type(self, event: str) -> None:
+        if isinstance(event, str) and event not in self._types:
+            if re.fullmatch("[A-Za-z][A-Za-z0-9_]*", event) and self._mark(f"type-{event}"):
+                self._types.add(event)
+
+    def _mark(self, name: str) -> bool:
+        """An empty file can be made on a full file system."""
+        try:
+            (self._folder / name).touch(mode=0o600)
+        except OSError:
+            return False
+        return True
 
     def _has_room(self) -> bool:
         if self._segment_bytes < SEGMENT_BYTES:
@@ -104,7 +208,7 @@ class Spool:
             return False
         full, self._log = self._log, self._create(f"{following}.log")
         self._segment, self._segment_bytes = following, 0
-        os.close(full)
+        full.close()
         return True
 
     def is_watched(self) -> bool:
@@ -112,6 +216,6 @@ class Spool:
 
     def close(self) -> None:
         """Once every process that has the socket has closed it, the agent closes the source."""
-        os.close(self._log)
-        os.close(self._drops)
+        self._log.close()
+        self._drops.close()
         self._alive.close()

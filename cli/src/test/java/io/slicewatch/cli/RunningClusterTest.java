@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.Map;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.isInstalled;
 import static io.slicewatch.cli.Processes.verdicts;
@@ -162,6 +163,25 @@ class RunningClusterTest {
     assertThat(reply.json().path("refused").toString())
         .isEqualTo("[{\"line\":1,\"reason\":\"late\"},{\"line\":3,\"reason\":\"future\"}]");
     assertThat(first.get("/v1/sources").json().path("sources")).isEmpty();
+  }
+
+  @Test
+  void thePythonExampleGoesOnAfterARefusal() {
+    assumeTrue(isInstalled("python3"));
+    String script =
+        """
+        import contextlib, sys
+        from send_events import Source
+        shop = Source("refused-once", sys.argv[1])
+        event = {"event": "capture", "hold": "example", "amount": 1}
+        with contextlib.suppress(ValueError):
+            shop.send({**event, "after": "2100-01-01T00:00:00Z"})
+        print(shop.send(event)["accepted"])
+        """;
+    ProcessBuilder python = new ProcessBuilder("python3", "-B", "-", String.join(",", endpoints));
+    python.environment().putAll(Map.of("no_proxy", "*", "PYTHONPATH", "../examples/http"));
+
+    assertThat(Processes.run(python, script).outIfOk().strip()).isEqualTo("1");
   }
 
   @Test

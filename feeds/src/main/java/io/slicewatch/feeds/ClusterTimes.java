@@ -6,6 +6,7 @@ import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,16 +29,28 @@ public final class ClusterTimes {
     this.nodes = nodes;
   }
 
-  /** Waits until the cluster has answered, and goes on reading for as long as the process runs. */
-  public static ClusterTimes start(Nodes nodes) throws InterruptedException {
+  /**
+   * Waits until the cluster has answered, and goes on reading for as long as the process runs.
+   *
+   * @param earlier what an earlier process knew since this host's boot, if any did
+   */
+  public static ClusterTimes start(Nodes nodes, ClockReadings.@Nullable Summary earlier)
+      throws InterruptedException {
     ClusterTimes times = new ClusterTimes(nodes);
+    ClockReadings first = new ClockReadings();
     for (int taken = 0; taken < FIRST_READINGS; ) {
-      if (times.read()) {
+      if (times.read(first)) {
         taken++;
       } else {
         Thread.sleep(LEAST_PAUSE_MS);
       }
     }
+    // Moments before any reading are placed by the first, so that must be the best of them all.
+    ClockReadings.Summary best = first.summary();
+    if (earlier != null && best.showsStopSince(earlier)) {
+      times.readings.add(earlier);
+    }
+    times.readings.add(best);
     Thread.ofPlatform().daemon().name("cluster-clock").start(times::keepReading);
     return times;
   }
@@ -60,7 +73,7 @@ public final class ClusterTimes {
         Thread.sleep(LEAST_PAUSE_MS);
         boolean _ = wanted.tryAcquire(IDLE_PAUSE_MS, MILLISECONDS);
         try {
-          read();
+          read(readings);
         } catch (RuntimeException refused) {
           unreachable.warn("the cluster does not tell its time: " + refused.getMessage());
         }
@@ -71,11 +84,11 @@ public final class ClusterTimes {
     }
   }
 
-  private boolean read() {
+  private boolean read(ClockReadings into) {
     long askedNs = System.nanoTime();
     try {
       RelayBatch.Time time = nodes.time();
-      readings.add(askedNs, System.nanoTime(), time.timeNs(), time.errorNs());
+      into.add(askedNs, System.nanoTime(), time.timeNs(), time.errorNs());
       return true;
     } catch (IOException e) {
       unreachable.warn("waiting for the cluster: " + e.getMessage());

@@ -90,6 +90,7 @@ final class Intake {
       return;
     }
     source.frames++;
+    source.isBackWithoutNews = false;
     if (frame.firstSequence() > source.nextSequence) {
       // Frames under way at backpressure skip ahead. At any other time the emitter is waiting for
       // an acknowledgement that can never come, so it is told where to go on from.
@@ -273,7 +274,8 @@ final class Intake {
   /** Such records stay accepted, but their bounds are a gap in which no order is certain. */
   private void logUnsure(Source source) {
     if (!unsureTypes.isEmpty()) {
-      stretch(source, List.copyOf(unsureTypes), unsureFromNs, unsureUntilNs, Gap.Reason.CLOCK);
+      long fromNs = Math.max(unsureFromNs, source.happenedAfterNs + 1);
+      stretch(source, List.copyOf(unsureTypes), fromNs, unsureUntilNs, Gap.Reason.CLOCK);
       unsureTypes.clear();
       unsureFromNs = Long.MAX_VALUE;
       unsureUntilNs = 0;

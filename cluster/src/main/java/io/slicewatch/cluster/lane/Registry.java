@@ -143,6 +143,7 @@ final class Registry {
       }
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));
+      source.isBackWithoutNews = true;
     } else {
       return source;
     }
@@ -166,7 +167,8 @@ final class Registry {
     if (source.ended()) {
       return;
     }
-    if (ending == Request.Ending.UNKNOWN_TAIL) {
+    // A spool that is found after a reboot knows nothing that its retirement did not cover.
+    if (ending == Request.Ending.UNKNOWN_TAIL && !source.isBackWithoutNews) {
       gaps.closeUnknown(source, Note.Phase.CLOSED);
     } else {
       gaps.closeWhole(source);

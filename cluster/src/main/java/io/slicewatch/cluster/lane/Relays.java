@@ -62,6 +62,10 @@ final class Relays {
     }
 
     long promisedNs = known == null ? 0 : known.promiseNs;
+    if (known != null && known.ended() && relay.next() == known.nextSequence && isOnlyDeath(relay)) {
+      // Its retirement has covered that.
+      return new Post.Taken(0, false, Map.of(), 0, 0);
+    }
     if (known != null && relay.next() == known.nextSequence && PostedSources.isStale(log, known)) {
       relay.losses().forEach(loss -> record(loss, known, promisedNs, nowNs));
       return new Post.Taken(0, false, Map.of(), 0, 0);
@@ -77,6 +81,11 @@ final class Relays {
     sources.wrote(source, writer, relay.next(), source.lastNs, 0);
     sources.finish(log, source, nowNs);
     return new Post.Taken(0, false, writer.refused(), 0, 0);
+  }
+
+  private static boolean isOnlyDeath(Post.Relay relay) {
+    return !relay.losses().isEmpty()
+        && relay.losses().stream().allMatch(loss -> loss.reason() == Gap.Reason.DIED);
   }
 
   /** A loss cannot be earlier than the log has promised, unless it is of records that are old. */

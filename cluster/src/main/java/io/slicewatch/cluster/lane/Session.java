@@ -95,7 +95,10 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
       throw new WireException("a retired source must say hello again");
     }
     long nowNs = lane.nowNs();
-    lane.registry().resumed(source, nowNs);
+    // A frame that an older connection held up says nothing about the source's last hello.
+    if (equals(source.session)) {
+      lane.registry().resumed(source, nowNs);
+    }
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
     sendCredit(nowNs);

@@ -56,6 +56,12 @@ final class Source {
   /** If its hello spoke of acknowledged records that the log lacks, when they may start; else 0. */
   long missingFromNs;
 
+  /** It was retired, and has said hello in this term, but has sent no frame since. */
+  boolean isBackWithoutNews;
+
+  /** For a part of a post: its events are later than this, however wide their bounds. */
+  long happenedAfterNs;
+
   /** The connection that it last said hello on, while that lasts, and its handle there. */
   @Nullable Session session;
 

@@ -28,6 +28,12 @@ final class ClockHistory {
 
   private static final long LONGEST_RETRY_NS = 10_000_000_000L;
 
+  /**
+   * A reading that is {@linkplain #WIDE_NS wide} can make a gap, so it is used only after this many
+   * more were no better. Waiting is not enough, since a partition holds up those too.
+   */
+  private static final int RETRIES_OF_A_WIDE_READING = 8;
+
   /** A stretch of cluster time, which callers reuse. */
   static final class Interval {
     long earliestNs;
@@ -100,6 +106,8 @@ final class ClockHistory {
   /** Keeps only the last reading, which sums up the others. */
   void forgetAllButLast() {
     readings.subList(0, readings.size() - 1).clear();
+    confirmedNs = Long.MIN_VALUE;
+    confirm(lastAnsweredNs());
   }
 
   /** Notes a stop before the first reading, which no reading can show. */
@@ -174,7 +182,12 @@ final class ClockHistory {
 
   private void confirm(long nowNs) {
     for (int i = readings.size() - 1; i >= 0 && !confirms(readings.get(i).askedNs); i--) {
-      if (nowNs - readings.get(i).askedNs >= readings.get(i).retryNs()) {
+      long retryNs = readings.get(i).retryNs();
+      // A loose reading whose answer was slow too has used up that time before any retry was sent.
+      int leastRetries = retryNs < 2 * WIDE_NS ? 1 : RETRIES_OF_A_WIDE_READING;
+      boolean wasRetried =
+          i + leastRetries < readings.size() && nowNs - readings.get(i).askedNs >= retryNs;
+      if (retryNs == 0 || wasRetried) {
         confirmedNs = readings.get(i).askedNs;
       }
     }

@@ -1,5 +1,7 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.wire.Protocol;
+
 /**
  * Tells when, by the cluster's clock, a moment on the host's monotonic clock was. It is a {@link
  * ClockHistory} for a program that takes its own readings, and any thread may use it. The first
@@ -13,12 +15,31 @@ public final class ClockReadings {
     }
   }
 
+  /** What some readings come to: cluster time less monotonic time, at a moment. */
+  public record Summary(long monotonicNs, Span offset) {
+    /** Returns whether the monotonic clock must have stopped since an earlier summary. */
+    public boolean showsStopSince(Summary earlier) {
+      long driftNs = Protocol.driftNs(monotonicNs - earlier.monotonicNs);
+      return monotonicNs > earlier.monotonicNs
+          && offset.earliestNs > earlier.offset.latestNs + driftNs;
+    }
+  }
+
   private final ClockHistory history = new ClockHistory();
   private final ClockHistory.Interval interval = new ClockHistory.Interval();
 
   /** Adds the time that a node gave between two moments, which are later than all before. */
   public synchronized void add(long askedNs, long answeredNs, long timeNs, long errorNs) {
     history.add(askedNs, answeredNs, timeNs - errorNs - answeredNs, timeNs + errorNs - askedNs);
+  }
+
+  /** Adds a summary that is later than all readings so far, as one reading. */
+  public synchronized void add(Summary summary) {
+    history.add(
+        summary.monotonicNs,
+        summary.monotonicNs,
+        summary.offset.earliestNs,
+        summary.offset.latestNs);
   }
 
   /** Returns whether a reading has come since a moment, so that {@link #find} can place it. */
@@ -37,9 +58,9 @@ public final class ClockReadings {
     return history.earliestAt(monotonicNs);
   }
 
-  /** Returns cluster time less monotonic time, as of the last reading. */
-  public synchronized Span offset() {
+  /** Sums up the readings, as of the last. */
+  public synchronized Summary summary() {
     long lastNs = history.lastAnsweredNs();
-    return new Span(history.lowAt(lastNs), history.likelyHighAt(lastNs));
+    return new Summary(lastNs, new Span(history.lowAt(lastNs), history.likelyHighAt(lastNs)));
   }
 }

@@ -22,17 +22,20 @@ final class BatchDraft {
    * @param droppedUntilNs the moment of the last drop that the cluster knows of
    */
   record Settled(long momentNs, long promiseNs, long droppedUntilNs) {
-    static final Settled NOTHING = new Settled(Long.MIN_VALUE, 0, 0);
+    static Settled atStart(long droppedUntilNs) {
+      return new Settled(Long.MIN_VALUE, 0, droppedUntilNs);
+    }
   }
 
   /** A batch has one bound, so an event whose own is wider by over this starts another. */
   private static final long SHARED_ERROR_NS = 5_000_000;
 
-  private static final int MOST_LOSSES = 100;
+  static final int MOST_LOSSES = 100;
 
   private final ClockReadings clock;
   private final long readNs;
   private final long promisedNs;
+  private final long damageFromNs;
   private final List<RelayBatch.Entry> records = new ArrayList<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
   private long momentNs;
@@ -40,8 +43,13 @@ final class BatchDraft {
   private long firstErrorNs;
   private long errorNs;
 
-  /** Starts a batch of lines that were read by {@code readNs}, which the clock has confirmed. */
-  BatchDraft(ClockReadings clock, Settled settled, long readNs) {
+  /**
+   * Starts a batch of lines that were read by {@code readNs}, which the clock has confirmed.
+   *
+   * @param damageFromNs the earliest that a damaged line can be from, or 0 for the last promise
+   */
+  BatchDraft(ClockReadings clock, Settled settled, long readNs, long damageFromNs) {
+    this.damageFromNs = damageFromNs;
     this.clock = clock;
     this.readNs = readNs;
     this.promisedNs = settled.promiseNs();
@@ -59,7 +67,7 @@ final class BatchDraft {
         return addEvent(event);
       }
       case ClientFolder.Drops drops -> addDrops(drops);
-      case ClientFolder.Damage _ -> loseAll();
+      case ClientFolder.Damage _ -> loseAllSince(damageFromNs);
     }
     return true;
   }
@@ -88,17 +96,22 @@ final class BatchDraft {
   /** Adds drops, unless the cluster has been told of them. */
   void addDrops(ClientFolder.Drops drops) {
     if (drops.lastNs() > droppedUntilNs) {
-      long fromNs = clock.earliestAt(Math.max(drops.firstNs(), droppedUntilNs));
-      long untilNs =
-          clock.find(Math.clamp(drops.lastNs(), Math.min(momentNs, readNs), readNs)).latestNs();
-      losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, fromNs, untilNs));
+      lose(Math.max(drops.firstNs(), droppedUntilNs), drops.lastNs());
       droppedUntilNs = drops.lastNs();
     }
   }
 
-  /** Says that anything may have been lost, from the last promise until now. */
-  void loseAll() {
-    losses.add(new RelayBatch.Loss(RelayBatch.Cause.DIED, 0, clock.find(readNs).latestNs()));
+  /** Says that events were dropped between two moments. Their tags may have put them later. */
+  void lose(long firstNs, long lastNs) {
+    long atNs = Math.clamp(lastNs, Math.min(momentNs, readNs), readNs);
+    long untilNs = clock.find(atNs).latestNs() + Math.max(0, lastNs - atNs) + Protocol.MAX_AHEAD_NS;
+    losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, clock.earliestAt(firstNs), untilNs));
+  }
+
+  /** Says that anything may have been lost until now, from the last promise or a later time. */
+  void loseAllSince(long timeNs) {
+    long untilNs = clock.find(readNs).latestNs();
+    losses.add(new RelayBatch.Loss(RelayBatch.Cause.DIED, Math.min(timeNs, untilNs), untilNs));
   }
 
   /** Says that the log had no more lines at a moment. */

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.clients;
 
+import java.util.stream.Collectors;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -25,20 +26,25 @@ import org.slf4j.LoggerFactory;
  * Serves the Python and Node emitters of one user on one host. It relays each one's log, and tells
  * them all how far the cluster's time is from the monotonic clock.
  *
- * <p>It keeps no state. While it is down the emitters write on, and the cluster waits for them as
+ * <p>It keeps only its last reading of the clock, and marks in the emitters' folders. While it is down the emitters write on, and the cluster waits for them as
  * for any silent source.
  */
 public final class ClientAgent {
   private static final Logger LOG = LoggerFactory.getLogger(ClientAgent.class);
   private static final Duration SCAN_EVERY = Duration.ofMillis(40);
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+  private static final int COPIES_AND_SLACK = 32;
+  private static final int LEAST_SHARE_BYTES = 4 << 10;
+  private static final int MOST_SHARE_BYTES = 2 << 20;
 
   private final Path folder;
   private final Nodes nodes;
   private final Consumer<String> out;
   private final Set<Path> relayed = ConcurrentHashMap.newKeySet();
   private final RareWarning trouble = new RareWarning(LOG);
-  private long publishedOffsetNs;
+  private final Newcomers newcomers = new Newcomers();
+  private final ClockFiles clock;
+  private Set<Path> seen = Set.of();
 
   /**
    * Makes an agent, and its folder.
@@ -53,6 +59,7 @@ public final class ClientAgent {
     Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
     Path root = spoolDirectory != null ? spoolDirectory : Path.of("/dev/shm/slicewatch-" + user);
     this.folder = root.resolve("clients");
+    this.clock = new ClockFiles(root.resolve("reading"), folder.resolve("clock"));
     createFolder();
     if (spoolDirectory == null
         && !user.equals(Files.getAttribute(root, "unix:uid", NOFOLLOW_LINKS))) {
@@ -67,7 +74,7 @@ public final class ClientAgent {
 
   /** Runs until it is interrupted. */
   public void run() throws InterruptedException {
-    ClusterTimes times = ClusterTimes.start(nodes);
+    ClusterTimes times = ClusterTimes.start(nodes, clock.lastReading());
     serve(times);
     LOG.info("serving the Python and Node emitters in {}", folder);
     while (true) {
@@ -79,38 +86,45 @@ public final class ClientAgent {
   private void serve(ClusterTimes times) {
     try {
       createFolder();
-      for (Path client : ClientFolder.list(folder)) {
-        if (!relayed.contains(client) && Files.exists(client.resolve(ClientFolder.HEADER))) {
-          relayed.add(client);
-          Thread.startVirtualThread(() -> relay(client, times));
-        }
+      long scanNs = System.nanoTime();
+      Set<Path> clients =
+          ClientFolder.list(folder).stream()
+              .filter(client -> Files.exists(client.resolve(ClientFolder.HEADER)))
+              .collect(Collectors.toSet());
+      newcomers.found(
+          clients.stream()
+              .filter(client -> !seen.contains(client) && !new ClientFolder(client).isWatched())
+              .toList(),
+          scanNs);
+      seen = clients;
+      for (Path client : clients.stream().filter(relayed::add).toList()) {
+        Thread.startVirtualThread(() -> relay(client, times));
       }
-      publish(times.readings().offset());
+      clock.publish(times.readings().summary());
     } catch (IOException | UncheckedIOException e) {
       trouble.warn("cannot use " + folder + ": " + e);
     }
   }
 
-  /**
-   * An offset is kept while it is near the middle of what is known, so that stamps do not jitter.
-   */
-  private void publish(ClockReadings.Span offset) throws IOException {
-    Path file = folder.resolve("clock");
-    long widthNs = offset.latestNs() - offset.earliestNs();
-    if (Math.abs(offset.middleNs() - publishedOffsetNs) > widthNs / 4 || !Files.exists(file)) {
-      Path draft = folder.resolve("clock." + ProcessHandle.current().pid());
-      Files.move(Files.writeString(draft, Long.toString(offset.middleNs())), file, ATOMIC_MOVE);
-      publishedOffsetNs = offset.middleNs();
-    }
+  /** What is read is held several times over, and all logs may have a backlog at once. */
+  private int shareBytes() {
+    long share = Runtime.getRuntime().maxMemory() / COPIES_AND_SLACK / Math.max(1, relayed.size());
+    return Math.clamp(share, LEAST_SHARE_BYTES, MOST_SHARE_BYTES);
   }
 
   private void relay(Path client, ClusterTimes times) {
     try {
       try {
+        if (Files.notExists(client.resolve(ClientFolder.HEADER))) {
+          // Its last relay has deleted it since the scan.
+          newcomers.remove(client);
+          return;
+        }
         ClientRelay relay =
-            new ClientRelay(new ClientFolder(client), new Relay(nodes.forLog(0)), times);
+            new ClientRelay(new ClientFolder(client), new Relay(nodes.forLog(0)), times, newcomers, this::shareBytes);
         out.accept("closed \"" + relay.run() + "\"");
       } catch (IOException | RuntimeException e) {
+        newcomers.remove(client);
         trouble.warn("cannot relay " + client + ", and will try again: " + e);
         Thread.sleep(RETRY_PAUSE);
       }

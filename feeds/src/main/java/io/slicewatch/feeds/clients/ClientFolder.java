@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.clients;
 
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -22,6 +23,11 @@ final class ClientFolder {
   static final String HEADER = "source.json";
   static final int VERSION = 1;
   private static final String SEGMENT = ".log";
+  private static final String WATCHED = "watched";
+  private static final String TYPE = "type-";
+  private static final String LOST = "lost-";
+  private static final String TOLD = "told-";
+  private static final long LOSS_MARK_COVERS_NS = 100_000_000;
   private static final byte[] GAP = "gap ".getBytes(US_ASCII);
 
   /** What an emitter says of itself. {@code boot} tells whose monotonic clock its moments are. */
@@ -70,15 +76,69 @@ final class ClientFolder {
     return new Drops(0, moments.getLong(), moments.getLong());
   }
 
-  /** Reads the whole lines that start at a position, in one segment. */
-  Lines read(long position) throws IOException {
+  /** The drops of forked children that could make no folder, oldest first. */
+  List<Drops> markedLosses() throws IOException {
+    return moments(LOST).stream().map(ns -> new Drops(0, ns, ns + LOSS_MARK_COVERS_NS)).toList();
+  }
+
+  void unmark(Drops loss) throws IOException {
+    Files.deleteIfExists(path.resolve(LOST + loss.firstNs()));
+  }
+
+  /** The types that its header does not list, and of which it has dropped events. */
+  List<String> markedTypes() throws IOException {
+    return marks(TYPE).toList();
+  }
+
+  /** The moment of the last drop that the cluster knows of, or 0. */
+  long toldUntilNs() throws IOException {
+    return moments(TOLD).stream().reduce(0L, Math::max);
+  }
+
+  /** A mark is an empty file, which can be made on a full file system. */
+  void markTold(long momentNs) throws IOException {
+    List<Long> earlier = moments(TOLD);
+    Files.write(path.resolve(TOLD + momentNs), new byte[0]);
+    for (long ns : earlier) {
+      if (ns < momentNs) {
+        Files.deleteIfExists(path.resolve(TOLD + ns));
+      }
+    }
+  }
+
+  private List<Long> moments(String prefix) throws IOException {
+    return marks(prefix).map(Long::valueOf).sorted().toList();
+  }
+
+  private Stream<String> marks(String prefix) throws IOException {
+    return list(path).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> name.substring(prefix.length()));
+  }
+
+  /** When its emitter started, by its host's wall clock or by its first event if that is earlier. */
+  long startedNs() throws IOException {
+    long createdNs = Files.getLastModifiedTime(path.resolve(HEADER)).to(TimeUnit.NANOSECONDS);
+    List<Line> lines = read(firstPosition(), 1).lines();
+    // An offset from the boot before its own makes an event's time far too early.
+    return !lines.isEmpty()
+            && lines.getFirst() instanceof Event first
+            && createdNs - first.timeNs() < TimeUnit.HOURS.toNanos(1)
+        ? Math.min(createdNs, first.timeNs())
+        : createdNs;
+  }
+
+  /** Reads the whole lines that start at a position, in one segment: about so many bytes of them. */
+  Lines read(long position, int mostBytes) throws IOException {
     long segment = position >>> Integer.SIZE;
     // A segment is complete once a later one exists, so that must be known before it is read.
     long later = segments().stream().filter(each -> each > segment).findFirst().orElse(-1L);
     List<Line> lines = new ArrayList<>();
     long next = position;
     try (FileChannel file = FileChannel.open(fileOf(segment))) {
-      ByteBuffer buffer = ByteBuffer.allocate((int) Math.max(0, file.size() - (int) position));
+      long leftBytes = Math.max(0, file.size() - (int) position);
+      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(leftBytes, mostBytes));
       while (buffer.hasRemaining()
           && file.read(buffer, (int) position + (long) buffer.position()) > 0) {
         // Each read moves the buffer's position.
@@ -90,6 +150,9 @@ final class ClientFolder {
           lines.add(parse(bytes, start, end, next));
           start = end + 1;
         }
+      }
+      if (leftBytes > mostBytes) {
+        return lines.isEmpty() ? read(position, 2 * mostBytes) : new Lines(lines, next, false);
       }
     } catch (NoSuchFileException gone) {
       next = later < 0 ? position : later << Integer.SIZE;
@@ -136,7 +199,11 @@ final class ClientFolder {
 
   /** Tells the emitter that the cluster waits for it. */
   void markWatched() throws IOException {
-    Files.write(path.resolve("watched"), new byte[0]);
+    Files.write(path.resolve(WATCHED), new byte[0]);
+  }
+
+  boolean isWatched() {
+    return Files.exists(path.resolve(WATCHED));
   }
 
   /** The header goes first, since a folder without one is left alone. */

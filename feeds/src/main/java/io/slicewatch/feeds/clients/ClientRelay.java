@@ -10,19 +10,35 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
-/** Relays one emitter's log until the emitter has ended, and then closes its source. */
+/**
+ * Relays one emitter's log until the emitter has ended, and then closes its source.
+ *
+ * <p>The cluster answers with its position, and an earlier agent may have brought it there. That
+ * shows that it has a batch's lines, but not what else the batch said. So whatever is not a line,
+ * such as the end, goes in a batch without lines, which is taken exactly if its position is right.
+ */
 final class ClientRelay {
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  /** How wrong a host's wall clock is taken to be, where nothing else dates a loss. */
+  private static final long WALL_CLOCK_ERROR_NS = Duration.ofSeconds(2).toNanos();
 
   private final ClientFolder folder;
   private final Relay relay;
   private final ClusterTimes times;
-  private final RelayedLog log;
-  private final boolean isFromEarlierBoot;
-  private BatchDraft.Settled settled = BatchDraft.Settled.NOTHING;
+  private final Newcomers newcomers;
+  private final IntSupplier shareBytes;
+  private final ClientFolder.Header header;
+  private final String host;
+  private BatchDraft.Settled settled;
   private long position;
+
+  /** Where a gap starts if nothing says: at the source's start, or at 0 for its last promise. */
+  private long unknownFromNs;
+
   private boolean watched;
 
   /** What a batch left to do. */
@@ -32,24 +48,42 @@ final class ClientRelay {
     END
   }
 
-  ClientRelay(ClientFolder folder, Relay relay, ClusterTimes times) throws IOException {
-    ClientFolder.Header header = folder.header();
+  ClientRelay(
+      ClientFolder folder,
+      Relay relay,
+      ClusterTimes times,
+      Newcomers newcomers,
+      IntSupplier shareBytes)
+      throws IOException {
+    this.header = folder.header();
     if (header.version() != ClientFolder.VERSION) {
       throw new IOException("its emitter is of a newer version than this agent");
     }
     this.folder = folder;
     this.relay = relay;
     this.times = times;
-    long incarnation = HexFormat.fromHexDigitsToLong(header.incarnation());
-    String host = Files.readString(HOST_NAME).strip();
-    this.log = new RelayedLog(header.source(), incarnation, header.events(), null, 0, host, null);
-    this.isFromEarlierBoot = !Files.readString(BOOT_ID).strip().equals(header.boot());
+    this.newcomers = newcomers;
+    this.shareBytes = shareBytes;
+    this.host = Files.readString(HOST_NAME).strip();
+    this.settled = BatchDraft.Settled.atStart(folder.toldUntilNs());
     // If an earlier agent got further, the cluster answers with its position.
     this.position = folder.firstPosition();
+    this.unknownFromNs = folder.isWatched() ? 0 : folder.startedNs() - WALL_CLOCK_ERROR_NS;
   }
 
   /** Returns the source's name, once it is closed. */
   String run() throws IOException, InterruptedException {
+    if (ClockFiles.boot().equals(header.boot())) {
+      relayToTheEnd();
+    } else {
+      closeAfterReboot();
+    }
+    folder.delete();
+    newcomers.remove(folder.path());
+    return header.source();
+  }
+
+  private void relayToTheEnd() throws IOException, InterruptedException {
     try (Pulse pulse = new Pulse(folder.path().resolve("alive"))) {
       for (Next next = Next.SEND_MORE; next != Next.END; ) {
         long startNs = System.nanoTime();
@@ -59,59 +93,127 @@ final class ClientRelay {
         }
       }
     }
-    folder.delete();
-    return log.name();
+  }
+
+  /** Its moments mean nothing now, and its files may lack their last writes. */
+  private void closeAfterReboot() throws IOException, InterruptedException {
+    long none = RelayBatch.NO_POSITION;
+    long known = relay.send(draft(System.nanoTime()).toBatch(log(), none, none, 0, false), _ -> "");
+    if (known == none && folder.isWatched()) {
+      // The cluster forgets a source only long after its end.
+      return;
+    }
+    position = Math.max(position, known);
+    for (boolean taken = false; !taken; ) {
+      BatchDraft draft = confirmedDraft();
+      draft.loseAllSince(known == none ? unknownFromNs : 0);
+      taken = send(draft.toBatch(log(), position, position, 0, true));
+    }
   }
 
   /**
    * The order of reading matters. Whatever the emitter did before {@code beforeNs} is then in the
-   * drops or in the lines, since it writes its drops as a line before it starts on new ones.
+   * marks, the drops or the lines, since it writes its drops as a line before it starts on new
+   * ones.
    */
   private Next sendBatch(boolean hasEnded) throws IOException, InterruptedException {
     long beforeNs = System.nanoTime();
-    ClientFolder.Drops drops = folder.latestDrops();
-    ClientFolder.Lines read =
-        isFromEarlierBoot
-            ? new ClientFolder.Lines(List.of(), position, true)
-            : folder.read(position);
-    long afterNs = System.nanoTime();
-    if (isFromEarlierBoot || !read.lines().isEmpty() || drops.lastNs() > settled.droppedUntilNs()) {
-      times.awaitReadingAfter(afterNs);
+    if (!sendMarkedLosses()) {
+      return Next.SEND_MORE;
     }
-
-    BatchDraft draft = new BatchDraft(times.readings(), settled, afterNs);
+    ClientFolder.Drops drops = folder.latestDrops();
+    ClientFolder.Lines read = folder.read(position, shareBytes.getAsInt());
+    boolean hasDrops = drops.lastNs() > settled.droppedUntilNs();
+    BatchDraft draft =
+        hasDrops || !read.lines().isEmpty() ? confirmedDraft() : draft(System.nanoTime());
     int taken = 0;
     while (taken < read.lines().size() && draft.add(read.lines().get(taken))) {
       taken++;
     }
     boolean tookAll = taken == read.lines().size();
-    boolean isEnd = tookAll && read.isEnd();
-    if (isFromEarlierBoot) {
-      draft.loseAll();
-    } else if (isEnd) {
+    long next = tookAll ? read.next() : read.lines().get(taken - 1).next();
+    boolean isEnd = tookAll && read.isEnd() && (next == position || !(hasDrops || hasEnded));
+    if (isEnd) {
       draft.addDrops(drops);
       draft.endedAt(beforeNs);
     }
-    long next = tookAll ? read.next() : read.lines().get(taken - 1).next();
     BatchDraft.Settled after = draft.settled();
-    RelayBatch batch = draft.toBatch(log, position, next, after.promiseNs(), isEnd && hasEnded);
-    if (!send(batch, after) || !isEnd) {
+    boolean closes = isEnd && hasEnded && watched && awaitNewcomersUntil(beforeNs);
+    long promiseNs = Math.min(after.promiseNs(), mostPromiseNs(beforeNs));
+    if (!send(draft.toBatch(log(), position, next, promiseNs, closes))) {
       return Next.SEND_MORE;
     }
-    return hasEnded ? Next.END : Next.WAIT;
+    settle(after);
+    return closes ? Next.END : isEnd && !hasEnded ? Next.WAIT : Next.SEND_MORE;
   }
 
-  private boolean send(RelayBatch batch, BatchDraft.Settled after) throws IOException {
-    position = relay.send(batch, index -> "number " + (index + 1));
-    folder.trim(position);
-    if (position != batch.header().next()) {
+  /** Returns whether none is left. */
+  private boolean sendMarkedLosses() throws IOException, InterruptedException {
+    List<ClientFolder.Drops> all = folder.markedLosses();
+    if (all.isEmpty()) {
+      return true;
+    }
+    List<ClientFolder.Drops> some = all.stream().limit(BatchDraft.MOST_LOSSES).toList();
+    BatchDraft draft = confirmedDraft();
+    some.forEach(loss -> draft.lose(loss.firstNs(), loss.lastNs()));
+    if (!send(draft.toBatch(log(), position, position, 0, false))) {
       return false;
     }
+    for (ClientFolder.Drops loss : some) {
+      folder.unmark(loss);
+    }
+    return some.size() == all.size();
+  }
+
+  /** Waits briefly, since it must go on giving signs of life. */
+  private boolean awaitNewcomersUntil(long momentNs) throws InterruptedException {
+    long untilNs = System.nanoTime() + Relay.PROMISE_EVERY.toNanos();
+    while (newcomers.allWatchedUntilNs() < momentNs && System.nanoTime() < untilNs) {
+      Thread.sleep(10);
+    }
+    return newcomers.allWatchedUntilNs() >= momentNs;
+  }
+
+  /** It has read the marks only up to {@code beforeNs}, and waits for this host's newcomers. */
+  private long mostPromiseNs(long beforeNs) {
+    long momentNs = Math.min(beforeNs, newcomers.allWatchedUntilNs());
+    return momentNs == Long.MIN_VALUE ? 0 : times.readings().earliestAt(momentNs) - 1;
+  }
+
+  private BatchDraft confirmedDraft() throws InterruptedException {
+    long nowNs = System.nanoTime();
+    times.awaitReadingAfter(nowNs);
+    return draft(nowNs);
+  }
+
+  private BatchDraft draft(long readNs) {
+    return new BatchDraft(times.readings(), settled, readNs, unknownFromNs);
+  }
+
+  private RelayedLog log() throws IOException {
+    long incarnation = HexFormat.fromHexDigitsToLong(header.incarnation());
+    List<String> types =
+        Stream.concat(header.events().stream(), folder.markedTypes().stream()).distinct().toList();
+    return new RelayedLog(header.source(), incarnation, types, null, 0, host, null);
+  }
+
+  /** Returns whether the cluster is at the batch's end. */
+  private boolean send(RelayBatch batch) throws IOException {
+    position = relay.send(batch, index -> "number " + (index + 1));
+    folder.trim(position);
+    return position == batch.header().next();
+  }
+
+  private void settle(BatchDraft.Settled after) throws IOException {
+    if (after.droppedUntilNs() > settled.droppedUntilNs()) {
+      folder.markTold(after.droppedUntilNs());
+    }
     settled = after;
+    unknownFromNs = 0;
     if (!watched) {
+      newcomers.remove(folder.path());
       folder.markWatched();
       watched = true;
     }
-    return true;
   }
 }

@@ -101,7 +101,7 @@ public final class KafkaRelay {
     this.out = out;
     this.brokers = brokers;
     this.consumer = consumer;
-    this.times = ClusterTimes.start(nodes);
+    this.times = ClusterTimes.start(nodes, null);
     this.starts = new Starts(settings, brokers, times);
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.engine.VerdictId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.Verdict;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * forgets in a restart. So an alert is sent again and again for ten minutes in which Alertmanager
  * answers. Only then does the cursor pass it, so that a new courier goes on with it too.
  *
+ * <p>Only new labels notify. So an alert that stands for many verdicts never changes once it has
+ * fired: those that come soon after it are saved up for the next.
+ *
  * <p>A firing alert carries no times. Alertmanager then counts by its own clock, whereas an end
  * from a slow clock of ours would make the alert arrive resolved.
  */
@@ -32,8 +36,13 @@ final class Alertmanager implements Receiver {
   private static final int REMINDERS = 60;
   private static final int SINGLE_ALERTS_FOR_A_RULE = 10;
 
-  /** Beyond this many firing alerts, a rule's new verdicts only add to its one grouped alert. */
+  /** Beyond this many firing alerts, a rule gets single ones only up to its own share. */
   private static final int MAX_SINGLE_ALERTS = 1000;
+
+  private static final int SHARE_OF_A_RULE = 20;
+
+  /** How many reminders apart a rule's grouped alerts of suspects or mass loss are. */
+  private static final int REMINDERS_BETWEEN_DOUBTS = 6;
 
   private static final class Alert {
     final Map<String, String> labels = new TreeMap<>();
@@ -47,6 +56,11 @@ final class Alertmanager implements Receiver {
 
     long verdicts;
 
+    /** For how many reminders it keeps the next of its group back. */
+    int pause = 1;
+
+    String rule = "";
+
     /** The page of the console that shows it. */
     String page = "cluster";
 
@@ -54,13 +68,19 @@ final class Alertmanager implements Receiver {
       this.id = id;
       this.from = from;
     }
+
+    String key() {
+      return group == null ? id : id + " " + labels.get("until");
+    }
   }
 
   private final String cluster;
   private final String console;
   private final Poster poster;
   private final Map<String, Alert> firing = new LinkedHashMap<>();
-  private final Map<String, Alert> openGroups = new HashMap<>();
+  private final Map<String, Alert> lastOfGroups = new HashMap<>();
+  private final Map<String, Alert> savedUp = new HashMap<>();
+  private final List<Alert> ending = new ArrayList<>();
   private Map<String, Alert> troubles = Map.of();
 
   Alertmanager(Destination destination, String cluster, String console) {
@@ -79,19 +99,40 @@ final class Alertmanager implements Receiver {
     List<Alert> alerts = new ArrayList<>();
     notification.groups().forEach(group -> addAlerts(notification, group, alerts));
     notification.losses().forEach(loss -> alerts.add(alertFor(loss)));
-    List<Alert> withdrawn =
+    List<VerdictId> withdrawals =
         notification.groups().stream()
             .flatMap(group -> group.verdicts().stream())
-            .map(verdict -> firing.get(String.valueOf(verdict.withdraws())))
+            .map(Verdict::withdraws)
             .filter(Objects::nonNull)
             .toList();
-    post(alerts, withdrawn);
-    withdrawn.forEach(alert -> firing.remove(alert.id));
-    for (Alert alert : alerts) {
-      firing.put(alert.id, alert);
-      if (alert.group != null) {
-        openGroups.put(alert.group, alert);
-      }
+    withdrawals.forEach(id -> withdrawn(id.toString()));
+    List<Alert> due = alerts.stream().filter(alert -> !mustWait(alert)).toList();
+    // The rest end with the next reminder, so that halving a notification makes it smaller.
+    List<Alert> resolved = ending.subList(0, Math.min(withdrawals.size(), ending.size()));
+    post(due, resolved);
+    resolved.clear();
+    alerts.stream().filter(this::mustWait).forEach(alert -> savedUp.put(alert.group, alert));
+    due.forEach(this::fired);
+  }
+
+  @Override
+  public void withdrawn(String id) {
+    Alert alert = firing.remove(id);
+    if (alert != null) {
+      ending.add(alert);
+    }
+  }
+
+  private boolean mustWait(Alert alert) {
+    Alert last = lastOfGroups.get(alert.group);
+    return last != null && REMINDERS - last.remindersLeft < last.pause;
+  }
+
+  private void fired(Alert alert) {
+    firing.put(alert.key(), alert);
+    if (alert.group != null) {
+      lastOfGroups.put(alert.group, alert);
+      savedUp.remove(alert.group);
     }
   }
 
@@ -113,28 +154,51 @@ final class Alertmanager implements Receiver {
 
   @Override
   public void remind() throws PostFailure, InterruptedException {
-    if (!firing.isEmpty()) {
-      repeat(List.copyOf(firing.values()));
-      firing.values().removeIf(alert -> --alert.remindersLeft == 0);
-      openGroups.values().removeIf(alert -> alert.remindersLeft <= REMINDERS / 2);
-    }
+    repeat(List.copyOf(firing.values()), this::postFiring);
+    repeat(List.copyOf(ending), resolved -> post(List.of(), resolved));
+    ending.clear();
+    firing.values().removeIf(alert -> --alert.remindersLeft == 0);
+    lastOfGroups.values().removeIf(alert -> !mustWait(alert));
+    List<Alert> due = savedUp.values().stream().filter(alert -> !mustWait(alert)).toList();
+    repeat(due, this::postFiring);
+    due.forEach(this::fired);
+  }
+
+  @Override
+  public long toldUpTo(long sent) {
+    return earliest(savedUp.values(), sent);
   }
 
   @Override
   public long settledUpTo(long sent) {
-    return firing.values().stream().mapToLong(alert -> alert.from).reduce(sent, Math::min);
+    return earliest(firing.values(), earliest(ending, toldUpTo(sent)));
   }
 
-  /** Each of these was accepted before, so a refusal is most likely about their size together. */
-  private void repeat(List<Alert> alerts) throws PostFailure, InterruptedException {
+  private static long earliest(Collection<Alert> alerts, long cursor) {
+    return alerts.stream().mapToLong(alert -> alert.from).reduce(cursor, Math::min);
+  }
+
+  private interface Call {
+    void post(List<Alert> alerts) throws PostFailure, InterruptedException;
+  }
+
+  private void postFiring(List<Alert> alerts) throws PostFailure, InterruptedException {
+    post(alerts, List.of());
+  }
+
+  /** The like of each was accepted before, so a refusal is most likely about their size together. */
+  private static void repeat(List<Alert> alerts, Call call)
+      throws PostFailure, InterruptedException {
     try {
-      post(alerts, List.of());
+      if (!alerts.isEmpty()) {
+        call.post(alerts);
+      }
     } catch (PostFailure failure) {
       if (alerts.size() == 1 || !failure.isRefusal()) {
         throw failure;
       }
-      repeat(alerts.subList(0, alerts.size() / 2));
-      repeat(alerts.subList(alerts.size() / 2, alerts.size()));
+      repeat(alerts.subList(0, alerts.size() / 2), call);
+      repeat(alerts.subList(alerts.size() / 2, alerts.size()), call);
     }
   }
 
@@ -142,9 +206,12 @@ final class Alertmanager implements Receiver {
   private void addAlerts(Notification notification, Notification.Group group, List<Alert> alerts) {
     Subject subject = notification.subject();
     boolean isDoubt = subject == Subject.SUSPECTS || subject == Subject.MASS_LOSS;
+    String rule = group.rule().name();
+    long ownSingles =
+        firing.values().stream().filter(one -> one.group == null && one.rule.equals(rule)).count();
     int singles =
         Math.clamp(
-            (long) MAX_SINGLE_ALERTS - firing.size() - alerts.size(),
+            Math.max(MAX_SINGLE_ALERTS - firing.size() - alerts.size(), SHARE_OF_A_RULE - ownSingles),
             0,
             isDoubt ? 0 : Math.min(SINGLE_ALERTS_FOR_A_RULE, group.verdicts().size()));
     for (Verdict verdict : group.verdicts().subList(0, singles)) {
@@ -164,27 +231,25 @@ final class Alertmanager implements Receiver {
       rest.annotations.put("cursor", Long.toString(rest.from));
       rest.annotations.put(
           "summary", rest.verdicts + " " + plural(subject) + " of " + group.rule().name());
+      rest.labels.put("until", Long.toString(notification.next()));
       if (isDoubt) {
+        rest.pause = REMINDERS_BETWEEN_DOUBTS;
         describe(first, rest);
       }
       alerts.add(rest);
     }
   }
 
-  /** A copy of the rule's grouped alert, so that a failed post leaves its count alone. */
+  /** A copy of what is saved up for the rule, so that a failed post leaves its count alone. */
   private Alert groupFor(Subject subject, Verdict first, long from) {
     String key = subject + " " + first.rule().name();
-    Alert open = openGroups.get(key);
+    Alert saved = savedUp.get(key);
     Alert alert =
-        open == null
+        saved == null
             ? alertFor(subject, "more-after-" + first.id(), first, from)
-            : alertFor(subject, open.id, first, Math.min(from, open.from));
+            : alertFor(subject, saved.id, first, Math.min(from, saved.from));
     alert.group = key;
-    if (open != null) {
-      alert.labels.putAll(open.labels);
-      alert.verdicts = open.verdicts;
-      alert.remindersLeft = open.remindersLeft;
-    }
+    alert.verdicts = saved == null ? 0 : saved.verdicts;
     return alert;
   }
 
@@ -214,6 +279,7 @@ final class Alertmanager implements Receiver {
           case VIOLATIONS, INCONCLUSIVE, UNDELIVERED -> rule.name();
         };
     Alert alert = newAlert(name, id, from);
+    alert.rule = rule.name();
     alert.labels.put("rule", name.equals(rule.name()) ? "" : rule.name());
     alert.labels.put("verdict", verdict.isViolation() ? "violation" : "inconclusive");
     alert.labels.put("owner", rule.owner());

@@ -1,5 +1,9 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.engine.VerdictId;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.HashMap;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.delivery.Notification.Group;
 import io.slicewatch.server.delivery.Notification.Loss;
@@ -20,17 +24,19 @@ import org.jspecify.annotations.Nullable;
  * New verdicts of one subject go out together. If the receiver refuses them, they are set aside by
  * rule and tried in ever smaller parts, in turn with the new ones, which so never wait for long.
  *
- * <p>A verdict is given up only if the receiver keeps refusing it alone, although it has taken
- * something else. A receiver that refuses everything has a wrong address or token, and loses
- * nothing.
+ * <p>A verdict is given up only if the receiver keeps blaming it alone, has taken another verdict
+ * since it first did, and takes an empty test in between. One that is busy or down, or has a wrong
+ * address or token, loses nothing.
+ *
+ * <p>A withdrawal waits for its violation, if that is still to be spelt out.
  */
 final class Backlog {
   private static final int LISTED_FOR_A_RULE = 100;
   private static final int LISTED_IN_ALL = 1000;
   private static final int MAX_LOSSES = 20;
 
-  /** Often enough that one bad replica behind a load balancer does not lose a verdict. */
-  private static final int REFUSALS_TO_GIVE_UP = 3;
+  /** Before the test, and again after it: so one bad replica of a few does not lose a verdict. */
+  private static final int REFUSALS_AROUND_TEST = 3;
 
   /** A verdict over this size that is refused alone is tried again without its evidence. */
   private static final int LARGE_VERDICT_BYTES = 8 << 10;
@@ -39,20 +45,24 @@ final class Backlog {
 
   /** A verdict that will be spelt out, and stands for {@code count} of its rule. */
   private static final class Entry {
+    final VerdictId id;
     byte[] verdict;
     long count = 1;
-    long acceptedAtFirstRefusal = Long.MAX_VALUE;
+    boolean wasBlamed;
+    boolean othersPassed;
     int refusalsSinceOthersPassed;
+    @Nullable Verdict withdrawal;
 
-    Entry(byte[] verdict) {
-      this.verdict = verdict;
+    Entry(Verdict verdict) {
+      this.id = verdict.id();
+      this.verdict = verdict.toBytes();
     }
   }
 
   /** One rule's entries. */
   private static final class Pile {
     final List<Entry> entries = new ArrayList<>();
-    final long from;
+    long from;
     int partSize = LISTED_FOR_A_RULE;
 
     Pile(long from) {
@@ -77,13 +87,17 @@ final class Backlog {
   private final LinkedHashMap<Queue, Map<String, Pile>> queues = new LinkedHashMap<>();
 
   private final Map<Subject, Long> lastSentNanos = new EnumMap<>(Subject.class);
+  private final Map<VerdictId, Entry> waitingViolations = new HashMap<>();
   private final List<Loss> losses = new ArrayList<>();
   private @Nullable Queue sending;
   private long cursor;
   private long bytes;
   private int listed;
-  private long accepted;
-  private int loneRefusalsInARow;
+  private boolean owesTest;
+  private boolean lossesWereRefused;
+  private boolean lossesWereBlamed;
+  private boolean othersPassedLosses;
+  private @Nullable Long refusedRestUntilNanos;
 
   /**
    * @param subject gets at least every other turn
@@ -101,12 +115,29 @@ final class Backlog {
     List<Entry> entries = pile(new Queue(subject, null), rule, cursor).entries;
     if (entries.isEmpty()
         || (entries.size() < LISTED_FOR_A_RULE && listed < LISTED_IN_ALL && bytes < maxBytes)) {
-      Entry entry = new Entry(verdict.get().toBytes());
-      entries.add(entry);
-      listed++;
-      bytes += entry.verdict.length;
+      list(subject, verdict.get(), entries);
     } else {
       entries.getLast().count++;
+    }
+  }
+
+  /** Adds a withdrawal, which is spelt out after its violation if that is still to be sent. */
+  void addWithdrawal(Verdict withdrawal) {
+    Entry violation = waitingViolations.get(withdrawal.withdraws());
+    if (violation == null || violation.withdrawal != null) {
+      add(Subject.WITHDRAWALS, withdrawal.rule().name(), () -> withdrawal);
+    } else {
+      violation.withdrawal = withdrawal;
+    }
+  }
+
+  private void list(Subject subject, Verdict verdict, List<Entry> entries) {
+    Entry entry = new Entry(verdict);
+    entries.add(entry);
+    listed++;
+    bytes += entry.verdict.length;
+    if (subject == Subject.VIOLATIONS) {
+      waitingViolations.put(entry.id, entry);
     }
   }
 
@@ -142,7 +173,21 @@ final class Backlog {
   }
 
   boolean holdsRefused() {
-    return queues.keySet().stream().anyMatch(queue -> queue.refusedRule != null);
+    return queues.keySet().stream().anyMatch(this::wasRefused);
+  }
+
+  /** Whether the notification from {@link #next} has been refused before, in whole or in part. */
+  boolean isRetrying() {
+    return sending == null || wasRefused(sending);
+  }
+
+  /** Keeps back what has been refused. New verdicts go on. */
+  void restUntil(long nanos) {
+    refusedRestUntilNanos = nanos;
+  }
+
+  private boolean wasRefused(Queue queue) {
+    return queue.refusedRule != null || (queue.equals(LOSSES) && lossesWereRefused);
   }
 
   boolean isDue(long nowNanos) {
@@ -154,8 +199,8 @@ final class Backlog {
    * or {@link #refused}.
    */
   @Nullable Notification next(long nowNanos) {
-    if (loneRefusalsInARow >= REFUSALS_TO_GIVE_UP) {
-      loneRefusalsInARow = 0;
+    if (owesTest) {
+      owesTest = false;
       sending = null;
       return new Notification(main.subject, cursor, cursor, List.of(), List.of());
     }
@@ -182,10 +227,18 @@ final class Backlog {
   }
 
   void accepted() {
-    accepted++;
-    loneRefusalsInARow = 0;
+    Queue taken = sending;
+    if (LOSSES.equals(taken)) {
+      forgetLosses();
+    } else if (taken != null) {
+      othersPassedLosses = lossesWereBlamed;
+      // A receiver may pass over other subjects, and take them whatever is wrong with it.
+      entriesOf(queue -> taken.subject == main.subject || queue.subject != main.subject)
+          .forEach(entry -> entry.othersPassed |= entry.wasBlamed);
+    }
+    refusedRestUntilNanos = isRetrying() ? null : refusedRestUntilNanos;
     endTurn((queue, rule, pile) -> {
-      pile.part().forEach(this::forget);
+      pile.part().forEach(entry -> forget(entry, pile));
       pile.part().clear();
       pile.partSize = Math.min(LISTED_FOR_A_RULE, pile.partSize + pile.partSize / 2 + 1);
       keep(queue, rule, pile);
@@ -193,48 +246,80 @@ final class Backlog {
   }
 
   /**
-   * @param isExplicit whether the receiver said that the request was at fault, and did not merely
-   *     fail again and again
+   * @param blamesContent whether the receiver's answer can be about what the notification holds
    */
-  void refused(String why, boolean isExplicit) {
+  void refused(String why, boolean blamesContent) {
+    if (sending == null || !blamesContent) {
+      othersPassedLosses = false;
+      entriesOf(_ -> true).forEach(entry -> {
+        entry.othersPassed = false;
+        entry.refusalsSinceOthersPassed = 0;
+      });
+    }
+    if (LOSSES.equals(sending)) {
+      lossesRefused(blamesContent);
+    }
     endTurn((queue, rule, pile) -> {
       int tried = pile.part().size();
+      pile.part().forEach(entry -> entry.wasBlamed |= blamesContent);
       pile.partSize = Math.max(1, tried / 2);
       if (tried == 1 && queue.refusedRule != null) {
-        loneRefusalsInARow += isExplicit ? 1 : 0;
-        refusedAlone(pile, why, isExplicit);
+        refusedAlone(pile, why, blamesContent);
       }
       keep(new Queue(queue.subject, rule), rule, pile);
     });
+  }
+
+  /** A receiver need not know that topic. {@code status} tells of the losses too. */
+  private void lossesRefused(boolean blamesContent) {
+    if (othersPassedLosses) {
+      forgetLosses();
+    } else {
+      lossesWereRefused = true;
+      lossesWereBlamed |= blamesContent;
+    }
+  }
+
+  private void forgetLosses() {
+    losses.clear();
+    lossesWereRefused = false;
+    lossesWereBlamed = false;
+    othersPassedLosses = false;
+  }
+
+  private Stream<Entry> entriesOf(Predicate<Queue> wanted) {
+    return queues.entrySet().stream()
+        .filter(queue -> wanted.test(queue.getKey()))
+        .flatMap(queue -> queue.getValue().values().stream())
+        .flatMap(pile -> pile.entries.stream());
   }
 
   private interface PileAction {
     void apply(Queue queue, String rule, Pile pile);
   }
 
-  /** A notice of losses gets one turn, since {@code status} tells of them too. */
   private void endTurn(PileAction action) {
     Queue queue = sending;
     Map<String, Pile> piles = queue == null ? null : queues.remove(queue);
     if (queue != null && piles != null) {
-      if (queue.equals(LOSSES)) {
-        losses.clear();
-      }
       piles.forEach((rule, pile) -> action.apply(queue, rule, pile));
+    }
+    if (!losses.isEmpty()) {
+      queues.putIfAbsent(LOSSES, Map.of());
     }
   }
 
-  private void refusedAlone(Pile pile, String why, boolean isExplicit) {
+  private void refusedAlone(Pile pile, String why, boolean blamesContent) {
     Entry entry = pile.entries.removeFirst();
-    if (isExplicit && entry.verdict.length > LARGE_VERDICT_BYTES) {
+    if (blamesContent && entry.verdict.length > LARGE_VERDICT_BYTES) {
       bytes -= entry.verdict.length;
       entry.verdict = withoutEvidence(Verdict.fromBytes(entry.verdict)).toBytes();
       bytes += entry.verdict.length;
     }
-    entry.acceptedAtFirstRefusal = Math.min(entry.acceptedAtFirstRefusal, accepted);
-    if (entry.acceptedAtFirstRefusal == accepted) {
+    if (!entry.othersPassed) {
       pile.entries.addLast(entry);
-    } else if (++entry.refusalsSinceOthersPassed < REFUSALS_TO_GIVE_UP) {
+    } else if (++entry.refusalsSinceOthersPassed < 2 * REFUSALS_AROUND_TEST) {
+      owesTest = entry.refusalsSinceOthersPassed == REFUSALS_AROUND_TEST;
       pile.entries.addFirst(entry);
     } else {
       giveUp(entry, pile, why);
@@ -242,8 +327,7 @@ final class Backlog {
   }
 
   private void giveUp(Entry entry, Pile pile, String why) {
-    forget(entry);
-    loneRefusalsInARow = 0;
+    forget(entry, pile);
     Verdict verdict = Verdict.fromBytes(entry.verdict);
     String others = "";
     if (!pile.entries.isEmpty()) {
@@ -269,27 +353,38 @@ final class Backlog {
         kept.entries.add(entry);
       } else {
         kept.entries.getLast().count += entry.count;
-        forget(entry);
+        forget(entry, pile);
       }
     }
   }
 
   private Pile pile(Queue queue, String rule, long from) {
-    return queues
-        .computeIfAbsent(queue, _ -> new LinkedHashMap<>())
-        .computeIfAbsent(rule, _ -> new Pile(from));
+    Pile pile =
+        queues
+            .computeIfAbsent(queue, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(rule, _ -> new Pile(from));
+    pile.from = Math.min(pile.from, from);
+    return pile;
   }
 
-  private void forget(Entry entry) {
+  private void forget(Entry entry, Pile pile) {
     listed--;
     bytes -= entry.verdict.length;
+    waitingViolations.remove(entry.id, entry);
+    if (entry.withdrawal != null) {
+      Queue withdrawals = new Queue(Subject.WITHDRAWALS, null);
+      String rule = entry.withdrawal.rule().name();
+      list(Subject.WITHDRAWALS, entry.withdrawal, pile(withdrawals, rule, pile.from).entries);
+    }
   }
 
   private boolean isDue(Queue queue, long nowNanos) {
+    if (wasRefused(queue)) {
+      return refusedRestUntilNanos == null || nowNanos - refusedRestUntilNanos >= 0;
+    }
     Long sentNanos = lastSentNanos.get(queue.subject);
     boolean isDoubt = queue.subject == Subject.SUSPECTS || queue.subject == Subject.MASS_LOSS;
     return !isDoubt
-        || queue.refusedRule != null
         || sentNanos == null
         || nowNanos - sentNanos >= BETWEEN_DOUBTS_NS;
   }

@@ -51,6 +51,7 @@ final class Courier implements Runnable {
   private final Supplier<@Nullable List<Trouble>> troubles;
   private @Nullable DeliveryProgress saved;
   private long settled;
+  private long told;
   private @Nullable String problem;
   private @Nullable String reminderProblem;
   private @Nullable String undelivered;
@@ -101,14 +102,15 @@ final class Courier implements Runnable {
   private void carryVerdicts(Receiver receiver) throws InterruptedException {
     saved = destination.progress(log);
     settled = saved.cursor();
+    told = Math.max(settled, saved.told());
     undelivered = saved.revision() == destination.revision() ? saved.undelivered() : null;
     problem = null;
     Backlog backlog = new Backlog(destination.subject(), settled, SHARE_BYTES, this::lost);
     long remindedNanos = System.nanoTime();
-    gather(backlog);
+    gather(backlog, receiver);
     for (long sent = backlog.cursor(); ; ) {
       // Saving is itself an entry of the log, which must not lead to saving again.
-      sent = gather(backlog) ? backlog.cursor() : sent;
+      sent = gather(backlog, receiver) ? backlog.cursor() : sent;
       Notification notification = backlog.next(System.nanoTime());
       Duration pause =
           notification == null ? Duration.ZERO : deliver(notification, receiver, backlog);
@@ -117,14 +119,16 @@ final class Courier implements Runnable {
         remind(receiver);
         remindedNanos = System.nanoTime();
       }
-      settled = receiver.settledUpTo(Math.min(sent, backlog.settledUpTo()));
+      long handedOver = Math.min(sent, backlog.settledUpTo());
+      told = Math.max(told, receiver.toldUpTo(handedOver));
+      settled = receiver.settledUpTo(handedOver);
       save();
       Thread.sleep(Duration.ofNanos(Math.max(0, notBeforeNanos - System.nanoTime())));
     }
   }
 
   /** Reads up to the end of the log, and tells whether it passed any verdict, taken or not. */
-  private boolean gather(Backlog backlog) throws InterruptedException {
+  private boolean gather(Backlog backlog, Receiver receiver) throws InterruptedException {
     long untilNanos = System.nanoTime() + MAX_GATHERING.toNanos();
     boolean anyVerdict = false;
     for (boolean more = true; more && System.nanoTime() - untilNanos < 0; ) {
@@ -138,15 +142,18 @@ final class Courier implements Runnable {
         break;
       }
       if (page.skipsVerdictsFrom(cursor)) {
-        String summary =
-            "the verdicts from cursor %d to %d left the log before they could be delivered"
-                .formatted(cursor, page.from());
-        backlog.lose(new Loss("expired", cursor, page.from(), null, summary));
+        long untold = Math.max(cursor, told);
+        if (page.skipsVerdictsFrom(untold)) {
+          String summary =
+              "the verdicts from cursor %d to %d left the log before they could be delivered"
+                  .formatted(untold, page.from());
+          backlog.lose(new Loss("expired", untold, page.from(), null, summary));
+        }
         backlog.reach(page.from());
         anyVerdict = true;
       }
       for (byte[] batch : page.batches()) {
-        take(batch, page, backlog);
+        take(batch, page, backlog, receiver);
         anyVerdict = true;
       }
       backlog.reach(page.next());
@@ -155,12 +162,16 @@ final class Courier implements Runnable {
     return anyVerdict;
   }
 
-  private void take(byte[] bytes, VerdictMessage.Page page, Backlog backlog) {
+  private void take(byte[] bytes, VerdictMessage.Page page, Backlog backlog, Receiver receiver) {
     try {
       for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
         Verdict model = batch.model();
         Subject subject = destination.subjectOf(model);
-        if (subject != null) {
+        if (subject == Subject.WITHDRAWALS) {
+          Verdict withdrawal = batch.verdict();
+          receiver.withdrawn(String.valueOf(withdrawal.withdraws()));
+          backlog.addWithdrawal(withdrawal);
+        } else if (subject != null) {
           backlog.add(subject, model.rule().name(), batch::verdict);
         }
       }
@@ -184,13 +195,16 @@ final class Courier implements Runnable {
       } catch (PostFailure failure) {
         String why = String.valueOf(failure.getMessage());
         failed(why);
-        if (failure.isRefusal()) {
-          backlog.refused(why, true);
-          return retryPause(failuresInARow - PROMPT_REFUSALS);
-        }
-        if (failure.status != PostFailure.UNREACHABLE && failuresInARow >= FAILURES_TO_DIVIDE) {
-          backlog.refused(why, false);
-          return retryPause(failuresInARow);
+        boolean isRetry = backlog.isRetrying();
+        boolean divides =
+            failure.status != PostFailure.UNREACHABLE
+                && (isRetry || failuresInARow >= FAILURES_TO_DIVIDE);
+        if (failure.isRefusal() || divides) {
+          backlog.refused(why, failure.blamesContent());
+          Duration rest = retryPause(failuresInARow - (failure.isRefusal() ? PROMPT_REFUSALS : 0));
+          backlog.restUntil(System.nanoTime() + rest.toNanos());
+          // What is refused may be so for ever, and must not slow what is new.
+          return isRetry ? FIRST_RETRY : rest;
         }
         Thread.sleep(retryPause(failuresInARow));
       }
@@ -208,17 +222,24 @@ final class Courier implements Runnable {
 
   /** It needs nothing from the verdict log, which may be the very trouble. */
   private void carryTroubles(Receiver receiver) throws InterruptedException {
+    List<Trouble> unsent = null;
     while (true) {
       List<Trouble> present = troubles.get();
+      unsent = present == null ? unsent : present;
       try {
-        if (present != null) {
-          sendAsManyAsFit(present, receiver);
+        if (unsent == null) {
+          receiver.othersTellTroubles();
+        } else {
+          sendAsManyAsFit(unsent, receiver);
+          unsent = null;
           failuresInARow = 0;
           problem = null;
           save();
         }
         Thread.sleep(SURVEY_EVERY);
       } catch (PostFailure failure) {
+        // Only the end of troubles is still true when another node has taken over.
+        unsent = unsent != null && unsent.isEmpty() ? unsent : null;
         failed(String.valueOf(failure.getMessage()));
         Thread.sleep(retryPause(failuresInARow));
       }
@@ -267,6 +288,7 @@ final class Courier implements Runnable {
     DeliveryProgress progress =
         new DeliveryProgress(
             settled,
+            told,
             problem == null ? reminderProblem : problem,
             undelivered,
             destination.revision());

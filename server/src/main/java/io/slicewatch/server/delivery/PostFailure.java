@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import java.util.Set;
 import java.io.IOException;
 
 /** A request that no URL of a destination accepted. Its message holds no secret. */
@@ -9,6 +10,10 @@ final class PostFailure extends IOException {
 
   /** The connection broke, or the answer did not come in time. */
   static final int NO_ANSWER = 1;
+
+  /** These are about the caller, the address or the moment, whatever the request holds. */
+  private static final Set<Integer> NOT_ABOUT_CONTENT =
+      Set.of(401, 402, 403, 404, 405, 407, 408, 410, 421, 423, 424, 425, 426, 429);
 
   private static final long serialVersionUID = 1;
 
@@ -23,5 +28,10 @@ final class PostFailure extends IOException {
   /** Whether the receiver blames the request, so that the same one is unlikely to pass later. */
   boolean isRefusal() {
     return status / 100 == 4 && status != 408 && status != 429;
+  }
+
+  /** Whether it may be the verdicts that the receiver refuses. */
+  boolean blamesContent() {
+    return status / 100 == 4 && !NOT_ABOUT_CONTENT.contains(status);
   }
 }

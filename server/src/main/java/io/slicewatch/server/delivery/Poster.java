@@ -58,18 +58,25 @@ final class Poster {
           HttpRequest.newBuilder(url).header("Content-Type", "application/json");
       headers.forEach(request::header);
       Optional.ofNullable(authorization).ifPresent(value -> request.header("Authorization", value));
+      // The head decides, whatever becomes of the body.
+      CompletableFuture<Optional<PostFailure>> outcome = new CompletableFuture<>();
       CompletableFuture<HttpResponse<Void>> call =
           HTTP.sendAsync(
               request.POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(),
-              HttpResponse.BodyHandlers.discarding());
+              head -> {
+                outcome.complete(outcomeOf(url, head));
+                return HttpResponse.BodySubscribers.discarding();
+              });
       var _ =
           call.copy()
               .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
-              .whenComplete((response, error) -> {
+              .whenComplete((_, error) -> {
                 call.cancel(true);
-                outcomes.add(
-                    error == null ? outcomeOf(url, response) : Optional.of(failure(url, error)));
+                if (error != null) {
+                  outcome.complete(failure(url, error));
+                }
               });
+      var _ = outcome.thenAccept(outcomes::add);
     }
     List<PostFailure> failures = new ArrayList<>();
     while (failures.size() < urls.size()) {
@@ -87,7 +94,7 @@ final class Poster {
             .status);
   }
 
-  private Optional<PostFailure> outcomeOf(URI url, HttpResponse<Void> response) {
+  private Optional<PostFailure> outcomeOf(URI url, HttpResponse.ResponseInfo response) {
     response.headers().firstValue("Date").ifPresent(this::learnTime);
     int status = response.statusCode();
     return status / 100 == 2
@@ -106,14 +113,18 @@ final class Poster {
   }
 
   /** An exception's message could repeat the URL, which may be secret. */
-  private static PostFailure failure(URI url, Throwable error) {
+  private static Optional<PostFailure> failure(URI url, Throwable error) {
     Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
+    // The client gives no head, and no other sign, for a 204 that announces a body.
+    if (String.valueOf(cause.getMessage()).endsWith("with 204 response")) {
+      return Optional.empty();
+    }
     boolean unreachable =
         cause instanceof ConnectException
             || cause instanceof HttpConnectTimeoutException
             || cause instanceof SSLHandshakeException;
-    return new PostFailure(
+    return Optional.of(new PostFailure(
         Destination.shown(url) + " failed: " + cause.getClass().getSimpleName(),
-        unreachable ? PostFailure.UNREACHABLE : PostFailure.NO_ANSWER);
+        unreachable ? PostFailure.UNREACHABLE : PostFailure.NO_ANSWER));
   }
 }

@@ -18,6 +18,17 @@ interface Receiver {
   /** Tells it all the present troubles, every few seconds, whether or not they have changed. */
   void send(List<Trouble> troubles) throws PostFailure, InterruptedException;
 
+  /** Another node reports the troubles, so what this one last told may no longer stand. */
+  default void othersTellTroubles() {}
+
+  /** Names a violation that is withdrawn, even if no notification will spell that out. */
+  default void withdrawn(String id) {}
+
+  /** The cursor before which the other end has heard of everything that was sent. */
+  default long toldUpTo(long sent) {
+    return sent;
+  }
+
   /** Sends again what the other end may have forgotten. Is called every ten seconds. */
   default void remind() throws PostFailure, InterruptedException {}
 

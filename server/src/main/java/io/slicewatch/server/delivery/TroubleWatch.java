@@ -18,11 +18,14 @@ final class TroubleWatch {
   private final ClusterAccess cluster;
   private final Map<String, Long> firstSeenNanos = new HashMap<>();
 
+  /** It has reported for want of a leader. One that returns may never have known those troubles. */
+  private boolean standsIn;
+
   TroubleWatch(ClusterAccess cluster) {
     this.cluster = cluster;
   }
 
-  /** The present troubles, or null if another node leads the controller, and so reports them. */
+  /** The present troubles, or null if another node leads the controller, and this has no more to say. */
   @Nullable List<Trouble> look() {
     Findings findings = Findings.of(cluster);
     Map<String, Trouble> present = new TreeMap<>();
@@ -33,8 +36,9 @@ final class TroubleWatch {
         .keySet()
         .removeIf(id ->
             nowNanos - firstSeenNanos.computeIfAbsent(id, _ -> nowNanos) < PATIENCE.toNanos());
-    boolean reports =
-        findings.leader() == null ? !present.isEmpty() : findings.leader() == cluster.node();
+    boolean reports = standsIn || (findings.leader() == null && !present.isEmpty());
+    standsIn = reports && !present.isEmpty();
+    reports |= findings.leader() != null && findings.leader() == cluster.node();
     return reports ? List.copyOf(present.values()) : null;
   }
 }

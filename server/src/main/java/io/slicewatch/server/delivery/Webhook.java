@@ -59,6 +59,11 @@ final class Webhook implements Receiver {
     }
   }
 
+  @Override
+  public void othersTellTroubles() {
+    toldTroubles = null;
+  }
+
   private static void write(Notification notification, JsonGenerator json) {
     json.writeNumberProperty("from", notification.from());
     json.writeNumberProperty("next", notification.next());

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.engine.Verdicts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Verdict;
@@ -65,6 +66,88 @@ class BacklogTest {
     assertThat(counted).isEqualTo(19_999);
     assertThat(spelt).hasSize(99).doesNotHaveDuplicates();
     assertThat(losses).hasSize(1);
+  }
+
+  @Test
+  void aBusyReceiverLosesNothingThoughItTakesOneNowAndThen() {
+    for (int number = 0; number < 20; number++) {
+      add(number, number + 1);
+      offer(number % 2, _ -> true);
+      for (int call = 0; call < 20 && backlog.next(0) != null; call++) {
+        backlog.refused("answered 429", false);
+      }
+    }
+
+    offer(100, _ -> true);
+
+    assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 20));
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void aReceiverThatTakesOnlyEmptyTestsAndOtherSubjectsLosesNothing() {
+    add(0, 3);
+    offer(50, List::isEmpty);
+    backlog.add(Subject.SUSPECTS, "rule", () -> CourierTest.violation(9));
+    offer(200, numbers -> numbers.isEmpty() || numbers.contains(9));
+
+    offer(20, _ -> true);
+
+    assertThat(spelt).containsExactlyInAnyOrder(0, 1, 2, 9);
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void twoOutagesWithOneSuccessBetweenThemLoseNothing() {
+    add(0, 10);
+    offer(50, _ -> false);
+    offer(1, _ -> true);
+    offer(200, _ -> false);
+
+    offer(20, _ -> true);
+
+    assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 10));
+  }
+
+  @Test
+  void aNoticeOfLossesWaitsForAReceiverThatIsDown() {
+    backlog.lose(new Notification.Loss("expired", 0, 5, null, "gone"));
+    for (int call = 0; call < 20; call++) {
+      assertThat(backlog.next(0)).extracting(Notification::subject).isEqualTo(Subject.UNDELIVERED);
+      backlog.refused("answered 503", false);
+    }
+
+    offer(1, _ -> true);
+
+    assertThat(backlog.next(0)).isNull();
+  }
+
+  @Test
+  void whatIsSetAsideRestsWhileNewVerdictsGoOn() {
+    add(0, 1);
+    offer(1, _ -> false);
+    backlog.restUntil(1);
+    add(1, 2);
+
+    offer(5, _ -> true);
+
+    assertThat(spelt).containsExactly(1);
+    assertThat(backlog.isDue(1)).isTrue();
+  }
+
+  @Test
+  void aWithdrawalNeverOvertakesItsViolation() {
+    add(0, 1);
+    offer(1, _ -> true);
+    add(1, 2);
+    offer(1, _ -> false);
+    backlog.restUntil(1);
+    backlog.addWithdrawal(Verdicts.withdrawal(CourierTest.violation(1), "late", List.of()));
+    assertThat(backlog.next(0)).isNull();
+
+    assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.VIOLATIONS);
+    backlog.accepted();
+    assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.WITHDRAWALS);
   }
 
   private void add(int from, int to) {

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -123,6 +124,33 @@ class CourierTest implements VerdictLog {
     assertThat(DeliveryProgress.fromBytes(progress).undelivered()).contains("cannot be read");
   }
 
+  @Test
+  void whatAlertmanagerGotIsNoLossWhenItHasExpired() throws InterruptedException {
+    store(violation(1));
+    start("alertmanager", "");
+    bodies.take();
+    while (DeliveryProgress.fromBytes(progress).told() < 1) {
+      Thread.sleep(20);
+    }
+    couriers.getFirst().interrupt();
+    couriers.getFirst().join();
+    firstKept = 1;
+    start("alertmanager", "");
+
+    while (DeliveryProgress.fromBytes(progress).cursor() < 1) {
+      Thread.sleep(20);
+    }
+    assertThat(DeliveryProgress.fromBytes(progress).undelivered()).isNull();
+  }
+
+  @Test
+  void progressThatAnEarlierReleaseSavedIsRead() {
+    byte[] stored = "{\"cursor\":7,\"revision\":2}".getBytes(StandardCharsets.UTF_8);
+
+    assertThat(DeliveryProgress.fromBytes(stored))
+        .isEqualTo(new DeliveryProgress(7, 0, null, null, 2));
+  }
+
   @Override
   public Page read(Read read) {
     if (crashesLeft.getAndDecrement() > 0) {
@@ -152,7 +180,11 @@ class CourierTest implements VerdictLog {
   }
 
   static Verdict violation(int number) {
-    return verdict(number, Verdict.Kind.VIOLATION, Map.of("order", "o-" + number), 0);
+    return violation("rule", number);
+  }
+
+  static Verdict violation(String rule, int number) {
+    return verdict(rule, number, Verdict.Kind.VIOLATION, Map.of("order", "o-" + number), 0);
   }
 
   private static Verdict suspect(int number) {
@@ -160,8 +192,8 @@ class CourierTest implements VerdictLog {
   }
 
   private static Verdict verdict(
-      int number, Verdict.Kind kind, Map<String, String> binding, long lostEvents) {
-    Verdict.Rule rule = new Verdict.Rule("rule", 1, "", "", "", false);
+      String name, int number, Verdict.Kind kind, Map<String, String> binding, long lostEvents) {
+    Verdict.Rule rule = new Verdict.Rule(name, 1, "", "", "", false);
     return new Verdict(
         new VerdictId(number, number),
         kind,
@@ -182,8 +214,8 @@ class CourierTest implements VerdictLog {
     store(
         violation(1),
         suspect(2),
-        verdict(3, Verdict.Kind.INCONCLUSIVE, Map.of(), 0),
-        verdict(4, Verdict.Kind.INCONCLUSIVE, Map.of(), 5000),
+        verdict("rule", 3, Verdict.Kind.INCONCLUSIVE, Map.of(), 0),
+        verdict("rule", 4, Verdict.Kind.INCONCLUSIVE, Map.of(), 5000),
         Verdicts.withdrawal(violation(1), "a late event", List.of()));
   }
 
@@ -193,15 +225,19 @@ class CourierTest implements VerdictLog {
     batches.add(batch.take());
   }
 
-  /** Starts from the settings as version 0.1.0 stored them, and perhaps more. */
-  private void start(String kind, String more) {
+  /** Reads the settings as version 0.1.0 stored them, and perhaps more. */
+  static Destination destination(String kind, HttpServer receiver, String more) {
     String stored =
         """
         {"name":"d","kind":"%s","topic":"violations","urls":["http://127.0.0.1:%d/"],
          "owners":[],"severities":[],"secret":"a secret of some length","from":0%s}\
         """
             .formatted(kind, receiver.getAddress().getPort(), more);
-    Destination to = Answer.JSON.readValue(stored, Destination.class);
+    return Answer.JSON.readValue(stored, Destination.class);
+  }
+
+  private void start(String kind, String more) {
+    Destination to = destination(kind, receiver, more);
     couriers.add(
         Thread.startVirtualThread(
             new Courier(this, to, () -> Receiver.of(to, "c", "http://127.0.0.1"), () -> null)));

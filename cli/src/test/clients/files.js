@@ -1,0 +1,30 @@
+// Checks what an emitter writes of awkward events. Usage: files.js FOLDER
+'use strict';
+
+const assert = require('node:assert');
+const fs = require('node:fs');
+const path = require('node:path');
+const { Emitter } = require('../../../../clients/node');
+
+const folder = process.argv[2];
+process.chdir(folder);
+const emitter = new Emitter('app', { events: ['hold'], spoolDir: 's', bufferBytes: 2 << 20 });
+process.chdir('s');
+emitter.close();
+
+const tag = '2020-01-01T00:00:00Z';
+assert(emitter.emit('hold', { hold: 'nested', more: [1n] }));
+assert(!emitter.emit('unlisted', { hold: 'large', note: 'x'.repeat(300000) }, { after: tag }));
+const clients = path.join(folder, 's/clients');
+const spool = fs
+  .readdirSync(clients)
+  .map((name) => path.join(clients, name))
+  .find((each) => fs.statSync(path.join(each, '0.log')).size > 0);
+const lines = fs.readFileSync(path.join(spool, '0.log'), 'utf8').trim().split('\n');
+const [nested, large] = lines.map((line) => JSON.parse(line.slice(line.indexOf('{'))));
+assert.deepStrictEqual(nested, { '@event': 'hold', hold: 'nested', more: null });
+assert.deepStrictEqual(Object.keys(large), ['@event', 'hold', '@after', '@lost']);
+
+while (emitter.emit('hold', { hold: 'filler', note: 'x'.repeat(10000) }));
+assert(!emitter.emit('other', {}));
+assert(fs.existsSync(path.join(spool, 'type-other')));

@@ -1,0 +1,107 @@
+"""Checks what an emitter writes in awkward processes. Usage: files.py CASE FOLDER"""
+
+import ctypes
+import json
+import os
+import resource
+import signal
+import sys
+from pathlib import Path
+
+from slicewatch import Emitter
+
+case, folder = sys.argv[1], Path(sys.argv[2])
+os.chdir(folder)
+emitter = Emitter("app", events=["hold"], spool_dir="s", buffer_bytes=2 << 20)
+clients = folder / "s/clients"
+
+
+def events(spool):
+    lines = (line for log in sorted(spool.glob("*.log")) for line in log.read_text().splitlines())
+    return [json.loads(line.split(" ", 2)[2], parse_constant=sys.exit) for line in lines]
+
+
+def holds_by_spool():
+    return sorted([event["hold"] for event in events(spool)] for spool in clients.iterdir())
+
+
+def hold(name, **more):
+    return emitter.emit("hold", {"hold": name, **more})
+
+
+def in_child(work, fork=os.fork):
+    if fork() == 0:
+        status = 1
+        try:
+            status = 0 if work() else 1
+        finally:
+            os._exit(status)
+    assert os.wait()[1] == 0
+
+
+def fork_without_hooks():
+    hold("parent")
+    in_child(lambda: hold("child"), ctypes.PyDLL(None).fork)
+    assert holds_by_spool() == [["child"], ["parent"]]
+
+
+def fork_after_chdir():
+    os.chdir("s")
+    in_child(lambda: hold("child"))
+    assert holds_by_spool() == [[], ["child"]]
+
+
+def daemon():
+    os.closerange(3, 100)
+    own = [open(f"own-{i}", "w") for i in range(8)]
+    assert hold("daemon")
+    emitter.close()
+    for file in own:
+        file.close()
+        assert os.path.getsize(file.name) == 0
+    assert holds_by_spool() == [[], ["daemon"]]
+
+
+def signal_at_a_new_file():
+    signal.signal(signal.SIGALRM, lambda *_: hold("handler"))
+    once = [signal.SIGALRM]
+
+    def at_the_second_file(event, details):
+        if event == "open" and str(details[0]).endswith("1.log") and once:
+            signal.raise_signal(once.pop())
+
+    sys.addaudithook(at_the_second_file)
+    while once:
+        assert hold("filler", note="x" * 10000)
+    with open("own", "w"):
+        assert hold("last")
+    assert os.path.getsize("own") == 0
+    assert {name for spool in holds_by_spool() for name in spool} == {"filler", "handler", "last"}
+
+
+def fork_on_a_full_file_system():
+    def drop():
+        before = os.listdir("/proc/self/fd")
+        kept = [emitter.emit("unlisted", {}) for _ in range(20)]
+        return not any(kept) and len(os.listdir("/proc/self/fd")) == len(before)
+
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    in_child(drop)
+    (spool,) = clients.iterdir()
+    assert list(spool.glob("lost-*")) and (spool / "type-unlisted").exists()
+
+
+def values_that_json_lacks():
+    assert hold("nan", ratio=float("nan"), nested={(1, 2): 3})
+    (spool,) = clients.iterdir()
+    assert events(spool) == [{"@event": "hold", "hold": "nan", "ratio": None, "nested": None}]
+
+
+def too_large():
+    tag = emitter.tag()
+    assert not emitter.emit("unlisted", {"hold": "large", "note": "x" * 300000}, after=tag)
+    (spool,) = clients.iterdir()
+    assert events(spool) == [{"@event": "unlisted", "hold": "large", "@after": tag, "@lost": True}]
+
+
+globals()[case]()

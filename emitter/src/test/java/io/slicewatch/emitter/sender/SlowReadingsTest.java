@@ -1,0 +1,57 @@
+package io.slicewatch.emitter.sender;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.wire.Protocol;
+import org.junit.jupiter.api.Test;
+
+/** Questions about the time that a partition holds up. The two clocks agree throughout. */
+final class SlowReadingsTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long EVENT_NS = 500 * MILLISECOND;
+
+  private final ClockReadings readings = new ClockReadings();
+  private long nowNs;
+
+  private void read(long heldUpMillis) {
+    long askedNs = nowNs;
+    nowNs += heldUpMillis * MILLISECOND + MILLISECOND / 10;
+    readings.add(askedNs, nowNs, nowNs, 0);
+    nowNs += 10 * MILLISECOND;
+  }
+
+  @Test
+  void anEventWaitsOutAFewThatWouldMakeItAGap() {
+    read(0);
+    nowNs = 2 * EVENT_NS;
+    for (int i = 0; i < 4; i++) {
+      read(1200);
+      assertThat(readings.confirms(EVENT_NS)).isFalse();
+    }
+    read(0);
+
+    assertThat(readings.confirms(EVENT_NS)).isTrue();
+    assertThat(readings.find(EVENT_NS).latestNs() - EVENT_NS).isLessThan(20 * MILLISECOND);
+  }
+
+  @Test
+  void anEventDoesNotWaitForEverOnANetworkThatStaysSlow() {
+    read(0);
+    nowNs = 2 * EVENT_NS;
+    for (int i = 0; i < 10; i++) {
+      read(1200);
+    }
+
+    assertThat(readings.confirms(EVENT_NS)).isTrue();
+    assertThat(readings.find(EVENT_NS).latestNs() - EVENT_NS).isGreaterThan(Protocol.MAX_ERROR_NS);
+  }
+
+  @Test
+  void aReadingThatIsForgottenNoLongerConfirmsWhatASlowOneWouldBound() {
+    ClockHistory first = new ClockHistory();
+    first.add(0, 2_000_000, -1_000_000, 1_000_000);
+    first.add(3_000_000, 3_003_000_000L, -1_000_000, 3_000_000_000L);
+    first.forgetAllButLast();
+    assertThat(first.confirms(-1)).isFalse();
+  }
+}

@@ -1,0 +1,72 @@
+package io.slicewatch.feeds.clients;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import io.slicewatch.emitter.sender.ClockReadings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an agent writes down of the cluster's clock: an offset for the emitters to stamp events
+ * with, and its last reading, from which the next agent can tell that the host was suspended in
+ * between.
+ */
+final class ClockFiles {
+  private static final long READING_EVERY_NS = 400_000_000;
+
+  private final Path readingFile;
+  private final Path offsetFile;
+  private long publishedOffsetNs;
+  private long savedAtNs = Long.MIN_VALUE;
+
+  ClockFiles(Path readingFile, Path offsetFile) {
+    this.readingFile = readingFile;
+    this.offsetFile = offsetFile;
+  }
+
+  /** The ID of the kernel's boot, within which moments can be compared. */
+  static String boot() throws IOException {
+    return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+  }
+
+  /** The reading that an agent has saved since this boot, if any has. */
+  ClockReadings.@Nullable Summary lastReading() {
+    try {
+      String[] words = Files.readString(readingFile).split(" ", -1);
+      if (words.length != 4 || !words[0].equals(boot())) {
+        return null;
+      }
+      return new ClockReadings.Summary(
+          Long.parseLong(words[1]),
+          new ClockReadings.Span(Long.parseLong(words[2]), Long.parseLong(words[3])));
+    } catch (IOException | NumberFormatException none) {
+      return null;
+    }
+  }
+
+  /**
+   * An offset is kept while it is near the middle of what is known, so that stamps do not jitter.
+   */
+  void publish(ClockReadings.Summary reading) throws IOException {
+    ClockReadings.Span offset = reading.offset();
+    long widthNs = offset.latestNs() - offset.earliestNs();
+    if (Math.abs(offset.middleNs() - publishedOffsetNs) > widthNs / 4
+        || !Files.exists(offsetFile)) {
+      replace(offsetFile, Long.toString(offset.middleNs()));
+      publishedOffsetNs = offset.middleNs();
+    }
+    if (reading.monotonicNs() - READING_EVERY_NS > savedAtNs) {
+      savedAtNs = reading.monotonicNs();
+      replace(
+          readingFile,
+          boot() + " " + savedAtNs + " " + offset.earliestNs() + " " + offset.latestNs());
+    }
+  }
+
+  private static void replace(Path file, String text) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid());
+    Files.move(Files.writeString(draft, text), file, ATOMIC_MOVE);
+  }
+}

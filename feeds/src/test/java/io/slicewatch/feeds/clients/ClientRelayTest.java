@@ -1,0 +1,177 @@
+package io.slicewatch.feeds.clients;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.slicewatch.feeds.ClusterTimes;
+import io.slicewatch.feeds.Nodes;
+import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.relay.RelayBatch;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The folder of an emitter that has ended, with only the files of the first format. */
+@Timeout(60)
+class ClientRelayTest implements Nodes {
+  private static final long SECOND = 1_000_000_000;
+
+  private final long offsetNs = System.currentTimeMillis() * 1_000_000 - System.nanoTime();
+  private final List<RelayBatch> taken = new ArrayList<>();
+  private final Newcomers newcomers = new Newcomers();
+  @TempDir Path folder;
+  private long position = RelayBatch.NO_POSITION;
+  private Predicate<RelayBatch> killsAgent = _ -> false;
+  private int shareBytes = 1 << 20;
+
+  @BeforeEach
+  void makeFolder() throws IOException {
+    writeHeader(ClockFiles.boot());
+    Files.write(folder.resolve("drops"), new byte[16]);
+    Files.createFile(folder.resolve("0.log"));
+    newcomers.found(List.of(), Long.MAX_VALUE / 2);
+  }
+
+  @Test
+  void theNextAgentTellsOfADropAndOfTheEndThoughNoLineIsNew() throws Exception {
+    emit();
+    position = Files.size(folder.resolve("0.log"));
+    long droppedNs = drop();
+
+    run();
+
+    assertThat(taken.getLast().header().closes()).isTrue();
+    assertThat(losses())
+        .singleElement()
+        .satisfies(loss -> {
+          assertThat(loss.fromNs()).isLessThanOrEqualTo(droppedNs + offsetNs);
+          assertThat(loss.untilNs()).as("a tag's lift").isGreaterThan(droppedNs + offsetNs + SECOND);
+        });
+  }
+
+  @Test
+  void theNextAgentDoesNotTellOfADropAgain() throws Exception {
+    drop();
+    killsAgent = batch -> batch.header().closes();
+    assertThatThrownBy(this::run).isInstanceOf(CancellationException.class);
+    killsAgent = _ -> false;
+
+    run();
+
+    assertThat(losses()).hasSize(1);
+  }
+
+  @Test
+  void aChildsMarksAreAGapOfTheirTypes() throws Exception {
+    Files.createFile(folder.resolve("lost-" + System.nanoTime()));
+    Files.createFile(folder.resolve("type-capture"));
+
+    run();
+
+    assertThat(losses()).hasSize(1);
+    assertThat(taken.getFirst().header().log().types()).containsExactly("hold", "capture");
+  }
+
+  @Test
+  void neitherAPromiseNorTheEndPassesANewcomer() throws Exception {
+    long scannedNs = System.nanoTime();
+    newcomers.found(List.of(), scannedNs);
+    newcomers.found(List.of(Path.of("child")), scannedNs + 1);
+    emit();
+    killsAgent = _ -> taken.size() == 3;
+
+    assertThatThrownBy(this::run).isInstanceOf(CancellationException.class);
+
+    assertThat(taken)
+        .map(RelayBatch::header)
+        .allMatch(header -> !header.closes() && header.promiseNs() < scannedNs + offsetNs);
+  }
+
+  @Test
+  void aBacklogIsReadInSharesOfWholeLines() throws Exception {
+    shareBytes = 10;
+    for (int i = 0; i < 5; i++) {
+      emit();
+    }
+
+    run();
+
+    assertThat(taken).map(batch -> batch.records().size()).startsWith(1, 1, 1, 1, 1, 0);
+  }
+
+  @Test
+  void afterARebootALogThatWasNeverHeardOfIsAGapOnlySinceItsStart() throws Exception {
+    writeHeader("an earlier boot");
+
+    run();
+
+    assertThat(losses())
+        .singleElement()
+        .matches(loss -> loss.fromNs() > loss.untilNs() - 70 * SECOND);
+  }
+
+  @Override
+  public Nodes forLog(int nodesOn) {
+    return this;
+  }
+
+  @Override
+  public RelayBatch.Receipt relay(RelayBatch batch) {
+    long from = batch.header().from();
+    if (killsAgent.test(batch)) {
+      throw new CancellationException();
+    } else if (from >= 0 && (position < 0 || position == from)) {
+      taken.add(batch);
+      position = batch.header().next();
+    }
+    return new RelayBatch.Receipt(position, 0, 0, 0, 0, null);
+  }
+
+  @Override
+  public RelayBatch.Time time() {
+    return new RelayBatch.Time(System.nanoTime() + offsetNs, 0);
+  }
+
+  private void run() throws IOException, InterruptedException {
+    ClusterTimes times = ClusterTimes.start(this, null);
+    new ClientRelay(new ClientFolder(folder), new Relay(this), times, newcomers, () -> shareBytes)
+        .run();
+  }
+
+  private List<RelayBatch.Loss> losses() {
+    return taken.stream().flatMap(batch -> batch.header().losses().stream()).toList();
+  }
+
+  private void writeHeader(String boot) throws IOException {
+    Files.writeString(
+        folder.resolve("source.json"),
+        """
+        {"version": 1, "source": "app", "incarnation": "00000000000000a1", "events": ["hold"],
+         "boot": "%s"}
+        """
+            .formatted(boot));
+  }
+
+  private void emit() throws IOException {
+    long momentNs = System.nanoTime();
+    String line = momentNs + " " + (momentNs + offsetNs) + " {\"@event\":\"hold\"}\n";
+    Files.writeString(folder.resolve("0.log"), line, APPEND);
+  }
+
+  private long drop() throws IOException {
+    long momentNs = System.nanoTime();
+    Files.write(
+        folder.resolve("drops"), ByteBuffer.allocate(16).putLong(momentNs).putLong(momentNs).array());
+    return momentNs;
+  }
+}

@@ -1,0 +1,70 @@
+package io.slicewatch.feeds.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.emitter.sender.ClockReadings;
+import io.slicewatch.feeds.ClusterTimes;
+import io.slicewatch.feeds.Nodes;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The error bounds that an agent gives the events of Python and Node emitters. */
+class ClientTimesTest {
+  private static final long MS = 1_000_000;
+  private static final long SECOND = 1000 * MS;
+  private static final long OFFSET = 1_800_000_000 * SECOND;
+
+  @Test
+  void aNewAgentPlacesWaitingEventsByItsBestReading() throws InterruptedException {
+    long momentNs = System.nanoTime();
+
+    ClockReadings.Span span = ClusterTimes.start(slowAtFirst(0), null).readings().find(momentNs);
+
+    assertThat(span.earliestNs()).isBetween(momentNs + OFFSET - SECOND, momentNs + OFFSET);
+  }
+
+  @Test
+  void aNewAgentSeesThatTheHostWasSuspendedSinceTheLast(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    ClockReadings.Span offset = new ClockReadings.Span(OFFSET - MS, OFFSET + MS);
+    new ClockFiles(folder.resolve("reading"), folder.resolve("clock"))
+        .publish(new ClockReadings.Summary(System.nanoTime(), offset));
+    long momentNs = System.nanoTime();
+
+    ClockReadings.Summary saved =
+        new ClockFiles(folder.resolve("reading"), folder.resolve("clock")).lastReading();
+    ClockReadings.Span span =
+        ClusterTimes.start(slowAtFirst(20 * SECOND), saved).readings().find(momentNs);
+
+    assertThat(span.earliestNs()).isLessThanOrEqualTo(momentNs + OFFSET);
+    assertThat(span.latestNs()).isGreaterThanOrEqualTo(momentNs + OFFSET + 20 * SECOND);
+  }
+
+  /** A cluster whose first answer is uncertain by 5 s, and which is ahead of the old offset. */
+  private static Nodes slowAtFirst(long aheadNs) {
+    AtomicInteger calls = new AtomicInteger();
+    return new Nodes() {
+      @Override
+      public Nodes forLog(int nodesOn) {
+        return this;
+      }
+
+      @Override
+      public RelayBatch.Receipt relay(RelayBatch batch) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public RelayBatch.Time time() {
+        long errorNs = calls.getAndIncrement() == 0 ? 5 * SECOND : 0;
+        return new RelayBatch.Time(System.nanoTime() + OFFSET + aheadNs, errorNs);
+      }
+    };
+  }
+}

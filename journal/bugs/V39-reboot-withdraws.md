@@ -1,0 +1,12 @@
+# V39: a reboot with spools on disk withdrew true violations
+
+State: fixed
+
+**Found by** a model testing the emitters on real processes.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| All violations since the host's sources were retired | The adopter or agent reopened each, and closed it with a gap from its last promise until now | A retired source that comes back only to say that it died adds no gap: its retirement covered that | `GapEdgesTest` |
+| All since 1970 | A log that the cluster had never heard of had no promise to start its gap from | The gap starts 2 s before its header was written, or before its first event. A log that was watched, and that the cluster has forgotten, makes none | `ClientRelayTest.afterARebootALogThatWasNeverHeardOfIsAGapOnlySinceItsStart` |
+
+**Cost.** None. **Left.** A failover between a Java adopter's hello and its close still makes the old gap. The second start rests on the host's wall clock, since nothing else survives a reboot.

@@ -1,0 +1,93 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.simulator.Posted;
+import static io.slicewatch.cluster.lane.LaneRig.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.wire.Request;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A gap that starts behind what has been judged withdraws violations, so none does needlessly. */
+class GapEdgesTest {
+  private static final RuleSet RULES = RuleSet.compile("event tick(id: key)");
+
+  private final LaneRig rig = new LaneRig();
+
+  @Test
+  void aSpoolThatIsFoundAfterItsRetirementAddsNoGap() {
+    LaneRig.Sender shop = rig.sender("shop", "tick");
+    shop.keepUp(0, 1000);
+    retire();
+    int notices = rig.notices.size();
+
+    shop.reconnect(1);
+    rig.run(200);
+    shop.close(0, Request.Ending.UNKNOWN_TAIL);
+    rig.run(200);
+
+    assertThat(rig.notices).hasSize(notices);
+  }
+
+  @Test
+  void aRetiredSourceThatRanAgainIsAGapWhenItsHostDies() {
+    LaneRig.Sender shop = rig.sender("shop", "tick");
+    shop.keepUp(0, 1000);
+    retire();
+    shop.reconnect(rig.nowNs());
+    shop.keepUp(0, 1000);
+    int notices = rig.notices.size();
+
+    shop.close(0, Request.Ending.UNKNOWN_TAIL);
+    rig.run(200);
+
+    assertThat(rig.notices).hasSize(notices + 1);
+  }
+
+  @Test
+  void aLogThatIsFoundAfterItsRetirementAddsNoGap() {
+    relay(new Posted(RULES), new Post.OwnTimes(0, rig.nowNs(), false), List.of());
+    retire();
+    int notices = rig.notices.size();
+
+    Post.Loss death = new Post.Loss(Gap.Reason.DIED, List.of(), 0, rig.nowNs());
+    relay(new Posted(RULES), new Post.OwnTimes(0, 0, true), List.of(death));
+
+    assertThat(rig.notices).hasSize(notices);
+  }
+
+  @Test
+  void theGapOfASuspensionStartsAfterItsLogsPromise() {
+    long promiseNs = rig.nowNs();
+    relay(new Posted(RULES), new Post.OwnTimes(0, promiseNs, false), List.of());
+    rig.run(5000);
+
+    Posted event = new Posted(RULES).line("", "tick", "a", promiseNs + MS, Post.ABSENT, false);
+    relay(event, new Post.OwnTimes(5000 * MS, promiseNs, false), List.of());
+
+    assertThat(rig.notices)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            GapNotice.Stretch.class,
+            stretch -> assertThat(stretch.gap().fromNs()).isEqualTo(promiseNs + 1));
+  }
+
+  private void retire() {
+    rig.run(3000);
+    rig.tell(new LaneMessage.Retire(Set.of("shop"), null));
+    rig.run(10_000);
+  }
+
+  private void relay(Posted events, Post.OwnTimes times, List<Post.Loss> losses) {
+    Post post = events.as(Post.Numbering.CLIENT, 1, 0, times);
+    List<Post.Line> lines = post.parts().stream().flatMap(part -> part.lines().stream()).toList();
+    Post.Part log = new Post.Part("shop", Post.Numbering.CLIENT, 1, 0, times, lines);
+    Post.Relay relay = new Post.Relay(lines.size(), 0, true, losses, Set.of(), null);
+    rig.post(new Post(List.of(RULES.event("tick")), List.of(log), post.values(), null, relay));
+    rig.run(200);
+  }
+}

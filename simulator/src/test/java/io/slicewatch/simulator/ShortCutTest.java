@@ -1,0 +1,68 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cut that is far shorter than the source wait, with good clocks, must make no gap. */
+class ShortCutTest {
+  private static final String RULES =
+      """
+      event order(id: key)
+      event settle(id: key)
+      rule settled per id { expect order followed by settle within 2s }
+      """;
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
+  private final Subscriber subscriber = new Subscriber(cluster);
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_700, 4_300, 4_700, 5_400, 5_900})
+  void aSourceThatIsCutOffForAFewSecondsMakesNoGap(int millis) {
+    Application orders = connect("orders", "order");
+    Application settles = connect("settles", "settle");
+    run(2_000);
+    world.network().isolate(settles.host().id());
+    orders.emit("order", Map.of("id", "never settled"));
+    for (int i = 0; i < millis / 100; i++) {
+      settles.emit("settle", Map.of("id", "other-" + i));
+      run(100);
+    }
+    world.network().healAll();
+    run(60_000);
+
+    assertThat(subscriber.verdicts()).extracting(Verdict::reason).containsExactly("");
+    assertThat(subscriber.violations()).hasSize(1);
+  }
+
+  private Application connect(String name, String... types) {
+    RuleSet rules = RuleSet.compile(RULES);
+    Application application =
+        new Application(cluster, name, Stream.of(types).map(rules::event).toList(), 1 << 20, 100);
+    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(10))).isTrue();
+    return application;
+  }
+
+  private void run(int millis) {
+    world.runFor(Duration.ofMillis(millis));
+  }
+}
