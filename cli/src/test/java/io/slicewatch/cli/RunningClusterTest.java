@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.Map;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.isInstalled;
 import static io.slicewatch.cli.Processes.verdicts;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;

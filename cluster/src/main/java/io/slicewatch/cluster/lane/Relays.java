@@ -62,7 +62,10 @@ final class Relays {
     }
 
     long promisedNs = known == null ? 0 : known.promiseNs;
-    if (known != null && known.ended() && relay.next() == known.nextSequence && isOnlyDeath(relay)) {
+    if (known != null
+        && known.ended()
+        && relay.next() == known.nextSequence
+        && isOnlyDeath(relay)) {
       // Its retirement has covered that.
       return new Post.Taken(0, false, Map.of(), 0, 0);
     }

@@ -1,10 +1,7 @@
 package io.slicewatch.feeds.clients;
 
-import java.util.stream.Collectors;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
@@ -18,6 +15,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * Serves the Python and Node emitters of one user on one host. It relays each one's log, and tells
  * them all how far the cluster's time is from the monotonic clock.
  *
- * <p>It keeps only its last reading of the clock, and marks in the emitters' folders. While it is down the emitters write on, and the cluster waits for them as
- * for any silent source.
+ * <p>It keeps only its last reading of the clock, and marks in the emitters' folders. While it is
+ * down the emitters write on, and the cluster waits for them as for any silent source.
  */
 public final class ClientAgent {
   private static final Logger LOG = LoggerFactory.getLogger(ClientAgent.class);
@@ -121,7 +119,12 @@ public final class ClientAgent {
           return;
         }
         ClientRelay relay =
-            new ClientRelay(new ClientFolder(client), new Relay(nodes.forLog(0)), times, newcomers, this::shareBytes);
+            new ClientRelay(
+                new ClientFolder(client),
+                new Relay(nodes.forLog(0)),
+                times,
+                newcomers,
+                this::shareBytes);
         out.accept("closed \"" + relay.run() + "\"");
       } catch (IOException | RuntimeException e) {
         newcomers.remove(client);

@@ -1,6 +1,5 @@
 package io.slicewatch.feeds.clients;
 
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -117,7 +117,9 @@ final class ClientFolder {
         .map(name -> name.substring(prefix.length()));
   }
 
-  /** When its emitter started, by its host's wall clock or by its first event if that is earlier. */
+  /**
+   * When its emitter started, by its host's wall clock or by its first event if that is earlier.
+   */
   long startedNs() throws IOException {
     long createdNs = Files.getLastModifiedTime(path.resolve(HEADER)).to(TimeUnit.NANOSECONDS);
     List<Line> lines = read(firstPosition(), 1).lines();
@@ -129,7 +131,9 @@ final class ClientFolder {
         : createdNs;
   }
 
-  /** Reads the whole lines that start at a position, in one segment: about so many bytes of them. */
+  /**
+   * Reads the whole lines that start at a position, in one segment: about so many bytes of them.
+   */
   Lines read(long position, int mostBytes) throws IOException {
     long segment = position >>> Integer.SIZE;
     // A segment is complete once a later one exists, so that must be known before it is read.

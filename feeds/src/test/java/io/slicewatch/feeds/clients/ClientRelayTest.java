@@ -55,7 +55,9 @@ class ClientRelayTest implements Nodes {
         .singleElement()
         .satisfies(loss -> {
           assertThat(loss.fromNs()).isLessThanOrEqualTo(droppedNs + offsetNs);
-          assertThat(loss.untilNs()).as("a tag's lift").isGreaterThan(droppedNs + offsetNs + SECOND);
+          assertThat(loss.untilNs())
+              .as("a tag's lift")
+              .isGreaterThan(droppedNs + offsetNs + SECOND);
         });
   }
 
@@ -171,7 +173,8 @@ class ClientRelayTest implements Nodes {
   private long drop() throws IOException {
     long momentNs = System.nanoTime();
     Files.write(
-        folder.resolve("drops"), ByteBuffer.allocate(16).putLong(momentNs).putLong(momentNs).array());
+        folder.resolve("drops"),
+        ByteBuffer.allocate(16).putLong(momentNs).putLong(momentNs).array());
     return momentNs;
   }
 }

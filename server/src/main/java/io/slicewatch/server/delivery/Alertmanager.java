@@ -1,9 +1,9 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.engine.VerdictId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.Answer;
@@ -186,7 +186,9 @@ final class Alertmanager implements Receiver {
     post(alerts, List.of());
   }
 
-  /** The like of each was accepted before, so a refusal is most likely about their size together. */
+  /**
+   * The like of each was accepted before, so a refusal is most likely about their size together.
+   */
   private static void repeat(List<Alert> alerts, Call call)
       throws PostFailure, InterruptedException {
     try {
@@ -211,7 +213,8 @@ final class Alertmanager implements Receiver {
         firing.values().stream().filter(one -> one.group == null && one.rule.equals(rule)).count();
     int singles =
         Math.clamp(
-            Math.max(MAX_SINGLE_ALERTS - firing.size() - alerts.size(), SHARE_OF_A_RULE - ownSingles),
+            Math.max(
+                MAX_SINGLE_ALERTS - firing.size() - alerts.size(), SHARE_OF_A_RULE - ownSingles),
             0,
             isDoubt ? 0 : Math.min(SINGLE_ALERTS_FOR_A_RULE, group.verdicts().size()));
     for (Verdict verdict : group.verdicts().subList(0, singles)) {

@@ -1,20 +1,20 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.engine.VerdictId;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.HashMap;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.server.delivery.Notification.Group;
 import io.slicewatch.server.delivery.Notification.Loss;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -251,10 +251,11 @@ final class Backlog {
   void refused(String why, boolean blamesContent) {
     if (sending == null || !blamesContent) {
       othersPassedLosses = false;
-      entriesOf(_ -> true).forEach(entry -> {
-        entry.othersPassed = false;
-        entry.refusalsSinceOthersPassed = 0;
-      });
+      entriesOf(_ -> true)
+          .forEach(entry -> {
+            entry.othersPassed = false;
+            entry.refusalsSinceOthersPassed = 0;
+          });
     }
     if (LOSSES.equals(sending)) {
       lossesRefused(blamesContent);
@@ -384,9 +385,7 @@ final class Backlog {
     }
     Long sentNanos = lastSentNanos.get(queue.subject);
     boolean isDoubt = queue.subject == Subject.SUSPECTS || queue.subject == Subject.MASS_LOSS;
-    return !isDoubt
-        || sentNanos == null
-        || nowNanos - sentNanos >= BETWEEN_DOUBTS_NS;
+    return !isDoubt || sentNanos == null || nowNanos - sentNanos >= BETWEEN_DOUBTS_NS;
   }
 
   private static Verdict withoutEvidence(Verdict verdict) {

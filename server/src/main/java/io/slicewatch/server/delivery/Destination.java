@@ -98,7 +98,11 @@ public record Destination(
   DeliveryProgress progress(VerdictLog log) {
     DeliveryProgress found = DeliveryProgress.fromBytes(log.get(key(name)));
     return new DeliveryProgress(
-        Math.max(found.cursor(), from), found.told(), found.problem(), found.undelivered(), found.revision());
+        Math.max(found.cursor(), from),
+        found.told(),
+        found.problem(),
+        found.undelivered(),
+        found.revision());
   }
 
   /** A URL without its path and query, which may be secret. */

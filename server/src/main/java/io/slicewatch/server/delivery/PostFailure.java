@@ -1,7 +1,7 @@
 package io.slicewatch.server.delivery;
 
-import java.util.Set;
 import java.io.IOException;
+import java.util.Set;
 
 /** A request that no URL of a destination accepted. Its message holds no secret. */
 final class PostFailure extends IOException {

@@ -123,8 +123,9 @@ final class Poster {
         cause instanceof ConnectException
             || cause instanceof HttpConnectTimeoutException
             || cause instanceof SSLHandshakeException;
-    return Optional.of(new PostFailure(
-        Destination.shown(url) + " failed: " + cause.getClass().getSimpleName(),
-        unreachable ? PostFailure.UNREACHABLE : PostFailure.NO_ANSWER));
+    return Optional.of(
+        new PostFailure(
+            Destination.shown(url) + " failed: " + cause.getClass().getSimpleName(),
+            unreachable ? PostFailure.UNREACHABLE : PostFailure.NO_ANSWER));
   }
 }

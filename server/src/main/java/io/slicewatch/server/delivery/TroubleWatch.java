@@ -25,7 +25,10 @@ final class TroubleWatch {
     this.cluster = cluster;
   }
 
-  /** The present troubles, or null if another node leads the controller, and this has no more to say. */
+  /**
+   * The present troubles, or null if another node leads the controller, and this has no more to
+   * say.
+   */
   @Nullable List<Trouble> look() {
     Findings findings = Findings.of(cluster);
     Map<String, Trouble> present = new TreeMap<>();

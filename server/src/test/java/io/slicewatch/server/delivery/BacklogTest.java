@@ -1,9 +1,9 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.engine.Verdicts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

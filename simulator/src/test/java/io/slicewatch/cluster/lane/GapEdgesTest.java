@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.simulator.Posted;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.Posted;
 import io.slicewatch.wire.Request;
 import java.util.List;
 import java.util.Set;
