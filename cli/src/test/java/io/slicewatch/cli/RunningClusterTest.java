@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
@@ -162,6 +163,25 @@ class RunningClusterTest {
     assertThat(reply.json().path("refused").toString())
         .isEqualTo("[{\"line\":1,\"reason\":\"late\"},{\"line\":3,\"reason\":\"future\"}]");
     assertThat(first.get("/v1/sources").json().path("sources")).isEmpty();
+  }
+
+  @Test
+  void thePythonExampleGoesOnAfterARefusal() {
+    assumeTrue(isInstalled("python3"));
+    String script =
+        """
+        import contextlib, sys
+        from send_events import Source
+        shop = Source("refused-once", sys.argv[1])
+        event = {"event": "capture", "hold": "example", "amount": 1}
+        with contextlib.suppress(ValueError):
+            shop.send({**event, "after": "2100-01-01T00:00:00Z"})
+        print(shop.send(event)["accepted"])
+        """;
+    ProcessBuilder python = new ProcessBuilder("python3", "-B", "-", String.join(",", endpoints));
+    python.environment().putAll(Map.of("no_proxy", "*", "PYTHONPATH", "../examples/http"));
+
+    assertThat(Processes.run(python, script).outIfOk().strip()).isEqualTo("1");
   }
 
   @Test
