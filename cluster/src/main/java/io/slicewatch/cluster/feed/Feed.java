@@ -1,14 +1,14 @@
 package io.slicewatch.cluster.feed;
 
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;
 import io.slicewatch.cluster.lane.LaneEntries;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
@@ -88,7 +88,8 @@ public final class Feed {
     this.liveOffset = log.committedEnd();
     this.countedOffset = liveOffset;
     this.recent =
-        new RecentEntries(liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
+        new RecentEntries(
+            liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
     this.takenAtNs = context.monotonicNs();
     this.upkeep = context.every(IDLE_NS, this::keepUp);
   }

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.wire.Reply;
 import java.util.function.LongSupplier;
 
@@ -69,7 +69,8 @@ final class Admission {
     long bytes = MOST_TAIL_BYTES;
     for (int node : map.log(lane).open().holders()) {
       Member member = map.member(node);
-      long lanes = map.lanes().stream().filter(each -> each.open().holders().contains(node)).count();
+      long lanes =
+          map.lanes().stream().filter(each -> each.open().holders().contains(node)).count();
       if (member != null) {
         bytes = Math.min(bytes, HeapShare.LOG_TAILS.bytes(member.memoryBytes(), lanes));
       }

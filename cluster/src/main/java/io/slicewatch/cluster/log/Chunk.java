@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.log;
 
-import java.util.Map;
 import io.slicewatch.cluster.log.RecordFormat.Header;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.function.IntToLongFunction;
-import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
@@ -10,6 +8,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.engine.order.TraceSink;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.function.IntConsumer;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -86,13 +86,17 @@ final class CheckpointFile {
             readChunk.run();
           } else {
             int expected = ByteBuffer.wrap(head).getInt(Integer.BYTES);
-            sum(newChecksum(), position + HEAD_BYTES, length, found -> {
-              if (found == expected) {
-                readChunk.run();
-              } else {
-                done.accept(null);
-              }
-            });
+            sum(
+                newChecksum(),
+                position + HEAD_BYTES,
+                length,
+                found -> {
+                  if (found == expected) {
+                    readChunk.run();
+                  } else {
+                    done.accept(null);
+                  }
+                });
           }
         });
   }
@@ -100,14 +104,17 @@ final class CheckpointFile {
   /** Adds a stretch of the file to a checksum, a block at a time. */
   private void sum(CRC32C crc, long at, int left, IntConsumer done) {
     int length = Math.min(left, TRUSTED_BYTES);
-    file.read(at, length, block -> {
-      crc.update(block);
-      if (length == left) {
-        done.accept((int) crc.getValue());
-      } else {
-        sum(crc, at + length, left - length, done);
-      }
-    });
+    file.read(
+        at,
+        length,
+        block -> {
+          crc.update(block);
+          if (length == left) {
+            done.accept((int) crc.getValue());
+          } else {
+            sum(crc, at + length, left - length, done);
+          }
+        });
   }
 
   private byte @Nullable [] verify(byte[] head, byte[] chunk) {

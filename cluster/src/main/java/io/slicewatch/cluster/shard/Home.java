@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictPublisher;

@@ -1,10 +1,10 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.node.HeapShare;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.rules.program.Program;

@@ -1,16 +1,16 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.engine.order.Crowds;
-import java.util.IdentityHashMap;
-import java.util.Map;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

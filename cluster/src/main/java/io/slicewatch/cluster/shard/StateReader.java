@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import java.util.Map;

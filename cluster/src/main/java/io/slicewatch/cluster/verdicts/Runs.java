@@ -75,8 +75,8 @@ final class Runs {
 
   /** Makes every run count as stored so much later, but not after a time. */
   void rejuvenate(long byNs, long latestNs) {
-    runs.replaceAll(run ->
-        run.storedAt(Math.max(run.storedNs(), Math.min(latestNs, run.storedNs() + byNs))));
+    runs.replaceAll(
+        run -> run.storedAt(Math.max(run.storedNs(), Math.min(latestNs, run.storedNs() + byNs))));
   }
 
   List<Run> all() {

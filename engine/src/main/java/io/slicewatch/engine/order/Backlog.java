@@ -1,9 +1,9 @@
 package io.slicewatch.engine.order;
 
-import java.util.Objects;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +86,11 @@ final class Backlog {
 
   /** Visits, for each run, its first pages with events in (afterNs, untilNs]: enough to count. */
   void forFirstPages(
-      long afterNs, long untilNs, @Nullable BitSet types, int enoughEvents, Consumer<Page> visitor) {
+      long afterNs,
+      long untilNs,
+      @Nullable BitSet types,
+      int enoughEvents,
+      Consumer<Page> visitor) {
     for (List<Page> run : runs) {
       long events = 0;
       for (int i = firstAfter(run, afterNs); i < run.size() && events < enoughEvents; i++) {

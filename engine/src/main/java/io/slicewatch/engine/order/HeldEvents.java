@@ -1,11 +1,11 @@
 package io.slicewatch.engine.order;
 
-import java.util.function.Predicate;
-import java.util.Objects;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -11,7 +11,9 @@ import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The {@linkplain HeldEvents held events} of some types, from which it measures and picks windows. */
+/**
+ * The {@linkplain HeldEvents held events} of some types, from which it measures and picks windows.
+ */
 final class HeldView {
   /** What an event takes in the arrays of a window, of the engine and of the search for races. */
   private static final int SORTED_EVENT_BYTES = 256;
@@ -180,12 +182,14 @@ final class HeldView {
           types == null
               ? new Bounds(batch.mostEarlyNs, batch.mostLateNs)
               : batch.tally().bounds(types);
-      widest = bounds.reach(batch.minNs, batch.maxNs, afterNs, untilNs) ? widest.union(bounds) : widest;
+      widest =
+          bounds.reach(batch.minNs, batch.maxNs, afterNs, untilNs) ? widest.union(bounds) : widest;
     }
     long mostNs = Protocol.MAX_ERROR_NS;
     for (Page page : pages(Times.plus(afterNs, -mostNs), Times.plus(untilNs, mostNs))) {
       Bounds bounds = page.tally.bounds(types);
-      widest = bounds.reach(page.minNs, page.maxNs, afterNs, untilNs) ? widest.union(bounds) : widest;
+      widest =
+          bounds.reach(page.minNs, page.maxNs, afterNs, untilNs) ? widest.union(bounds) : widest;
     }
     return widest;
   }

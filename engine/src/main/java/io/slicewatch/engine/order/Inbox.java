@@ -1,7 +1,5 @@
 package io.slicewatch.engine.order;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
@@ -17,9 +15,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -254,7 +254,8 @@ public final class Inbox {
     boolean more = false;
     for (BitSet some : lightAndHeavy(rules, crowded)) {
       Outcome alone = tryWindow(sink, cohort, some, held.view(typesOf(some)));
-      more |= alone instanceof Crowded ? advanceInCrowd(sink, crowds, cohort, some) : alone == Went.ON;
+      more |=
+          alone instanceof Crowded ? advanceInCrowd(sink, crowds, cohort, some) : alone == Went.ON;
     }
     return more;
   }
@@ -315,7 +316,12 @@ public final class Inbox {
 
   /** Shows a stretch and its surroundings to the lookahead, and applies as much as that allows. */
   private Outcome tryWithRaces(
-      TraceSink sink, Lookahead lookahead, Cohort cohort, BitSet rules, HeldView view, long stopNs) {
+      TraceSink sink,
+      Lookahead lookahead,
+      Cohort cohort,
+      BitSet rules,
+      HeldView view,
+      long stopNs) {
     long cutNs = cohort.cutNs;
     long afterNs = view.lookBackNs(cutNs);
     long aheadNs = Math.max(LEAST_AHEAD_NS, view.bounds(stopNs, stopNs).spanNs());
@@ -331,7 +337,10 @@ public final class Inbox {
         return Went.TO_A_STOP;
       }
       view.pick(
-          window, afterNs, lastNs, each -> Math.min(lastNs, Times.plus(horizonNs, each.mostEarlyNs)));
+          window,
+          afterNs,
+          lastNs,
+          each -> Math.min(lastNs, Times.plus(horizonNs, each.mostEarlyNs)));
       sortWindow(rules, afterNs);
       long untilNs = prepareAndApply(sink, lookahead, rules, cutNs, stopNs, horizonNs);
       boolean awaitsInput = untilNs < stopNs && horizonNs == cohort.frontierNs;

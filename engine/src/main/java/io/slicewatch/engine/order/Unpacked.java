@@ -1,10 +1,10 @@
 package io.slicewatch.engine.order;
 
-import java.util.function.IntPredicate;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.wire.Tags;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The columns of events from several batches, as plain arrays. Unpacking a column at a time is

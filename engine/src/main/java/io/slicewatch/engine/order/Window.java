@@ -1,8 +1,8 @@
 package io.slicewatch.engine.order;
 
-import java.util.BitSet;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the events of a stretch of time from batches, and puts them in the trace's order. */

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.NewerFormatException;
 import java.util.zip.CRC32C;
 
 /**

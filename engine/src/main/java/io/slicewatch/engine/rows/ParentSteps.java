@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import java.util.function.BooleanSupplier;
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
 import io.slicewatch.rules.program.Frame;
@@ -9,6 +8,7 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

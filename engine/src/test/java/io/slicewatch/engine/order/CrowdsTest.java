@@ -81,7 +81,8 @@ class CrowdsTest {
     emit(0, "use", "7", AT_NS + (long) apartNs * CROWD, 0);
 
     assertThat(run())
-        .containsExactlyInAnyOrder("unused 7 violation", "other door violation", "other raced suspect");
+        .containsExactlyInAnyOrder(
+            "unused 7 violation", "other door violation", "other raced suspect");
   }
 
   @Test

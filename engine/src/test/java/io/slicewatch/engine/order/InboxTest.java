@@ -276,7 +276,8 @@ class InboxTest {
       add(events.subList(i, i + 500));
       inbox.release(recorder::cutNs, 200_000);
     }
-    GapNotice opened = new GapNotice.Opened(20, new Gap(1, "a", List.of("a"), 20, Gap.Reason.SILENT));
+    GapNotice opened =
+        new GapNotice.Opened(20, new Gap(1, "a", List.of("a"), 20, Gap.Reason.SILENT));
     GapNotice ended = new GapNotice.Ended(20, 1, 20, true);
     add(List.of(), opened, ended);
 
@@ -292,7 +293,8 @@ class InboxTest {
     }
 
     List<Object> between = seen.subList(seen.indexOf(opened) + 1, seen.indexOf(ended));
-    assertThat(between).hasSize((int) events.stream().filter(e -> e.rule == 0 && e.timeNs == 20).count());
+    assertThat(between)
+        .hasSize((int) events.stream().filter(e -> e.rule == 0 && e.timeNs == 20).count());
     recorder.seen.forEach(all -> all.removeIf(each -> each instanceof GapNotice));
     assertSeenInOrder(events);
     assertThat(recorder.crowds.isAnyInside()).isFalse();

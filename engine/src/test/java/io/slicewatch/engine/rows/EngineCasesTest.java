@@ -1,12 +1,12 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.NewerFormatException;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;

@@ -1,10 +1,7 @@
 package io.slicewatch.server.disk;
 
 import static java.util.Objects.requireNonNull;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.Predicate;
-import java.util.List;
+
 import io.slicewatch.engine.ColdStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,8 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -26,6 +25,8 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The cold stores of a node's engines, in one RocksDB that is opened when the first is needed.

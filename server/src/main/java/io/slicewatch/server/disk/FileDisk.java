@@ -1,6 +1,7 @@
 package io.slicewatch.server.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.engine.ColdStore;
@@ -44,7 +45,10 @@ public final class FileDisk implements AutoCloseable {
   private final AtomicLong freeCheckedNs = new AtomicLong(System.nanoTime());
   private volatile long freeBytes;
 
-  /** Reads the names under {@code folder}, which may be a link. {@code onFailure} must not let the node go on. */
+  /**
+   * Reads the names under {@code folder}, which may be a link. {@code onFailure} must not let the
+   * node go on.
+   */
   public FileDisk(Path folder, BiConsumer<String, Throwable> onFailure) throws IOException {
     this.root = Files.exists(folder) ? folder.toRealPath() : folder;
     this.operations = new FileOperations(root, onFailure);

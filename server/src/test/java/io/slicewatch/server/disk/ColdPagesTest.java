@@ -57,7 +57,8 @@ class ColdPagesTest {
 
   @Test
   void withNowhereToLoadTheLibraryFromAStoreTakesNoPage() throws IOException {
-    try (ColdPages pages = new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, _ -> false)) {
+    try (ColdPages pages =
+        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, _ -> false)) {
       assertThat(pages.newStore().put(1, contents(1))).isFalse();
     }
   }

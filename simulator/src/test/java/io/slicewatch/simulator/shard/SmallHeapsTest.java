@@ -76,7 +76,11 @@ class SmallHeapsTest {
       Host host = rig.world.host(copy.node());
       host.kill();
       Map<String, byte[]> files = new HashMap<>(host.disk().image().files());
-      String path = files.keySet().stream().filter(name -> name.endsWith(".checkpoint")).findAny().orElseThrow();
+      String path =
+          files.keySet().stream()
+              .filter(name -> name.endsWith(".checkpoint"))
+              .findAny()
+              .orElseThrow();
       byte[] checkpoint = requireNonNull(files.get(path)).clone();
       assertThat(checkpoint).hasSizeGreaterThan(17 << 20);
       files.put(path, ByteBuffer.wrap(checkpoint).put(0, (byte) 1).array());
