@@ -82,7 +82,7 @@ final class HeldView {
   }
 
   private long weight(Batch batch, long afterNs, long untilNs) {
-    long eventBytes = SORTED_EVENT_BYTES + batch.bytes.length / batch.count;
+    long eventBytes = (long) SORTED_EVENT_BYTES + batch.bytes.length / batch.count;
     return eventBytes * events(batch, afterNs, untilNs);
   }
 

@@ -1,0 +1,19 @@
+# L16: stored verdicts were dropped for a briefly full disk, a step of the time, or a missing unit
+
+State: fixed
+
+**Found by** models that reviewed the cluster and the server, and one that followed the runbooks to the letter.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| One full disk of four cut the log to 32 MiB, in 2 of 10 timings | Trimming acted on one sample, and raced with the move to a roomy disk | A disk must be short for 10 s on end. The log also asks to move as soon as its limit is near, and not only under 1 GiB free | `BrieflyFullDiskTest` |
+| Putting the cluster's time forward by 40 days dropped verdicts that were a minute old | Age was the new time less the old | The log stores the time now and then. When a mark is missed, every run counts as stored that much later (`Downtime`) | `VerdictLogTest.verdictsDoNotAgeWhileTheClusterIsDown` |
+| `--keep-verdicts 90` meant 90 seconds | A bare number was seconds | That option needs a unit | `StoredVerdictsTest` |
+
+**Cost.** On a disk that really is short, new verdicts may wait 10 s for the first trim. Verdicts are kept longer by the time that the cluster was down,
+and by up to an hour more for each outage. The mark is an ordinary stored value, so no format changed.
+
+**Rejected.** Restamping only the verdicts that are overdue at a start misses a step of 29 days, which makes none overdue and still costs them 29 days.
+
+**Left.** A folder of an earlier release has no mark until this one has run on it, so put the time right after the upgrade and not with it. A step of under
+two hours is not noticed. The early move has no test of its own, since it needs a log of over 400 MB.
