@@ -41,7 +41,7 @@ class CrowdsTest {
     @Override
     public long write(byte[] page) {
       pages.add(page);
-      return pages.size() - 1;
+      return pages.size() - 1L;
     }
 
     @Override
