@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ final class Parts {
 
   private final Home home;
   private List<Engine> engines;
-  private final Map<Engine, Crowds> crowds = new IdentityHashMap<>();
+  private final IdentityHashMap<Engine, Crowds> crowds = new IdentityHashMap<>();
   private @Nullable Pouring pouring;
 
   private static final class Pouring {
