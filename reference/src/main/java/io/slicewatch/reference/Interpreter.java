@@ -1,5 +1,6 @@
 package io.slicewatch.reference;
 
+import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
@@ -37,7 +38,7 @@ public final class Interpreter {
   private final List<Finding> findings = new ArrayList<>();
   private final List<Transition> linesTaken = new ArrayList<>();
   private final TreeMap<Long, Rule> adjustments = new TreeMap<>();
-  private long replacedNs = Long.MAX_VALUE;
+  private final TreeMap<Long, Handover> handovers = new TreeMap<>();
   private @Nullable Map<String, String> slice;
 
   public Interpreter(Rule rule) {
@@ -84,7 +85,7 @@ public final class Interpreter {
     Interpreter copy = new Interpreter(rule, levels);
     copy.instances.putAll(instances);
     copy.adjustments.putAll(adjustments);
-    copy.replacedNs = replacedNs;
+    copy.handovers.putAll(handovers);
     copy.slice = slice;
     return copy;
   }
@@ -199,11 +200,11 @@ public final class Interpreter {
   }
 
   /**
-   * From a time on, the rule has been replaced. No fresh instance is made, and one that would enter
-   * its state again is forgotten.
+   * From a time on, another text has the rule's name. No fresh instance is made, and those that are
+   * {@linkplain Handover handed over} are forgotten.
    */
-  public void replaceFrom(long timeNs) {
-    replacedNs = timeNs;
+  public void replaceFrom(long timeNs, Rule next) {
+    handovers.put(timeNs, new Handover(rule, next));
   }
 
   public List<Finding> findings() {
@@ -216,7 +217,7 @@ public final class Interpreter {
   }
 
   private @Nullable Instance timeOut(Map<String, String> binding, Instance due) {
-    return step(binding, due, stateAt(due.deadlineNs, due).after(), Map.of(), due.deadlineNs)
+    return step(binding, due, null, Map.of(), due.deadlineNs)
         .result;
   }
 
@@ -242,7 +243,7 @@ public final class Interpreter {
         largestSize = inner.size();
       }
     }
-    return largest != null || timeNs >= replacedNs ? largest : fresh();
+    return largest != null || handovers.floorKey(timeNs) != null ? largest : fresh();
   }
 
   private Instance fresh() {
@@ -252,7 +253,7 @@ public final class Interpreter {
   }
 
   private Step on(Map<String, String> binding, Instance old, TraceEvent event, Trigger trigger) {
-    return step(binding, old, lines(old, trigger, event.timeNs()), event.fields(), event.timeNs());
+    return step(binding, old, trigger, event.fields(), event.timeNs());
   }
 
   private List<Transition> lines(Instance instance, Trigger trigger, long timeNs) {
@@ -261,22 +262,25 @@ public final class Interpreter {
         .toList();
   }
 
+  /** Takes an event, or with no trigger the deadline. */
   private Step step(
       Map<String, String> binding,
       Instance old,
-      List<Transition> lines,
+      @Nullable Trigger trigger,
       Map<String, Object> fields,
       long timeNs) {
     if (old.overflowed) {
       return new Step(old, false);
     }
     Evaluator before = new Evaluator(fields, old.variables, timeNs);
+    List<Transition> lines =
+        trigger == null ? stateAt(timeNs, old).after() : lines(old, trigger, timeNs);
     try {
       for (Transition line : lines) {
         Expr guard = line.guard();
         if (guard == null || before.holds(guard)) {
           linesTaken.add(line);
-          return take(asTaken(line, old, timeNs), binding, old, before);
+          return take(asTaken(line, trigger, old.state, timeNs), binding, old, before);
         }
       }
       return new Step(old, false);
@@ -287,15 +291,15 @@ public final class Interpreter {
   }
 
   /** What is left of a line once the rule has been replaced. */
-  private Transition asTaken(Transition line, Instance old, long timeNs) {
-    boolean reenters = line.target() == old.state;
-    boolean formGoesBack =
-        rule.outline() != null && line.target() >= 0 && line.target() < old.state;
-    if (timeNs < replacedNs || !(reenters || formGoesBack)) {
+  private Transition asTaken(Transition line, @Nullable Trigger trigger, int state, long timeNs) {
+    Map.Entry<Long, Handover> handover = handovers.floorEntry(timeNs);
+    if (handover == null
+        || !(trigger == null
+            ? handover.getValue().forgets(state, line)
+            : handover.getValue().forgets(state, line, trigger))) {
       return line;
     }
-    boolean goesToTheNewText = reenters && !line.triggers().isEmpty();
-    List<Expr> failure = goesToTheNewText ? null : line.failure();
+    List<Expr> failure = Handover.leavesEventToNewText(state, line) ? null : line.failure();
     return new Transition(line.triggers(), null, List.of(), failure, Transition.DONE, line.place());
   }
 

@@ -228,7 +228,7 @@ final class EntryRouter implements LaneRecords {
     }
     for (Keyless first : keyless) {
       long id = Positions.eventHash(source.incarnation() + first.type.index(), ~first.sequence) | 1;
-      List<String> types = List.of(first.type.name());
+      List<String> types = List.of(Gap.ofDeclaration(first.type));
       Gap gap = new Gap(id, source.name(), types, first.fromNs, Gap.Reason.MALFORMED);
       router.route(new GapNotice.Stretch(first.atNs, gap, untilNs));
     }

@@ -65,6 +65,8 @@ final class Deviations {
     this.onEntry = new long[during.length];
     if (isAnything) {
       Arrays.fill(during, states.all);
+      // Nothing says that the true instance times out with the row.
+      Arrays.fill(onEntry, States.FROZEN);
       IntStream.range(World.ABSENT, shape.version.stateCount()).forEach(this::takeSteps);
     } else {
       during[start.rowState + 1] = start.states;

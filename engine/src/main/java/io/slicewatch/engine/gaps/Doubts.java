@@ -159,7 +159,9 @@ public final class Doubts implements GapHooks {
     }
   }
 
-  private void open(RuleVersion rule, Stretch stretch) {
+  private void open(RuleVersion rule, Stretch news) {
+    Gap gap = news.gap().seenBy(rule, news.atNs());
+    Stretch stretch = new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents());
     if (Collections.disjoint(stretch.gap().types(), rule.eventNames())) {
       return;
     }
@@ -170,7 +172,7 @@ public final class Doubts implements GapHooks {
     }
     if (tracker.open(stretch, rule.fromNs())
         && engine.range().contains(0)
-        && !hasHandedOver(rule, stretch)) {
+        && !hasHandedOver(rule, news)) {
       tracker.judge.gap(stretch, stretch.atNs());
     }
   }
@@ -181,7 +183,8 @@ public final class Doubts implements GapHooks {
         .anyMatch(newer ->
             newer.index() > rule.index()
                 && newer.fromNs() <= stretch.gap().fromNs()
-                && newer.eventNames().containsAll(rule.eventNames()));
+                && newer.eventNames().containsAll(rule.eventNames())
+                && !stretch.gap().seenBy(newer, stretch.atNs()).types().isEmpty());
   }
 
   private boolean hasStarted(int rule) {
@@ -386,7 +389,7 @@ public final class Doubts implements GapHooks {
   @Override
   public boolean holdsNothing(int rule) {
     Tracker tracker = find(rule);
-    return tracker == null || tracker.holdsNothing();
+    return tracker == null || tracker.holdsNothing(engine.cutNs(rule));
   }
 
   @Override

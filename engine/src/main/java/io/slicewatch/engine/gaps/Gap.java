@@ -1,5 +1,8 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.EventType;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -49,6 +52,25 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     public String phrase() {
       return phrase;
     }
+  }
+
+  /** Stands in {@link #types} for the events that only one declaration of their name has missed. */
+  public static String ofDeclaration(EventType type) {
+    return type.name() + "@" + type.index();
+  }
+
+  /** Returns the gap with only plain names, less other declarations' than a rule has at a time. */
+  public Gap seenBy(RuleVersion rule, long timeNs) {
+    List<String> seen = new ArrayList<>();
+    for (String type : types) {
+      if (!type.contains("@")) {
+        seen.add(type);
+      } else if (rule.routes().stream()
+          .anyMatch(route -> route.appliesAt(timeNs) && ofDeclaration(route.type()).equals(type))) {
+        seen.add(type.substring(0, type.indexOf('@')));
+      }
+    }
+    return seen.equals(types) ? this : new Gap(id, source, seen, fromNs, reason);
   }
 
   /** An ID as operators see and type it: 16 hex digits. */

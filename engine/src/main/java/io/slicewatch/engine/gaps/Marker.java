@@ -89,10 +89,22 @@ final class Marker {
 
   private boolean wants(int state, int trigger, boolean ends, boolean isQuiet) {
     long everNs = Long.MAX_VALUE;
-    return (hasMarks() && mattersIfMarked(state, trigger, ends, everNs))
+    return ((hasMarks() || mayHaveOldDoubt(state, presumption.lastHiddenNs()) || mayHaveOldDoubt(state, everNs))
+            && mattersIfMarked(state, trigger, ends, everNs))
         || (!presumption.isExact()
             && ((cases.shape().marksEveryEnd && (ends || state == World.ABSENT))
                 || !isHarmless(presumption.unmarked(everNs), state, trigger, ends, isQuiet)));
+  }
+
+  /**
+   * Lasting states are presumed of all bindings, in place of marks, but only on account of the
+   * latest gaps. A row whose doubt is older must leave a mark, or it would end with them.
+   */
+  private boolean mayHaveOldDoubt(int state, long timeNs) {
+    return state != World.ABSENT
+        && !presumption.isExact()
+        && presumption.unmarked(timeNs).lasting() != 0
+        && presumption.hasEarlierGaps();
   }
 
   /** Whether a partial event can do more than end every instance that it meets. */
@@ -127,7 +139,9 @@ final class Marker {
     if (!ends && mightHaveBeenLost(trigger, event.timeNs())) {
       return;
     }
-    if (marks.hasAny() || mattersUnmarked(state, trigger, ends, event.timeNs())) {
+    if (marks.hasAny()
+        || mattersUnmarked(state, trigger, ends, event.timeNs())
+        || mayHaveOldDoubt(state, event.timeNs())) {
       note(event.binding(), null, state, trigger, ends, event.timeNs(), false);
     }
   }
@@ -217,7 +231,7 @@ final class Marker {
     boolean mattersUnmarked = mattersUnmarked(state, trigger, ends, timeNs);
     if (!mattersUnmarked
         && !(mattersIfMarked(state, trigger, ends, timeNs)
-            && marks.find(binding, Long.MIN_VALUE) != null)) {
+            && (mayHaveOldDoubt(state, timeNs) || marks.find(binding, Long.MIN_VALUE) != null))) {
       return;
     }
     Instance row = given != null || state == World.ABSENT ? given : cases.rowOf(binding);
@@ -225,7 +239,7 @@ final class Marker {
     Deviations deviations = standing.deviations();
     boolean isRowless = ends || state == World.ABSENT;
     if (standing.fromNs() > timeNs
-        || (standing.mark() == null && !mattersUnmarked)
+        || (standing.mark() == null && !mattersUnmarked && !isOld(standing.fromNs(), timeNs))
         || (!isRowless && deviations.isHarmless(state, trigger, false))) {
       return;
     }
@@ -246,7 +260,8 @@ final class Marker {
     RuleShape shape = cases.shape();
     long timeNs = left.timeNs;
     int rowState = left.rowState;
-    long presumed = rowState == World.ABSENT ? presumption.unmarked(timeNs).lasting() : 0;
+    boolean isPresumed = rowState == World.ABSENT && !isOld(left.fromNs, timeNs);
+    long presumed = isPresumed ? presumption.unmarked(timeNs).lasting() : 0;
     long news = left.states & ~presumed;
     long expiryNs = Value.later(timeNs, shape.states(true).lifeNs(news, 0));
     long limitNs = Value.later(timeNs, shape.states(true).lifeNs(news, Cause.ALL_TYPES));
@@ -267,6 +282,11 @@ final class Marker {
             Math.min(left.fromNs, timeNs),
             rowState,
             noted));
+  }
+
+  /** Whether doubt began before the gaps on account of which lasting states are presumed. */
+  private boolean isOld(long fromNs, long timeNs) {
+    return presumption.unmarked(timeNs).lasting() != 0 && fromNs < presumption.doubtFromNs(timeNs);
   }
 
   private long unseenIfMarkIsWhole(long timeNs) {

@@ -115,11 +115,12 @@ final class Presumption {
 
   /** Returns from when a binding that has no row until a time may be in doubt, if it ever may. */
   long doubtFromNs(long rowlessUntilNs) {
-    long fromNs = isExact() ? NOT_YET : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
-    // A lasting state stands in for marks, whose doubt may have begun with any earlier gap.
-    boolean mayLast =
-        fromNs <= rowlessUntilNs && unmarked(lastingAtNs(rowlessUntilNs)).lasting() != 0;
-    return mayLast ? Math.min(sinceNs, fromNs) : fromNs;
+    return isExact() ? NOT_YET : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
+  }
+
+  /** Whether a row may be in doubt from gaps that had timed out before the latest began. */
+  boolean hasEarlierGaps() {
+    return !isExact() && sinceNs < doubtFromNs(lastHiddenNs());
   }
 
   /** Does the same as if events of more types could be hidden too. */

@@ -230,11 +230,11 @@ final class Reckoner {
       numbers[i] = input.low();
       isExact &= input.isExact();
     }
-    OptionalLong result = isExact ? Fraction.round(round, numbers) : OptionalLong.empty();
-    mayOverflow |= result.isEmpty();
     if (!isExact) {
       return Value.any(round.type());
     }
+    OptionalLong result = Fraction.round(round, numbers);
+    mayOverflow |= result.isEmpty();
     return result.isPresent() ? Value.of(result.getAsLong()) : null;
   }
 

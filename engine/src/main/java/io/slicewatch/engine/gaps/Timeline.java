@@ -233,6 +233,10 @@ final class Timeline {
                 && reach.overlaps(new Cause(Cause.ALL_TYPES, fromNs, untilNs)));
   }
 
+  boolean hasOpenGapBefore(long timeNs) {
+    return openByTypes.values().stream().anyMatch(same -> same.first().reach.fromNs() < timeNs);
+  }
+
   boolean hasOpenGap() {
     return !open.isEmpty();
   }

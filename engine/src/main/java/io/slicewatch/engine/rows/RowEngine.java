@@ -348,7 +348,8 @@ public final class RowEngine implements Engine {
 
   @Override
   public boolean holdsNothing(int rule) {
-    return digest(rule) == 0 && watchers.hooks.holdsNothing(rule);
+    RuleRun run = runs[rule];
+    return (run == null || run.digest() == 0) && watchers.hooks.holdsNothing(rule);
   }
 
   @Override

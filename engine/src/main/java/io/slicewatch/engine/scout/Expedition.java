@@ -1,5 +1,6 @@
 package io.slicewatch.engine.scout;
 
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;
@@ -159,15 +160,21 @@ final class Expedition implements TraceSink, AutoCloseable {
 
   @Override
   public void apply(GapNotice notice, BitSet ofNotice) {
-    List<String> types =
+    Gap gap =
         switch (notice) {
-          case GapNotice.Opened opened -> opened.gap().types();
-          case GapNotice.Stretch stretch -> stretch.gap().types();
-          case GapNotice.Ended _, GapNotice.Dismissed _ -> List.of();
+          case GapNotice.Opened opened -> opened.gap();
+          case GapNotice.Stretch stretch -> stretch.gap();
+          case GapNotice.Ended _, GapNotice.Dismissed _ -> null;
         };
-    lookouts.stream()
-        .filter(lookout -> !Collections.disjoint(lookout.rule.eventNames(), types))
-        .forEach(lookout -> lookout.blockUntil(notice.atNs()));
+    if (gap == null) {
+      return;
+    }
+    for (Lookout lookout : lookouts) {
+      List<String> types = gap.seenBy(lookout.rule, notice.atNs()).types();
+      if (!Collections.disjoint(lookout.rule.eventNames(), types)) {
+        lookout.blockUntil(notice.atNs());
+      }
+    }
   }
 
   @Override

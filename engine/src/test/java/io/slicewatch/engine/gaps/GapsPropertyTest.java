@@ -377,7 +377,7 @@ class GapsPropertyTest {
 
     Interpreter old = new Interpreter(given.rules.rules().getFirst());
     if (program.rules().size() > 1) {
-      old.replaceFrom(changeNs);
+      old.replaceFrom(changeNs, edited.rules().getFirst());
     } else {
       old.adjustFrom(changeNs, edited.rules().getFirst());
     }

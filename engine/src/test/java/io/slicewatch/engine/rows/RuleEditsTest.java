@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.Verdict;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +109,110 @@ class RuleEditsTest {
 
     assertThat(rig.summaries()).isEmpty();
     assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
+  @Test
+  void aRunningHostIsStillWatchedIfTheNewTextWaitsForItsNextStart() {
+    Rig rig = start("expect b every 4s from a until c");
+    emit(rig, 1, "a", 0);
+    edit(rig, 2, "expect b every 5s from a until c", Set.of("a", "b"));
+    emit(rig, 3, "b", 0);
+    emit(rig, 4, "b", 0);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.verdicts)
+        .filteredOn(Verdict::isViolation)
+        .extracting(Verdict::timeNs)
+        .containsExactly(8 * SECOND);
+  }
+
+  @Test
+  void aKeyGoesToALaterTextThatWatchesIt() {
+    Rig rig = start("expect b every 4s from a until c");
+    emit(rig, 1, "a", 0);
+    edit(rig, 2, "expect b every 5s from a until c", Set.of());
+    emit(rig, 3, "b", 0);
+    edit(rig, 4, "expect b every 6s until c", Set.of());
+    emit(rig, 5, "b", 0);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.verdicts).extracting(Verdict::timeNs).containsExactly(11 * SECOND);
+  }
+
+  @Test
+  void aChildThatKeepsBothTextsIsNotCopiedFromItsParentAgain() {
+    String rule =
+        """
+        event freeze(k: key) event exempt(k: key, j: key) event spend(k: key, j: key)
+        rule r per k, j {
+          state start    { on freeze -> frozen }
+          state frozen   { on exempt -> exempted  on spend fail "frozen"  after %s -> done }
+          state exempted { on spend -> exempted  after 1d -> done }
+        }
+        """;
+    history.add(AppliedRules.always(RuleSet.compile(rule.formatted("7d"))));
+    history.add(new AppliedRules(RuleSet.compile(rule.formatted("14d")), 3 * SECOND, Set.of()));
+    Rig rig = new Rig(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    rig.emit(SECOND, "freeze", "k", "x");
+    rig.emit(2 * SECOND, "exempt", "k", "x", "j", "y");
+    rig.emit(4 * SECOND, "spend", "k", "x", "j", "y");
+    rig.emit(5 * SECOND, "spend", "k", "x", "j", "y");
+    rig.flush();
+
+    assertThat(rig.verdicts).isEmpty();
+  }
+
+  @Test
+  void aCycleOfStatesGoesToTheNewTextAtItsNextRound() {
+    String cycle =
+        """
+        state start { on a -> held }
+        state held  { on b -> free  after %s fail "too long" -> late }
+        state late  { on b -> free }
+        state free  { on a -> held  after 1h -> done }
+        """;
+    Rig rig = start(cycle.formatted("1s"));
+    emit(rig, 1, "a", 0);
+    emit(rig, 1, "b", 0);
+    edit(rig, 2, cycle.formatted("5s"), Set.of());
+    emit(rig, 3, "a", 0);
+    emit(rig, 6, "b", 0);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.summaries()).isEmpty();
+    assertThat(rig.engine.holdsNothing(0)).isTrue();
+  }
+
+  @Test
+  void aTotalWithNoTimerGoesToTheNewTextWhenItIsReset() {
+    String total =
+        """
+        var sum: int = 0
+        state start { on a set sum = n -> open }
+        state open  { on a if sum + n > %d fail "over"  on a set sum = sum + n  on b %s }
+        """;
+    Rig rig = start(total.formatted(10, "set sum = 0"));
+    emit(rig, 1, "a", 1);
+    edit(rig, 2, total.formatted(100, "-> done"), Set.of());
+    emit(rig, 3, "b", 0);
+    emit(rig, 4, "a", 50);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.summaries()).isEmpty();
+  }
+
+  @Test
+  void aTextWithACycleIsFinishedThoughItsPastWasAGap() {
+    Rig rig = start("expect a at most once");
+    edit(rig, 1, "expect a at most 5 times in any 5s", Set.of("a"));
+    emit(rig, 2, "a", 0);
+    edit(rig, 3, "expect a at most 6 times in any 5s", Set.of("a"));
+    rig.advance(4 * SECOND);
+    assertThat(rig.engine.holdsNothing(1)).isFalse();
+
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.engine.holdsNothing(1)).isTrue();
   }
 
   @Test

@@ -88,6 +88,9 @@ final class Linker {
     if (kind == RuleChange.Kind.CHANGED) {
       version.drainFromNs = change.fromNs();
       draining.add(version);
+      draining.stream()
+          .filter(old -> old.latest.name().equals(rule.name()))
+          .forEach(old -> old.successors.put(change.fromNs(), rule));
       return add(rule, change);
     } else if (kind == RuleChange.Kind.ADJUSTED) {
       version.texts.put(change.fromNs(), rule);

@@ -63,10 +63,11 @@ public final class RuleVersion {
     NavigableMap<Long, Rule> texts =
         history.texts.headMap(nextEditNs, nextEditNs == Long.MAX_VALUE);
     Rule joined = Splicer.join(texts);
-    this.rule = drainFromNs < nextEditNs ? Splicer.replacedFrom(joined, drainFromNs) : joined;
+    NavigableMap<Long, Rule> successors = history.successors.headMap(nextEditNs, false);
+    this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, successors);
     this.editsNs = new TreeSet<>(texts.tailMap(fromNs, false).keySet());
     if (!rule.equals(joined)) {
-      editsNs.add(drainFromNs);
+      editsNs.addAll(successors.keySet());
     }
     this.levels = rule.levels();
     this.layout = new Layout(written());

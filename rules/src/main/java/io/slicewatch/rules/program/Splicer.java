@@ -1,5 +1,8 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.ast.Trigger;
+import java.util.Optional;
+import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.ast.Rule;
@@ -101,38 +104,65 @@ final class Splicer {
   }
 
   /**
-   * Makes a rule that has been replaced forget, from a time on, each instance that would enter its
-   * state again. An event's {@code fail} goes with it, since the new text judges that event. A
-   * timer's is reported first, since the new text has no such timer.
+   * Makes a rule that has been replaced forget the instances that it {@linkplain Handover hands
+   * over}.
    *
-   * <p>Users never see the states of a one-line form, so there an arrow back to an earlier state
-   * ends the instance too, after its {@code fail}. That leaves a form no cycle at all.
+   * @param successors the texts that took its place, by the time from which each makes instances
    */
-  static Rule replacedFrom(Rule rule, long timeNs) {
+  static Rule replaced(Rule rule, NavigableMap<Long, Rule> successors) {
+    NavigableMap<Long, Handover> handovers = new TreeMap<>();
+    successors.forEach((fromNs, next) -> handovers.put(fromNs, new Handover(rule, next)));
     List<State> states = new ArrayList<>();
     for (State state : rule.states()) {
-      List<Transition> on = withEnds(rule, states.size(), state.on(), timeNs);
-      List<Transition> after = withEnds(rule, states.size(), state.after(), timeNs);
+      List<Transition> on = withEnds(states.size(), state.on(), handovers);
+      List<Transition> after = withEnds(states.size(), state.after(), handovers);
       states.add(new State(state.name(), on, state.deadline(), after, state.place()));
     }
     return states.equals(rule.states()) ? rule : rule.withStates(states);
   }
 
   private static List<Transition> withEnds(
-      Rule rule, int state, List<Transition> written, long timeNs) {
+      int state, List<Transition> written, NavigableMap<Long, Handover> handovers) {
     List<Transition> lines = new ArrayList<>();
     for (Transition line : written) {
-      boolean reenters = line.target() == state;
-      if (reenters || (rule.outline() != null && line.target() >= 0 && line.target() < state)) {
-        Expr guard = line.guard() == null ? isFrom(timeNs) : and(isFrom(timeNs), line.guard());
-        List<Expr> failure = reenters && !line.triggers().isEmpty() ? null : line.failure();
-        lines.add(
-            new Transition(
-                line.triggers(), guard, List.of(), failure, Transition.DONE, line.place()));
-      }
+      NavigableMap<Long, Optional<List<Trigger>>> periods = new TreeMap<>();
+      handovers.forEach((fromNs, handover) -> {
+        Optional<List<Trigger>> ending = endingTriggers(state, line, handover);
+        if (periods.isEmpty() || !periods.lastEntry().getValue().equals(ending)) {
+          periods.put(fromNs, ending);
+        }
+      });
+      periods.forEach((fromNs, ending) ->
+          ending.ifPresent(
+              triggers -> lines.add(end(state, line, triggers, fromNs, periods.higherKey(fromNs)))));
       lines.add(line);
     }
     return List.copyOf(lines);
+  }
+
+  /** Those on which a line ends its instance, which for a timer's are none, unless it never does. */
+  private static Optional<List<Trigger>> endingTriggers(
+      int state, Transition line, Handover handover) {
+    List<Trigger> triggers =
+        line.triggers().stream().filter(each -> handover.forgets(state, line, each)).toList();
+    boolean ends = line.triggers().isEmpty() ? handover.forgets(state, line) : !triggers.isEmpty();
+    return ends ? Optional.of(triggers) : Optional.empty();
+  }
+
+  private static Transition end(
+      int state, Transition line, List<Trigger> triggers, long fromNs, @Nullable Long untilNs) {
+    Expr rest = line.guard();
+    if (untilNs != null) {
+      Expr isBefore = new Expr.Not(isFrom(untilNs));
+      rest = rest == null ? isBefore : and(isBefore, rest);
+    }
+    return new Transition(
+        triggers,
+        rest == null ? isFrom(fromNs) : and(isFrom(fromNs), rest),
+        List.of(),
+        Handover.leavesEventToNewText(state, line) ? null : line.failure(),
+        Transition.DONE,
+        line.place());
   }
 
   private static Expr isFrom(long timeNs) {

@@ -34,6 +34,8 @@ final class RuleHistory {
 
     long removedNs = Long.MAX_VALUE;
 
+    private final TreeMap<Long, Rule> successors = new TreeMap<>();
+
     private Version(Rule rule, long fromNs, boolean knowsItsPast) {
       this.rule = rule;
       this.fromNs = fromNs;
@@ -51,7 +53,7 @@ final class RuleHistory {
     /** Tells an interpreter of this version what becomes of it. */
     Interpreter withEdits(Interpreter interpreter) {
       texts.forEach(interpreter::adjustFrom);
-      interpreter.replaceFrom(replacedNs);
+      successors.forEach(interpreter::replaceFrom);
       return interpreter;
     }
   }
@@ -121,6 +123,9 @@ final class RuleHistory {
     }
     for (Version version : versions) {
       version.replacedNs = Math.min(version.replacedNs, fromNs);
+      if (rule != null) {
+        version.successors.put(fromNs, rule);
+      }
       version.removedNs = Math.min(version.removedNs, rule == null ? fromNs : Long.MAX_VALUE);
     }
     if (rule != null) {

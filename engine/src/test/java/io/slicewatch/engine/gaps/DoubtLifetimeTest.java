@@ -1,0 +1,200 @@
+package io.slicewatch.engine.gaps;
+
+import static io.slicewatch.engine.Tallyfin.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Fleet;
+import io.slicewatch.engine.Tallyfin;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Doubt lasts as long as what a gap hid could, and no longer. Times are in seconds. */
+class DoubtLifetimeTest {
+  private static final int MONTH = 30 * 86_400;
+  private static final String SESSIONS =
+      """
+      event login(k: key) event renew(k: key) event pay(k: key)
+      rule r per k {
+        state start  { on login -> active  on pay fail "no session" }
+        state active { on renew -> active  after 30s -> done }
+      }
+      """;
+
+  private final Tallyfin trace = new Tallyfin(0);
+
+  /** A hidden login would have lasted until 30, and the login at 40 would have begun a session. */
+  @Test
+  void aChildsDoubtOutlastsItsRowsTimer() {
+    gap(Gap.Reason.OVERFLOW, 0, 1, 0, "login");
+    event(20, "login");
+    event(40, "login");
+    event(55, "use");
+
+    assertThat(
+            failures(
+                """
+                event login(k: key, j: key) event renew(k: key, j: key) event use(k: key, j: key)
+                event ban(k: key)
+                rule in_session per k, j {
+                  state start  { on login -> active  on ban -> banned  on use fail "no session" }
+                  state active { on renew -> active  after 30s -> done }
+                  state banned { after 10s -> done }
+                }
+                """))
+        .containsExactly("suspect 55");
+  }
+
+  /** After a hidden logout, the login at 600 would have begun a session. */
+  @ParameterizedTest
+  @CsvSource({"OVERFLOW, 60", "OVERFLOW, 180", "DELAYED, 60", "CLOCK, 60"})
+  void aParentsDoubtOutlastsItsRow(Gap.Reason reason, int announced) {
+    event(0, "login");
+    gap(reason, 60, 120, announced, "logout");
+    event(600, "login");
+    event(2100, "pay");
+
+    assertThat(
+            failures(
+                """
+                event login(k: key) event logout(k: key) event pay(k: key, j: key)
+                rule in_session per k, j {
+                  state start  { on login -> active  on pay fail "no session" }
+                  state active { on logout -> done  after 30m -> done }
+                }
+                """))
+        .containsExactly("suspect 2100");
+  }
+
+  @Test
+  void aRuleThatRoundsIsExactAgainOnceItsPastHasTimedOut() {
+    event(MONTH, "charged");
+    event(MONTH + 1, "fee");
+
+    assertThat(
+            failures(
+                addedAtZero(
+                    """
+                    event charged(k: key, n: int) event fee(k: key, n: int)
+                    rule right_fee per k {
+                      var due: int = 0
+                      state start { on charged set due = round(n * 29 / 1000) -> open }
+                      state open  { on fee if n != due fail "wrong" -> done  after 1h -> done }
+                    }
+                    """)))
+        .containsExactly("violation " + (MONTH + 1));
+  }
+
+  @Test
+  void aDropLeavesNoDoubtInARuleThatOnlyRoundsAndTests() {
+    event(0, "charged").lost();
+    event(MONTH, "charged");
+
+    assertThat(
+            failures(
+                """
+                event charged(k: key, n: int)
+                rule r per k { state s { on charged if n != round(n / 3) fail "wrong fee" } }
+                """))
+        .containsExactly("violation " + MONTH);
+  }
+
+  @Test
+  void aPastThatHasTimedOutDoesNotSwallowWhatASilentSourceHeldBack() {
+    silentFor(1000, 1100);
+    event(1050, "pay");
+
+    assertThat(failures(addedAtZero(SESSIONS))).containsExactly("suspect 1050", "violation 1050");
+  }
+
+  /** A login in the past makes the one at 10 idle, and the renewals keep either session alive. */
+  @Test
+  void doubtFromThePastOutlivesALaterGapThatProvesEmpty() {
+    String rules =
+        """
+        event login(k: key) event renew(k: key) event logout(k: key) event pay(k: key)
+        rule r per k {
+          state start  { on login -> active  on pay fail "no session" }
+          state active { on login -> double  on renew -> active  on logout -> done
+                         after 30s -> done }
+          state double { on renew -> double  on logout -> active  after 30s -> done }
+        }
+        """;
+    event(10, "login");
+    for (int second = 30; second < 1050; second += 20) {
+      event(second, "renew");
+    }
+    silentFor(1000, 1060);
+    event(1050, "logout");
+    event(1070, "pay");
+
+    assertThat(failures(addedAtZero(rules))).containsExactly("suspect 1070");
+  }
+
+  @Test
+  void whatOnlyAnOldDeclarationMissesIsNoGapForTheOtherRules() {
+    String needsHold = "rule needs per k { expect pay only after hold within 10s }";
+    String rules = "event hold(%sk: key) event pay(k: key) rule few per %s { expect hold at most once } ";
+    Program program =
+        Program.of(
+            List.of(
+                AppliedRules.always(RuleSet.compile(rules.formatted("j: key, ", "j") + needsHold)),
+                new AppliedRules(
+                    RuleSet.compile(rules.formatted("", "k") + needsHold), at(0), Set.of())),
+            0);
+    gap(Gap.Reason.MALFORMED, 5, 6, 5, Gap.ofDeclaration(program.rule(0).route(0).type()));
+    event(7, "pay");
+
+    assertThat(run(program))
+        .extracting(verdict -> verdict.rule().name() + " " + verdict.kind())
+        .containsExactly("few INCONCLUSIVE", "needs VIOLATION");
+  }
+
+  private static Program addedAtZero(String text) {
+    RuleSet rules = RuleSet.compile(text);
+    return Program.of(List.of(new AppliedRules(rules, at(0), rules.events().keySet())), 0);
+  }
+
+  private void gap(Gap.Reason reason, int from, int until, int announced, String type) {
+    Gap gap = new Gap(7, "web", List.of(type), at(from), reason);
+    trace.notice(new GapNotice.Stretch(at(announced), gap, at(until)));
+  }
+
+  /** A source of logins goes silent, and returns with nothing to send. */
+  private void silentFor(int from, int until) {
+    Gap gap = new Gap(7, "web", List.of("login"), at(from), Gap.Reason.SILENT);
+    trace.notice(new GapNotice.Opened(at(from), gap));
+    trace.notice(new GapNotice.Ended(at(until), 7, at(until), true));
+  }
+
+  private Tallyfin event(int second, String type) {
+    return trace.event(second, type, Map.of("k", "k1", "j", "j1", "n", 100L));
+  }
+
+  private List<Verdict> run(Program program) {
+    List<Verdict> whole = Fleet.plain(program).run(trace.inputs(), at(2 * MONTH));
+    Fleet restless = Fleet.restless(program, new SplittableRandom(1));
+    assertThat(restless.run(trace.inputs(), at(2 * MONTH))).isEqualTo(whole);
+    return whole;
+  }
+
+  private List<String> failures(String rules) {
+    return failures(Program.of(RuleSet.compile(rules)));
+  }
+
+  private List<String> failures(Program program) {
+    return run(program).stream()
+        .filter(verdict -> verdict.isViolation() || verdict.suspect())
+        .map(v -> (v.isViolation() ? "violation " : "suspect ") + (v.timeNs() - at(0)) / Tallyfin.SECOND)
+        .sorted()
+        .toList();
+  }
+}
