@@ -217,8 +217,7 @@ public final class Interpreter {
   }
 
   private @Nullable Instance timeOut(Map<String, String> binding, Instance due) {
-    return step(binding, due, null, Map.of(), due.deadlineNs)
-        .result;
+    return step(binding, due, null, Map.of(), due.deadlineNs).result;
   }
 
   private List<Map<String, String>> matching(Map<String, String> binding) {

@@ -333,7 +333,8 @@ final class Cases {
     if (timeNs - doubt.touchedNs < Marker.GRACE_NS) {
       return doubt.agreesWithRows() && inferred(doubt).agreesWithRows();
     }
-    // What a blur makes of a parent ends with the gaps' memory, and the case's doubt may last longer.
+    // What a blur makes of a parent ends with the gaps' memory, and the case's doubt may last
+    // longer.
     boolean isInferredForGood =
         caseAbove(binding) != null
             || (!isWhole && !shape.isFlat() && presumption.blurredNs() == Presumption.NOT_YET);

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -89,7 +89,9 @@ final class Marker {
 
   private boolean wants(int state, int trigger, boolean ends, boolean isQuiet) {
     long everNs = Long.MAX_VALUE;
-    return ((hasMarks() || mayHaveOldDoubt(state, presumption.lastHiddenNs()) || mayHaveOldDoubt(state, everNs))
+    return ((hasMarks()
+                || mayHaveOldDoubt(state, presumption.lastHiddenNs())
+                || mayHaveOldDoubt(state, everNs))
             && mattersIfMarked(state, trigger, ends, everNs))
         || (!presumption.isExact()
             && ((cases.shape().marksEveryEnd && (ends || state == World.ABSENT))

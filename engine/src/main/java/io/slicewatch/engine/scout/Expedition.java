@@ -1,9 +1,9 @@
 package io.slicewatch.engine.scout;
 
-import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.TraceSink;

@@ -142,7 +142,8 @@ class DoubtLifetimeTest {
   @Test
   void whatOnlyAnOldDeclarationMissesIsNoGapForTheOtherRules() {
     String needsHold = "rule needs per k { expect pay only after hold within 10s }";
-    String rules = "event hold(%sk: key) event pay(k: key) rule few per %s { expect hold at most once } ";
+    String rules =
+        "event hold(%sk: key) event pay(k: key) rule few per %s { expect hold at most once } ";
     Program program =
         Program.of(
             List.of(
@@ -193,7 +194,8 @@ class DoubtLifetimeTest {
   private List<String> failures(Program program) {
     return run(program).stream()
         .filter(verdict -> verdict.isViolation() || verdict.suspect())
-        .map(v -> (v.isViolation() ? "violation " : "suspect ") + (v.timeNs() - at(0)) / Tallyfin.SECOND)
+        .map(v ->
+            (v.isViolation() ? "violation " : "suspect ") + (v.timeNs() - at(0)) / Tallyfin.SECOND)
         .sorted()
         .toList();
   }

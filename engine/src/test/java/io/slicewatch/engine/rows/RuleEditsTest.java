@@ -1,10 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.Verdict;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;

@@ -1,19 +1,19 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.ast.Trigger;
-import java.util.Optional;
 import io.slicewatch.rules.Handover;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -133,14 +133,16 @@ final class Splicer {
         }
       });
       periods.forEach((fromNs, ending) ->
-          ending.ifPresent(
-              triggers -> lines.add(end(state, line, triggers, fromNs, periods.higherKey(fromNs)))));
+          ending.ifPresent(triggers ->
+              lines.add(end(state, line, triggers, fromNs, periods.higherKey(fromNs)))));
       lines.add(line);
     }
     return List.copyOf(lines);
   }
 
-  /** Those on which a line ends its instance, which for a timer's are none, unless it never does. */
+  /**
+   * Those on which a line ends its instance, which for a timer's are none, unless it never does.
+   */
   private static Optional<List<Trigger>> endingTriggers(
       int state, Transition line, Handover handover) {
     List<Trigger> triggers =
