@@ -344,6 +344,10 @@ public final class PostDesk implements Actor {
       return;
     }
     giveBack(post.forward.post(), taken);
+    if (context.monotonicNs() - post.submittedNs > Protocol.MAX_ERROR_NS) {
+      // Its client may have had to keep later events back until now.
+      turnAway(post);
+    }
     long waitNs = Math.min(taken.answerAtNs() - clock.nowNs(), 2 * Protocol.MAX_AHEAD_NS);
     if (waitNs <= 0) {
       context.send(post.caller, taken);

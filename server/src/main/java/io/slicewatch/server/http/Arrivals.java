@@ -7,7 +7,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.slicewatch.server.net.Greetings;
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
@@ -18,6 +21,9 @@ import java.util.concurrent.locks.LockSupport;
  * stood still. A post that is read just after such a stall may have come at any moment of it. Any
  * other post has waited only as long as the kernel says, which it measures in its own ticks of 1 to
  * 10 ms. What is left of one of those counts as time on the network.
+ *
+ * <p>A post is dated from its first byte, or from the start of a handshake that it waited for. So
+ * a slow link widens its bound, and the sweep waits for it meanwhile.
  *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */
@@ -30,6 +36,82 @@ public final class Arrivals {
 
   /** A refusal is reported for this long, since on a node that is starting nobody hears it yet. */
   private static final long TURNED_AWAY_NS = 1_500_000_000;
+
+  /** No client waits longer for one node. A post that takes longer counts as turned away. */
+  private static final long POST_PATIENCE_NS = 10_000_000_000L;
+
+  /** How long the sweep waits for a client whose token has not been seen yet. */
+  private static final long STRANGER_PATIENCE_NS = 3_000_000_000L;
+
+  /** The request that is coming in on one connection. */
+  final class Incoming {
+    private final Channel channel;
+    private boolean hasBegun;
+    private boolean isAdmitted;
+    private long beganNs;
+
+    /** Bytes that are read next came after this, as far as the connection itself shows. */
+    private long floorNs = System.nanoTime() - Duration.ofDays(365).toNanos();
+
+    /** The last moment at which the bytes that were read last had not come, and their reading. */
+    private long chunkNs = floorNs;
+
+    private long readNs = floorNs;
+    private boolean isSuspended;
+    private long resumedNs = floorNs;
+
+    private Incoming(Channel channel) {
+      this.channel = channel;
+    }
+
+    /** Bytes have been read. */
+    void read() {
+      readNs = System.nanoTime();
+      boolean mayHaveWaited = isSuspended || readNs - resumedNs < TICK_NS;
+      chunkNs = mayHaveWaited ? floorNs : later(floorNs, earliestNs(channel, readNs));
+      chunkNs = earlier(chunkNs, greetings.take(channel).orElse(chunkNs));
+    }
+
+    /** Nothing more is read for now, so the next bytes may come at any time until it resumes. */
+    void suspend() {
+      floorNs = isSuspended ? floorNs : later(floorNs, readNs);
+      isSuspended = true;
+    }
+
+    void resume() {
+      resumedNs = isSuspended ? System.nanoTime() : resumedNs;
+      isSuspended = false;
+    }
+
+    /** The next request has begun with the bytes that were read last, unless it had before. */
+    void begin(boolean mayBePost) {
+      beganNs = hasBegun ? beganNs : chunkNs;
+      hasBegun = true;
+      if (mayBePost) {
+        incoming.add(this);
+      }
+    }
+
+    /** Its head has been read. Only a post whose events the cluster stamps is waited for now. */
+    void admit(boolean isAwaited) {
+      isAdmitted = isAwaited;
+      if (!isAwaited) {
+        incoming.remove(this);
+      }
+    }
+
+    /** An answer is being written. A client that had sent nothing more has waited for it. */
+    void answered() {
+      floorNs = hasBegun ? floorNs : System.nanoTime();
+    }
+
+    /** It is whole, or the connection has closed. */
+    void end() {
+      incoming.remove(this);
+      hasBegun = false;
+      isAdmitted = false;
+    }
+  }
 
   /** Hears, every tick, how far the port has got. */
   public interface Listener {
@@ -76,7 +158,9 @@ public final class Arrivals {
     }
   }
 
+  private final Greetings greetings;
   private final Listener listener;
+  private final Set<Incoming> incoming = new HashSet<>();
   private final EpollTcpInfo tcpInfo = new EpollTcpInfo();
   private final Set<Arrival> unanswered = new HashSet<>();
   private long tickNs = System.nanoTime();
@@ -86,7 +170,8 @@ public final class Arrivals {
   private long kernelTickMs = 10;
   private long turnedAwayUntilNs = tickNs;
 
-  public Arrivals(Listener listener) {
+  public Arrivals(Greetings greetings, Listener listener) {
+    this.greetings = greetings;
     this.listener = listener;
   }
 
@@ -95,17 +180,25 @@ public final class Arrivals {
     var _ = loop.scheduleWithFixedDelay(this::tick, 0, TICK_NS, NANOSECONDS);
   }
 
+  Incoming watch(Channel channel) {
+    return new Incoming(channel);
+  }
+
   /** A post has been read whole. */
-  Arrival read(Channel channel) {
+  Arrival read(Incoming post) {
     long nowNs = System.nanoTime();
     noticeStall(nowNs);
-    long earliestNs =
-        nowNs - backlogEndNs < 0
-            ? stallStartNs
-            : nowNs - Math.min(waitedNs(channel, nowNs), nowNs - tickBeforeNs);
-    Arrival arrival = new Arrival(earliestNs, nowNs, backlogEndNs);
+    Arrival arrival = new Arrival(post.beganNs, nowNs, backlogEndNs);
     unanswered.add(arrival);
     return arrival;
+  }
+
+  /** The last moment at which the bytes that were just read had not reached the node. */
+  private long earliestNs(Channel channel, long nowNs) {
+    noticeStall(nowNs);
+    return nowNs - backlogEndNs < 0
+        ? stallStartNs
+        : nowNs - Math.min(waitedNs(channel, nowNs), nowNs - tickBeforeNs);
   }
 
   void answered(Arrival arrival, int status) {
@@ -113,6 +206,14 @@ public final class Arrivals {
     if (!arrival.passedOn && (status == 429 || status == 503)) {
       turnedAwayUntilNs = System.nanoTime() + TURNED_AWAY_NS;
     }
+  }
+
+  private static long earlier(long aNs, long bNs) {
+    return aNs - bNs < 0 ? aNs : bNs;
+  }
+
+  private static long later(long aNs, long bNs) {
+    return aNs - bNs < 0 ? bNs : aNs;
   }
 
   private long waitedNs(Channel channel, long nowNs) {
@@ -143,6 +244,15 @@ public final class Arrivals {
     tickBeforeNs = tickNs;
     tickNs = nowNs;
     long untilNs = nowNs - backlogEndNs < 0 ? stallStartNs : tickBeforeNs;
+    untilNs = greetings.earliestNs(nowNs - STRANGER_PATIENCE_NS, untilNs);
+    for (Incoming request : List.copyOf(incoming)) {
+      long patienceNs = request.isAdmitted ? POST_PATIENCE_NS : STRANGER_PATIENCE_NS;
+      if (nowNs - request.beganNs < patienceNs) {
+        untilNs = earlier(untilNs, request.beganNs);
+      } else if (incoming.remove(request) && request.isAdmitted) {
+        turnedAwayUntilNs = nowNs + TURNED_AWAY_NS;
+      }
+    }
     for (Arrival arrival : unanswered) {
       untilNs =
           !arrival.passedOn && arrival.earliestNs - untilNs < 0 ? arrival.earliestNs : untilNs;

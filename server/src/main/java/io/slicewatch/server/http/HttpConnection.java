@@ -44,6 +44,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final long PATIENCE_SECONDS = 60;
   private static final int MAX_PARAMETERS = 64;
 
+  /** With any of these, the events of a post do not count as happening when it began to arrive. */
+  private static final List<String> UNSTAMPED = List.of("promise", "close", "on_arrival");
+
   /** The body of a refused request is read and dropped, so that its sender gets to see why. */
   private static final long MAX_SKIPPED_BYTES = 1L << 30;
 
@@ -53,7 +56,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final HttpService service;
   private final HttpBudget budget;
   private final Channel channel;
-  private final RequestDecoder decoder = new RequestDecoder(this::countWhileWaiting);
+  private final Arrivals.Incoming incoming;
+  private final RequestDecoder decoder;
   private final HeldBytes.Holder closer;
   private final HeldBytes.Holder bodyDropper = this::dropBody;
   private final ArrivingBody body = new ArrivingBody();
@@ -74,6 +78,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.service = service;
     this.budget = budget;
     this.channel = channel;
+    this.incoming = service.arrivals().watch(channel);
+    this.decoder = new RequestDecoder(incoming, this::countWhileWaiting);
     this.closer = () -> Sockets.abort(channel);
   }
 
@@ -142,6 +148,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } catch (HttpFailure refused) {
       refusal = refused;
     }
+    incoming.admit(isPostOfEvents() && UNSTAMPED.stream().noneMatch(this::isGiven));
     if (HttpUtil.is100ContinueExpected(head)) {
       if (refusal != null && isPostOfEvents()) {
         HttpUtil.setKeepAlive(head, false);
@@ -154,6 +161,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
       }
     }
+  }
+
+  private boolean isGiven(String parameter) {
+    return query.containsKey(parameter) && !query.get(parameter).contains("false");
   }
 
   private void take(ByteBuf bytes) {
@@ -204,13 +215,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void finish(HttpRequest head) {
-    decoder.pause(channel.pipeline());
+    decoder.pause();
     cancelTimeout();
     byte[] bytes = body.toBytes();
     request = null;
     releaseBody();
     Arrivals arrivals = service.arrivals();
-    Arrivals.Arrival arrival = isPostOfEvents() ? arrivals.read(channel) : null;
+    Arrivals.Arrival arrival = isPostOfEvents() ? arrivals.read(incoming) : null;
+    incoming.end();
     Consumer<Answer> done =
         answer ->
             channel
@@ -277,6 +289,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean keepAlive = HttpUtil.isKeepAlive(head);
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
     restartTimeout();
+    incoming.answered();
     ChannelFuture written = channel.writeAndFlush(response);
     if (!written.isDone()) {
       countUnread(written, answer.body().length);
@@ -324,7 +337,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void refuseAndClose(HttpFailure failure) {
     request = null;
     releaseBody();
-    decoder.pause(channel.pipeline());
+    decoder.pause();
     FullHttpResponse response = toResponse(failure.answer());
     HttpUtil.setKeepAlive(response, false);
     Sockets.writeLast(channel, response);
@@ -359,6 +372,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     cancelTimeout();
+    incoming.end();
     releaseBody();
     budget.connections.release(closer);
   }

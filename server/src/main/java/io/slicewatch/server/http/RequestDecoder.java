@@ -36,6 +36,7 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   private static final String POST_OF_EVENTS = "POST " + HttpConnection.EVENTS_PATH;
 
+  private final Arrivals.Incoming incoming;
   private final Runnable afterRead;
   private boolean mayBePostOfEvents;
   private boolean paused;
@@ -43,29 +44,30 @@ final class RequestDecoder extends HttpRequestDecoder {
   private int headBytes;
   private int largestHeadBytes;
 
-  RequestDecoder(Runnable afterRead) {
+  RequestDecoder(Arrivals.Incoming incoming, Runnable afterRead) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(64 << 10));
+    this.incoming = incoming;
     this.afterRead = afterRead;
   }
 
-  /** Stops reading and decoding. */
-  void pause(ChannelPipeline pipeline) {
+  /** Stops decoding. Reading stops once the next request has begun, so that it can be dated. */
+  void pause() {
     paused = true;
-    pipeline.channel().config().setAutoRead(false);
   }
 
   /** Goes on to the next request, which may have arrived already. */
   void resume(ChannelPipeline pipeline) {
     paused = false;
+    incoming.resume();
     headLines = 0;
     headBytes = 0;
     pipeline.channel().config().setAutoRead(true);
     try {
-      channelRead(pipeline.context(this), Unpooled.EMPTY_BUFFER);
+      take(pipeline.context(this), Unpooled.EMPTY_BUFFER);
     } catch (Exception e) {
       pipeline.fireExceptionCaught(e);
     }
@@ -96,24 +98,43 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    incoming.read();
+    take(context, message);
+  }
+
+  private void take(ChannelHandlerContext context, Object message) throws Exception {
     super.channelRead(context, message);
+    if (paused && actualReadableBytes() > 0) {
+      // Posts may be waiting behind whatever this request is.
+      incoming.begin(true);
+      incoming.suspend();
+      context.channel().config().setAutoRead(false);
+    }
     if (actualReadableBytes() > MAX_WAITING_BYTES) {
       throw new TooLongFrameException("too many requests were sent ahead");
     }
     afterRead.run();
   }
 
+  /** Some clients send one after a body. It is not the start of their next request. */
+  private static boolean isLineEnd(byte next) {
+    return next == '\r' || next == '\n';
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
+    while ((paused || headBytes == 0) && in.isReadable() && isLineEnd(in.getByte(in.readerIndex()))) {
+      in.skipBytes(1);
+    }
     if (paused) {
       return;
     }
     int start = in.readerIndex();
-    if (headBytes == 0 && in.readableBytes() >= POST_OF_EVENTS.length()) {
-      mayBePostOfEvents =
-          POST_OF_EVENTS.contentEquals(
-              in.getCharSequence(start, POST_OF_EVENTS.length(), US_ASCII));
+    if (headBytes == 0 && in.isReadable()) {
+      int length = Math.min(in.readableBytes(), POST_OF_EVENTS.length());
+      mayBePostOfEvents = POST_OF_EVENTS.startsWith(in.toString(start, length, US_ASCII));
+      incoming.begin(mayBePostOfEvents);
     }
     super.decode(context, in, out);
     boolean wasBody =

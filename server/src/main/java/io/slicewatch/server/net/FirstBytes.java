@@ -2,6 +2,7 @@ package io.slicewatch.server.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -43,6 +44,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   private final IoLoop httpLoop;
   private final @Nullable Handshakes handshakes;
   private final Seats seats;
+  private final Greetings greetings;
   private final ByteBuf received = Unpooled.buffer(64);
   private @Nullable Future<?> timeout;
   private @Nullable SslHandler tls;
@@ -54,7 +56,9 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       Port.Services services,
       IoLoop httpLoop,
       @Nullable Handshakes handshakes,
-      Seats seats) {
+      Seats seats,
+      Greetings greetings) {
+    this.greetings = greetings;
     this.httpLoop = httpLoop;
     this.handshakes = handshakes;
     this.services = services;
@@ -92,6 +96,9 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     }
     Guard guard = services.guard();
     int magic = received.getInt(received.readerIndex());
+    if (tls != null && (magic == PeerHello.MAGIC || Protocol.isEmitter(magic))) {
+      greetings.forget(channel);
+    }
     if (guard != null && tls == null) {
       requireTls(channel, guard, magic);
     } else if (magic == PeerHello.MAGIC) {
@@ -124,10 +131,21 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     QUEUED_HELLOS.release(closer);
     tls = guard.newServerHandler(channel.alloc());
     tls.setHandshakeTimeout(PATIENCE_SECONDS, SECONDS);
+    var _ = tls.handshakeFuture().addListener(_ -> forgetIfIdle(channel));
     channel.pipeline().addFirst(tls);
     ByteBuf handshake = received.copy();
     received.clear().capacity(0);
     channel.pipeline().fireChannelRead(handshake).fireChannelReadComplete();
+  }
+
+  private void forgetIfIdle(Channel channel) {
+    Runnable forget =
+        () -> {
+          if (!decided) {
+            greetings.forget(channel);
+          }
+        };
+    var _ = channel.eventLoop().schedule(forget, Greetings.FOLLOWS_NS, NANOSECONDS);
   }
 
   private void requireTls(Channel channel, Guard guard, int magic) {
@@ -136,6 +154,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       startTls(channel, guard);
     } else if (magic >>> 24 == TLS_HANDSHAKE) {
       awaitsHandshake = true;
+      greetings.began(channel);
       requireNonNull(handshakes).enqueue(channel, () -> startTls(channel, guard));
     } else if (Protocol.isEmitter(magic)) {
       refuse(channel, Unpooled.copyInt(Protocol.UNAUTHORIZED));

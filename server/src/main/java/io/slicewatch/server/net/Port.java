@@ -31,6 +31,7 @@ public final class Port implements AutoCloseable {
   private static final int BACKLOG = 16_384;
 
   private final IoLoop loop = new IoLoop("port");
+  private final Greetings greetings = new Greetings();
   private final int cores;
   private final Seats seats;
   private final Channel server;
@@ -81,6 +82,10 @@ public final class Port implements AutoCloseable {
     return loop;
   }
 
+  public Greetings greetings() {
+    return greetings;
+  }
+
   public int number() {
     return ((InetSocketAddress) server.localAddress()).getPort();
   }
@@ -109,7 +114,7 @@ public final class Port implements AutoCloseable {
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
       channel
           .pipeline()
-          .addLast(new FirstBytes(channel, requireNonNull(services), loop, handshakes, seats));
+          .addLast(new FirstBytes(channel, requireNonNull(services), loop, handshakes, seats, greetings));
       var _ = loop.register(channel);
       seats.take(channel);
     }

@@ -37,6 +37,10 @@ final class TestNode implements AutoCloseable {
   final NodeRuntime runtime;
   final Port port;
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+
+  /** Every post that had reached the port by then has been passed on. */
+  volatile long sweptNs = System.nanoTime();
+
   private final FileDisk disk;
 
   TestNode(
@@ -58,12 +62,14 @@ final class TestNode implements AutoCloseable {
             disk,
             guard,
             (_, cause) -> failures.add(cause));
+    Arrivals arrivals = new Arrivals(port.greetings(), (untilNs, _) -> sweptNs = untilNs);
+    arrivals.start(port.loop());
     port.serve(
         new Port.Services(
             runtime.peers(),
             runtime.listeners(),
             new HttpService(
-                    routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), new Arrivals((_, _) -> {}))
+                    routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), arrivals)
                 ::install,
             guard));
   }

@@ -1,0 +1,43 @@
+package io.slicewatch.server.net;
+
+import io.netty.channel.Channel;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * When each of a port's TLS handshakes began. A request that a client could send only after its
+ * handshake began to reach the node with that. Any thread may use this, and times are {@link
+ * System#nanoTime}'s.
+ */
+public final class Greetings {
+  /** A client that says nothing for this long after its handshake had nothing to send before. */
+  static final long FOLLOWS_NS = 200_000_000;
+
+  private final Map<Channel, Long> beganNs = new ConcurrentHashMap<>();
+
+  void began(Channel channel) {
+    beganNs.put(channel, System.nanoTime());
+    Sockets.when(channel.closeFuture(), _ -> forget(channel));
+  }
+
+  /** The connection is idle, or another protocol's. */
+  void forget(Channel channel) {
+    beganNs.remove(channel);
+  }
+
+  /** When the handshake began that a connection's first request followed at once, if one did. */
+  public OptionalLong take(Channel channel) {
+    Long ns = beganNs.remove(channel);
+    return ns == null ? OptionalLong.empty() : OptionalLong.of(ns);
+  }
+
+  /** The earliest start, from {@code sinceNs} on and up to {@code untilNs}, that is still listed. */
+  public long earliestNs(long sinceNs, long untilNs) {
+    long earliestNs = untilNs;
+    for (long ns : beganNs.values()) {
+      earliestNs = ns - sinceNs >= 0 && ns - earliestNs < 0 ? ns : earliestNs;
+    }
+    return earliestNs;
+  }
+}

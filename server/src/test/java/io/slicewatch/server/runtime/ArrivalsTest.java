@@ -1,0 +1,153 @@
+package io.slicewatch.server.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Arrivals;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.Route;
+import io.slicewatch.server.security.ClusterKey;
+import io.slicewatch.server.security.Guard;
+import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When a port says that posts reached it. */
+@Timeout(120)
+class ArrivalsTest {
+  private static final long PAUSE_NS = 700_000_000;
+  private static final String POST = "POST /v1/events HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}";
+
+  @TempDir Path folder;
+  private final BlockingQueue<Arrivals.Arrival> arrivals = new LinkedBlockingQueue<>();
+  private final Semaphore answers = new Semaphore(0);
+
+  @Test
+  void aSlowPostIsDatedFromItsFirstByteAndIsWaitedFor() throws Exception {
+    try (TestNode node = start(null);
+        Socket client = node.connect()) {
+      send(client, POST.substring(0, POST.length() - 1));
+      long beganNs = pauseFromTheMiddle();
+      long sweptNs = node.sweptNs;
+      send(client, "}");
+
+      assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
+      assertThat(sweptNs - beganNs).isNegative();
+    }
+  }
+
+  @Test
+  void aPipelinedPostIsDatedFromWhenItCameAndNotFromItsTurn() throws Exception {
+    try (TestNode node = start(null);
+        Socket client = node.connect()) {
+      send(client, POST);
+      var _ = arrivals.take();
+      send(client, POST);
+      long beganNs = pauseFromTheMiddle();
+      long sweptNs = node.sweptNs;
+      answers.release();
+
+      assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
+      assertThat(sweptNs - beganNs).isNegative();
+    }
+  }
+
+  @Test
+  void aPostThatFollowsAnAnswerIsLaterThoughThePortStoodStill() throws Exception {
+    try (TestNode node = start(null);
+        Socket client = node.connect()) {
+      send(client, POST + "\r\n");
+      var _ = arrivals.take();
+      node.port.loop().submit(() -> LockSupport.parkNanos(PAUSE_NS)).get();
+      long answeredNs = System.nanoTime();
+      answers.release();
+      assertThat(client.getInputStream().read()).isPositive();
+      send(client, POST);
+
+      assertThat(arrivals.take().earliestNs() - answeredNs).isPositive();
+    }
+  }
+
+  @Test
+  void aPostIsDatedFromTheHandshakeThatItWaitedFor() throws Exception {
+    ClusterKey key = ClusterKey.generate(List.of());
+    JdkSslContext tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(new ByteArrayInputStream(key.certificateFile().getBytes(UTF_8)))
+                .build();
+    try (TestNode node = start(new Guard(key));
+        SlowLink link = new SlowLink(node);
+        Socket client = tls.context().getSocketFactory().createSocket(link, "localhost", 0, true)) {
+      send(client, POST);
+
+      assertThat(arrivals.take().earliestNs() - link.helloReadNs).isNegative();
+    }
+  }
+
+  /** It holds the node's first bytes back for a while. */
+  private static final class SlowLink extends Socket {
+    long helloReadNs;
+
+    SlowLink(TestNode node) throws IOException {
+      super(InetAddress.getLoopbackAddress(), node.port.number());
+    }
+
+    @Override
+    public InputStream getInputStream() throws IOException {
+      return new FilterInputStream(super.getInputStream()) {
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+          int read = super.read(into, offset, length);
+          if (helloReadNs == 0) {
+            helloReadNs = System.nanoTime();
+            LockSupport.parkNanos(PAUSE_NS);
+          }
+          return read;
+        }
+      };
+    }
+  }
+
+  private TestNode start(@Nullable Guard guard) throws IOException {
+    Route events = new Route("POST", "/v1/events", null, 100, this::take);
+    return new TestNode(folder, 1, 0, 0, guard, List.of(events));
+  }
+
+  private Answer take(Call call) {
+    call.arrival().passedOn();
+    arrivals.add(call.arrival());
+    answers.acquireUninterruptibly();
+    return Answer.json(Map.of());
+  }
+
+  private static long pauseFromTheMiddle() {
+    LockSupport.parkNanos(PAUSE_NS);
+    long middleNs = System.nanoTime();
+    LockSupport.parkNanos(PAUSE_NS);
+    return middleNs;
+  }
+
+  private static void send(Socket client, String text) throws IOException {
+    client.getOutputStream().write(text.getBytes(UTF_8));
+  }
+}
