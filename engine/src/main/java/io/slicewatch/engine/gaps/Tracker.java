@@ -163,10 +163,11 @@ final class Tracker {
       }
     } else if (opensAll || cases.concernEvent(binding)) {
       Step step = event.step(shape);
-      for (Case doubt : cases.matching(binding, timeNs, opensAll, judge)) {
+      ScratchMap<Case> matching = cases.matching(binding, timeNs, opensAll, judge);
+      matching.drain((_, doubt) -> {
         judge.stepped(doubt, doubt.take(step, true), event);
         cases.keep(doubt, timeNs);
-      }
+      });
     }
   }
 
@@ -383,15 +384,15 @@ final class Tracker {
     }
   }
 
-  void dismiss(long gapId, long atNs) {
+  void dismiss(Predicate<Stretch> covered, long atNs) {
     reachNotice(atNs);
     List<Cause> before = timeline.coverage();
     judge.heldBack.expire(atNs);
-    timeline.bequeath(gapId, cases.shape());
+    timeline.bequeath(covered, cases.shape());
     judge.forgetWordings();
-    timeline.dismiss(gapId, atNs);
-    cases.abandoned.dismiss(gapId);
-    cases.sweep(atNs, judge, doubt -> doubt.dismiss(gapId));
+    timeline.dismiss(covered, atNs);
+    cases.abandoned.dismiss(covered);
+    cases.sweep(atNs, judge, doubt -> doubt.dismiss(covered));
     gapsShrank(before, atNs);
   }
 
@@ -451,6 +452,8 @@ final class Tracker {
   /** Gives back the memory. */
   void close() {
     maps().forEach(BindingMap::clear);
+    judge.close();
+    marker.close();
   }
 
   /** Writes all but the {@link #maps}. */
