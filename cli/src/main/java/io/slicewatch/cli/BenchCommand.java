@@ -138,13 +138,13 @@ final class BenchCommand implements Callable<Integer> {
         throw CommandFailure.badInput("--part needs --cluster on the command line");
       }
       Part playing = connect(workload, part, ClusterOption.parse(cluster));
-      System.out.println(
+      Terminal.println(
           play(playing, startAt == null ? BenchParts.awaitStart() : startAt).toLine());
       return 0;
     }
     Result result = new Result(workload, merge.isEmpty() ? playAll(workload) : merged());
     result.failures().forEach(failure -> System.err.println("FAILED: " + failure));
-    System.out.println(result.toLine());
+    Terminal.println(result.toLine());
     if (result.failures().isEmpty()) {
       return 0;
     }

@@ -42,7 +42,7 @@ final class DestinationsCommand {
           joined(row.path("severities")),
           Terminal.safe(row.path("problem").asString("ok") + missed));
     }
-    System.out.print(json ? answer + "\n" : table.render(""));
+    Terminal.print(json ? answer + "\n" : table.render(""));
   }
 
   @Command(name = "remove", description = "Stop notifying a destination.")
@@ -146,7 +146,7 @@ final class DestinationsCommand {
       }
       cluster.client().order("/v1/destinations/add", body);
       if (webhook != null && secretFile == null) {
-        System.out.println("Its signing secret, which is shown only now: " + body.get("secret"));
+        Terminal.println("Its signing secret, which is shown only now: " + body.get("secret"));
       }
       return 0;
     }

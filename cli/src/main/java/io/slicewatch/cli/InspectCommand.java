@@ -58,7 +58,10 @@ final class InspectCommand implements Callable<Integer> {
                   + VerdictText.gaps(result.path("gaps")));
     } else if (result.path("instances").isEmpty()) {
       System.err.println(
-          "No live instance has these keys: it is in the rule's first state, or is done.");
+          result.has("as_of")
+              ? "No live instance has these keys as of %s, up to which the rule has been judged: it is in the rule's first state, or is done."
+                  .formatted(text(result.path("as_of")))
+              : "The rule has judged nothing yet.");
     } else if (result.path("more").asBoolean()) {
       System.err.println("There are more. Raise --limit, or give more keys.");
     }
@@ -78,7 +81,9 @@ final class InspectCommand implements Callable<Integer> {
     if (instance.path("in_doubt").asBoolean()) {
       facts.add("in doubt", "this is what the accepted events left, and a gap may have changed it");
     }
-    facts.add("as of", text(instance.path("as_of"))).add("version", text(instance.path("version")));
+    facts.add("as of", text(instance.path("as_of")));
+    boolean isOld = instance.path("old_text").asBoolean();
+    facts.add("version", text(instance.path("version")) + (isOld ? ", an old text" : ""));
     return Terminal.styled("bold", Terminal.safe(rule))
         + " "
         + pairs(instance.path("binding"))

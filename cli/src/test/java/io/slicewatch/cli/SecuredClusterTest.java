@@ -58,6 +58,9 @@ class SecuredClusterTest {
       Page page = chromium.newPage(390, 844);
       page.navigate("https://" + cluster);
 
+      assertThat(page.getByLabel("Token")).isFocused();
+      page.keyboard().press("Escape");
+      page.keyboard().press("Escape");
       signIn(page, "nonsense");
       assertThat(page.locator("[role=alert]")).containsText("not this cluster's");
       signIn(page, tokenLineOf(Role.EMIT));

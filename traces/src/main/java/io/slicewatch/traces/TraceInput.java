@@ -3,6 +3,7 @@ package io.slicewatch.traces;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.FilterInputStream;
@@ -12,7 +13,9 @@ import java.io.InputStreamReader;
 import java.io.PushbackInputStream;
 import java.io.Reader;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A trace's bytes as UTF-8, with any gzip and byte-order mark taken off. */
 public final class TraceInput {
@@ -58,7 +61,7 @@ public final class TraceInput {
     PushbackInputStream input = new PushbackInputStream(new Counted(), ZIP.length);
     zipped = startsWith(input, GZIP);
     if (zipped) {
-      input = new PushbackInputStream(new GZIPInputStream(input, BUFFER_BYTES), ZIP.length);
+      input = new PushbackInputStream(new Unzipped(input), ZIP.length);
     }
     if (startsWith(input, ZIP)) {
       throw new TraceException("this is a zip archive or a workbook: unpack it, or save it as CSV");
@@ -97,11 +100,31 @@ public final class TraceInput {
       storedBytesRead = count;
       return read;
     }
+  }
 
-    /** Never 0: gzip takes that for the end, and would drop a second member that is on its way. */
+  /** The JDK's reader stops without a word at anything after a member that is not another one. */
+  private static final class Unzipped extends InputStream {
+    private final InputStream zipped;
+    private @Nullable InputStream members;
+
+    Unzipped(InputStream zipped) {
+      this.zipped = new BufferedInputStream(zipped, BUFFER_BYTES);
+    }
+
     @Override
-    public int available() {
-      return 1;
+    public int read() throws IOException {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      try {
+        members = members != null ? members : new GzipCompressorInputStream(zipped, true);
+        return members.read(target, offset, length);
+      } catch (IOException e) {
+        throw new ZipException(e.getMessage());
+      }
     }
   }
 

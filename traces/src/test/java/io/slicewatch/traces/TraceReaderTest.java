@@ -10,6 +10,7 @@ import io.slicewatch.engine.Sources;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.ZoneId;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -156,6 +157,18 @@ class TraceReaderTest {
         .hasMessageStartingWith("line 5: this row has more cells");
     assertThatThrownBy(() -> Reading.of("\nReport for May\n" + CSV))
         .hasMessageStartingWith("line 2: \"Report for May\" is neither");
+  }
+
+  @Test
+  void whatFollowsAGzipMemberIsReadOrRefused() throws IOException {
+    byte[] member = gzip(PING);
+    for (byte[] rest : List.of(PING.getBytes(UTF_8), Arrays.copyOf(member, 6))) {
+      byte[] joined = ByteBuffer.allocate(member.length + rest.length).put(member).put(rest).array();
+      assertThatThrownBy(() -> Reading.of(joined, TraceOptions.DEFAULT, 999, 1))
+          .hasMessageContaining("followed by other data");
+    }
+    byte[] both = ByteBuffer.allocate(2 * member.length).put(member).put(member).array();
+    assertThat(Reading.of(both, TraceOptions.DEFAULT, 999, 1).events()).hasSize(2);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.SourceInfo;
+import java.util.Map;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -67,4 +68,10 @@ public interface LaneMessage extends Message {
 
   /** The dismissal is committed. */
   record Dismissed() implements LaneMessage {}
+
+  /** Answered with {@link Past}. */
+  record AskPast() implements LaneMessage {}
+
+  /** When a lane first logged each name of an event type. */
+  record Past(int lane, Map<String, Long> firstUseNs) implements LaneMessage {}
 }

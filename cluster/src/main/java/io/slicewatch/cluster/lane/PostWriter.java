@@ -199,7 +199,10 @@ final class PostWriter implements Intake.Refusals {
   @Override
   public void refused(long firstSequence, int count, DropReason reason) {
     int first = (int) (firstSequence - part.firstSequence());
-    part.lines().subList(first, first + count).forEach(line -> refused.put(line.number(), reason));
+    // No rule can use an event without fields, which is how an undeclared one is logged.
+    part.lines().subList(first, first + count).stream()
+        .filter(line -> !post.schemas().get(line.schema()).fields().isEmpty())
+        .forEach(line -> refused.put(line.number(), reason));
   }
 
   @Override

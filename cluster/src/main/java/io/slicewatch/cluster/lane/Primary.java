@@ -144,6 +144,8 @@ final class Primary implements ClientListener {
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
+      case LaneMessage.AskPast _ ->
+          context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward -> {
         int change = ChangeMarks.lastOfRules(map, draft.state().frontier());

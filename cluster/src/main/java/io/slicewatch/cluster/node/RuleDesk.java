@@ -7,6 +7,7 @@ import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
@@ -55,7 +56,7 @@ public final class RuleDesk implements Actor {
       ClusterMap base,
       RuleFileMerge merge,
       RuleSet rules,
-      Set<String> typesSeen,
+      Map<String, Long> firstUseNs,
       Set<Integer> lanesAwaited) {}
 
   private final Context context;
@@ -89,8 +90,9 @@ public final class RuleDesk implements Actor {
           context.send(
               apply.caller, new Reply.Refused("too many changes of rules are waiting", true));
       case Apply apply -> queue.add(apply);
-      case LaneStatus lane when job != null && job.lanesAwaited.remove(lane.lane()) -> {
-        lane.acceptedByType().forEach((type, count) -> seen(type, count));
+      case LaneMessage.Past lane when job != null && job.lanesAwaited.remove(lane.lane()) -> {
+        Map<String, Long> used = job.firstUseNs;
+        lane.firstUseNs().forEach((type, firstNs) -> used.merge(type, firstNs, Math::min));
         if (job.lanesAwaited.isEmpty()) {
           finishDryRun();
         }
@@ -105,12 +107,6 @@ public final class RuleDesk implements Actor {
       default -> {}
     }
     startNext();
-  }
-
-  private void seen(String type, long count) {
-    if (job != null && count > 0) {
-      job.typesSeen.add(type);
-    }
   }
 
   private void startNext() {
@@ -130,15 +126,13 @@ public final class RuleDesk implements Actor {
         prepared != null && prepared.version() > apply.map.version() ? prepared : apply.map;
     RuleFileMerge merge = RuleFileMerge.of(map.changes().getLast().ruleFiles(), apply.request);
     Set<Integer> awaited = new HashSet<>();
-    Set<String> seen = new HashSet<>();
-    map.changes().forEach(change -> seen.addAll(change.typesBefore()));
-    job = new Job(apply, map, merge, compile(map, merge), seen, awaited);
+    job = new Job(apply, map, merge, compile(map, merge), new HashMap<>(), awaited);
     if (!apply.request.dryRun()) {
       context.send(Address.agent(context.self().node()), changeFor(job));
       return;
     }
     map.lanes().forEach(lane -> awaited.add(lane.id()));
-    map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.Query(false)));
+    map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.AskPast()));
     laneTimeout = context.schedule(awaited.isEmpty() ? 0 : LANE_PATIENCE_NS, this::finishDryRun);
   }
 
@@ -185,10 +179,17 @@ public final class RuleDesk implements Actor {
       laneTimeout.cancel();
     }
     if (job != null) {
-      Set<String> past = job.apply.request.fresh() ? Set.of() : job.typesSeen;
-      finish(job, applied(job, job.base.changes().getLast().number() + 1, 0, past));
+      finish(job, job.lanesAwaited.isEmpty() ? dryRun(job) : new Reply.Refused("lanes " + job.lanesAwaited + " are not answering", true));
       startNext();
     }
+  }
+
+  private Reply dryRun(Job done) {
+    Set<String> past =
+        done.apply.request.fresh()
+            ? Set.of()
+            : PastTypes.of(done.firstUseNs, programs.latest(done.base), done.rules);
+    return applied(done, done.base.changes().getLast().number() + 1, 0, past);
   }
 
   private void finish(Job done, Reply reply) {

@@ -21,10 +21,11 @@ import java.util.function.Consumer;
  * @param running false if the copy has no state yet, so that its twin must be asked
  * @param problem what is wrong with the query, or ""
  * @param more whether the limit cut the list short
+ * @param asOfNs how far the rule has been judged, or the greatest long if these keys lie elsewhere
  * @param gaps some of those that put the very binding asked for in doubt, instance or not
  */
 public record Inspection(
-    boolean running, String problem, List<Found> instances, boolean more, List<Verdict.Gap> gaps)
+    boolean running, String problem, List<Found> instances, boolean more, long asOfNs, List<Verdict.Gap> gaps)
     implements Message {
   /** Asks for up to {@code limit} instances of a rule that have these keys, by parameter. */
   public record Query(String rule, Map<String, String> binding, int limit) implements Message {}
@@ -32,12 +33,15 @@ public record Inspection(
   /**
    * A live instance.
    *
+   * @param index its version's, which tells two runs of one text apart
    * @param asOfNs the rule's cut
    * @param deadlineNs {@code Long.MAX_VALUE} if it has none
    * @param gaps some of those that put it in doubt
    */
   public record Found(
       String version,
+      int index,
+      boolean oldText,
       Map<String, String> binding,
       String state,
       Map<String, String> variables,
@@ -57,17 +61,22 @@ public record Inspection(
 
   private static final int MAX_INSTANCES = 1000;
 
-  static final Inspection NOT_RUNNING = new Inspection(false, "", List.of(), false, List.of());
+  static final Inspection NOT_RUNNING = new Inspection(false, "", List.of(), false, 0, List.of());
 
   static Inspection of(Engine engine, Query query) {
     List<RuleVersion> versions = engine.program().rulesNamed(query.rule);
     List<Found> found = new ArrayList<>();
     Set<Verdict.Gap> gaps = new LinkedHashSet<>();
     String problem = versions.isEmpty() ? "there is no rule named " + query.rule : "";
+    boolean isUnderstood = false;
+    long asOfNs = Long.MAX_VALUE;
     for (RuleVersion rule : versions.reversed()) {
       try {
         Binding binding = Binding.of(rule, query.binding);
+        boolean runs = rule.equals(versions.getLast()) || rule.untilNs() == Long.MAX_VALUE;
+        isUnderstood |= runs;
         if (engine.range().overlaps(binding.range(engine.program(), rule))) {
+          asOfNs = runs ? Math.min(asOfNs, engine.cutNs(rule.index())) : asOfNs;
           if (Arrays.binarySearch(rule.levels(), binding.mask()) >= 0) {
             gaps.addAll(engine.gaps().gapsDoubting(rule.index(), binding));
           }
@@ -76,10 +85,10 @@ public record Inspection(
       } catch (IllegalArgumentException e) {
         problem = rule.equals(versions.getLast()) ? String.valueOf(e.getMessage()) : problem;
       } catch (Enough _) {
-        return new Inspection(true, problem, found, true, List.copyOf(gaps));
+        return new Inspection(true, "", found, true, asOfNs, List.copyOf(gaps));
       }
     }
-    return new Inspection(true, problem, found, false, List.copyOf(gaps));
+    return new Inspection(true, isUnderstood ? "" : problem, found, false, asOfNs, List.copyOf(gaps));
   }
 
   private static void collect(
@@ -113,6 +122,8 @@ public record Inspection(
     int rule = instance.rule().index();
     return new Found(
         instance.rule().version(),
+        rule,
+        instance.rule().drainFromNs() != Long.MAX_VALUE,
         instance.binding().toMap(instance.rule()),
         instance.stateName(),
         instance.variables(),

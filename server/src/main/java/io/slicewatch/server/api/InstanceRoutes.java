@@ -40,6 +40,7 @@ final class InstanceRoutes {
   record Found(
       Map<String, String> binding,
       String version,
+      @Nullable Boolean oldText,
       String state,
       Map<String, String> variables,
       @Nullable String deadline,
@@ -54,7 +55,7 @@ final class InstanceRoutes {
 
   /** The doubt is that of the binding asked for, which may have no instance, or of one listed. */
   record Instances(
-      String rule, List<Found> instances, boolean more, boolean inDoubt, List<Gap> gaps) {}
+      String rule, List<Found> instances, boolean more, @Nullable String asOf, boolean inDoubt, List<Gap> gaps) {}
 
   private static final int MAX_LIMIT = 1000;
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -79,7 +80,11 @@ final class InstanceRoutes {
       }
     }
     int limit = (int) call.number("limit", 20, MAX_LIMIT);
+    if (limit == 0) {
+      throw HttpFailure.badRequest("limit must be 1 or more");
+    }
     Map<String, Found> found = new TreeMap<>();
+    long asOfNs = Long.MAX_VALUE;
     Set<Verdict.Gap> gaps = new LinkedHashSet<>();
     boolean more = false;
     for (Inspection answer : askEachRange(new Inspection.Query(rule, binding, limit))) {
@@ -87,13 +92,14 @@ final class InstanceRoutes {
         throw HttpFailure.badRequest(answer.problem());
       }
       more |= answer.more();
+      asOfNs = Math.min(asOfNs, answer.asOfNs());
       gaps.addAll(answer.gaps());
       answer.instances().forEach(instance -> gaps.addAll(instance.gaps()));
       answer
           .instances()
           .forEach(instance ->
               found.put(
-                  instance.binding().size() + " " + instance.binding() + instance.version(),
+                  instance.binding().size() + " " + instance.binding() + instance.index(),
                   describe(instance)));
     }
     return Answer.json(
@@ -101,6 +107,7 @@ final class InstanceRoutes {
             rule,
             found.values().stream().limit(limit).toList(),
             more || found.size() > limit,
+            Words.time(asOfNs),
             !gaps.isEmpty(),
             describe(gaps)));
   }
@@ -151,6 +158,7 @@ final class InstanceRoutes {
     return new Found(
         instance.binding(),
         instance.version(),
+        instance.oldText() ? true : null,
         instance.state(),
         instance.variables(),
         Words.time(instance.deadlineNs()),

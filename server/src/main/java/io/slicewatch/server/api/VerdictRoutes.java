@@ -83,6 +83,10 @@ final class VerdictRoutes {
     do {
       call.unreserve();
       page = log.read(Read.peek(from, Math.clamp(untilNs - System.nanoTime(), 0, MAX_HOLD_NS)));
+      if (from > page.end() && from > log.end()) {
+        throw HttpFailure.badRequest(
+            "from is past the end of the verdict log, so it is not one of this cluster's cursors");
+      }
       if (page.next() < page.end()) {
         page = read(call, from, inOrder ? null : ahead, compact);
       }

@@ -32,6 +32,7 @@ public final class Console {
           "alert.js",
           "diagram.js",
           "settled.js",
+          "gaps.js",
           "timeline.js",
           "rules.js",
           "lookup.js",

@@ -2,8 +2,9 @@
 
 import { get, verdicts, watchStatus } from './api.js';
 import { diagram } from './diagram.js';
-import { card, chips, count, dateAndClock, h, notice, pill, route, table, update, verdictPill } from './dom.js';
-import { hasEnded, isSettled, supersedes } from './settled.js';
+import { card, chips, count, h, notice, pill, route, table, update, verdictPill } from './dom.js';
+import { gapColumns } from './gaps.js';
+import { isSettled, supersedes } from './settled.js';
 import { timeline } from './timeline.js';
 
 const KEPT_STEPS = 'An instance keeps its first step, its last arrow and its last change of a variable. '
@@ -35,19 +36,8 @@ async function findSuccessor(verdict, after, signal) {
   return { successor, end };
 }
 
-function gapEnd(gap, status) {
-  if (gap.until) return dateAndClock(gap.until);
-  if (gap.cause !== 'silent' || !status) return 'not known then';
-  return hasEnded(gap, status) ? 'has ended since' : 'still open';
-}
-
-const gapColumns = (status) => [
-  ['Source', (gap) => h('bdi', {}, gap.source)],
-  ['Cause', (gap) => gap.cause],
-  ['From (UTC)', (gap) => (gap.from ? dateAndClock(gap.from) : 'the start')],
-  ['Until', (gap) => gapEnd(gap, status)],
-  ['Gap', (gap) => h('code', {}, gap.id)],
-];
+/** A drop with known keys is a gap of its source at its own time. */
+const wasDropped = (step, verdict) => (verdict.gaps ?? []).some((gap) => gap.source === step.source && gap.from === step.time && gap.until === step.time);
 
 /** Says what kind of verdict this is, and what has become of it. */
 function standing(verdict, status, successor) {
@@ -57,7 +47,7 @@ function standing(verdict, status, successor) {
     successor && (verdict.suspect
       ? notice(['This suspect has been confirmed. ', next('See the violation')], 'bad')
       : notice(['This violation has been withdrawn: a late event could have averted it. ', next('See the withdrawal')], 'info')),
-    verdict.suspect && !successor && notice('A suspect is not a proven violation. The rule failed on the accepted events, '
+    verdict.suspect && !successor && notice('A suspect is not a proven violation. The rule failed on the steps below, '
       + 'but missing events or another order could have saved it.'),
     verdict.withdraws && notice(['This takes back a violation. ',
       h('a', { href: route('alerts', { text: verdict.withdraws }) }, 'See the violation')], 'info'),
@@ -76,7 +66,7 @@ async function drawRule(verdict) {
   return [
     !same && notice('The rule has changed since this verdict. This is its present text.', 'warn'),
     machine.about && h('p', { class: 'muted' }, machine.about),
-    diagram(machine, same ? verdict.evidence : [], verdict.verdict === 'violation'),
+    diagram(machine, same ? verdict.evidence : [], verdict.verdict === 'violation' || verdict.suspect),
   ];
 }
 
@@ -101,7 +91,7 @@ export async function showAlert(page, query, signal) {
     notices,
     h('div', { class: 'pair' },
       card('What happened', verdict.evidence.length
-        ? [timeline(verdict.evidence, tone), h('footer', {}, KEPT_STEPS)]
+        ? [timeline(verdict.evidence.map((step) => ({ ...step, dropped: wasDropped(step, verdict) })), tone), h('footer', {}, KEPT_STEPS)]
         : notice('No step is on record.')),
       card('The path through the rule', await drawRule(verdict))),
     gaps);

@@ -7,7 +7,8 @@ function signIn(problem) {
     const dialog = document.querySelector('#sign-in');
     Object.assign(dialog.querySelector('[role=alert]'), { textContent: problem ?? '', hidden: !problem });
     const input = dialog.querySelector('input');
-    dialog.oncancel = (event) => event.preventDefault();
+    // A browser lets a second Escape close the dialog whatever the page says.
+    dialog.onclose = () => signingIn && !dialog.open && dialog.showModal();
     dialog.querySelector('form').onsubmit = (event) => {
       event.preventDefault();
       sessionStorage.setItem('token', input.value.trim().replace(/^token=/, '').replace(/[^!-~].*/, ''));
@@ -68,13 +69,20 @@ export function watchStatus(watcher, signal) {
   if (latest) watcher(latest);
 }
 
+/** A total leaves out the lanes that did not answer, so only two whole ones give a rate. */
+function rateBetween(earlier, later) {
+  const isWhole = (status) => status.lanes.length > 0 && status.lanes.every((lane) => lane.accepted !== undefined);
+  if (!isWhole(earlier) || !isWhole(later)) return undefined;
+  return Math.max(0, ((later.accepted - earlier.accepted) * 1000) / (later.readAt - earlier.readAt));
+}
+
 export async function pollStatus(onFailure) {
   for (; ; await sleep(2000)) {
     if (document.hidden) continue;
     try {
       const askedAt = performance.now();
       const status = { ...(await get('/v1/status', {}, PATIENCE_MS)), askedAt, readAt: performance.now() };
-      status.rate = latest && Math.max(0, ((status.accepted - latest.accepted) * 1000) / (status.readAt - latest.readAt));
+      status.rate = latest && rateBetween(latest, status);
       latest = status;
       watchers.forEach((watcher) => watcher(status));
     } catch (error) {

@@ -8,6 +8,9 @@ const SHOWN = 200;
 const POLL_MS = 700;
 const TYPING_MS = 250;
 
+/** It outlasts the page, so that coming back from an alert does not set the list moving. */
+let isLive = true;
+
 const link = ({ cursor, verdict }) => route('alert', { from: cursor, id: verdict.id });
 
 const columns = (withdrawn, status) => [
@@ -96,11 +99,11 @@ function draw(list, matches) {
   update(list,
     rows.length ? table(columns(withdrawn, matches.status), rows.slice(0, wanted), open) : notice(isSearching ? 'Searching…' : `${none} New ones appear as they come.`),
     rows.length ? h('footer', {},
-      `The newest ${count(Math.min(rows.length, wanted))}${isSearching ? ', and searching on…' : ''}`,
+      `The ${count(Math.min(rows.length, wanted))} that were stored last${isSearching ? ', and searching on…' : ''}`,
       (before !== undefined || rows.length > wanted) && h('button', { click: older }, 'Older')) : '');
 }
 
-async function follow(matches, list, trouble, isLive, signal) {
+async function follow(matches, list, trouble, isFollowing, signal) {
   draw(list, matches);
   watchStatus((status) => {
     matches.status = status;
@@ -110,8 +113,9 @@ async function follow(matches, list, trouble, isLive, signal) {
     try {
       let changed = matches.isSearching;
       if (changed) await matches.addOlder();
-      if (isLive() && performance.now() - polledAt > POLL_MS) {
-        changed = (await matches.addNewer(signal)) || changed;
+      if ((isFollowing() || trouble.hasChildNodes()) && performance.now() - polledAt > POLL_MS) {
+        if (isFollowing()) changed = (await matches.addNewer(signal)) || changed;
+        else await matches.search({ after: matches.end, limit: 1 });
         polledAt = performance.now();
       } else if (!changed) {
         continue;
@@ -141,7 +145,8 @@ export function showFeed(page, query, signal) {
     new Option('All verdicts', ''), new Option('Violations', 'violation'), new Option('Suspects', 'suspect'),
     new Option('Withdrawals', 'withdrawal'), new Option('Inconclusive', 'inconclusive'));
   const rules = h('select', { 'aria-label': 'Rule', change: search });
-  const live = h('input', { type: 'checkbox', checked: '' });
+  const live = h('input', { type: 'checkbox', change: () => (isLive = live.checked) });
+  live.checked = isLive;
   page.append(h('div', { class: 'bar' }, h('h1', {}, 'Alerts'), text, rules, kind, h('label', {}, live, 'Live')), trouble, card('', list));
 
   /** The chosen rule stays on offer, since its verdicts outlive it. */
@@ -155,7 +160,7 @@ export function showFeed(page, query, signal) {
   /** The filter goes into the address, so that it can be shared and survives going back. */
   function search() {
     if (signal.aborted) return;
-    const given = Object.entries({ rule: rules.value, verdict: kind.value, text: text.value.trim() });
+    const given = Object.entries({ rule: rules.value, verdict: kind.value, text: text.value.trim().replace(/^\w+=(?=[^=])/, '') });
     const filter = Object.fromEntries(given.filter(([, value]) => value));
     history.replaceState(null, '', route('alerts', filter));
     searching.abort();

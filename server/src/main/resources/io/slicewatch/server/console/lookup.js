@@ -1,24 +1,47 @@
 // Finds live instances by their keys.
 
 import { get, watchStatus } from './api.js';
-import { card, chips, h, notice, pill, route } from './dom.js';
+import { card, chips, dateAndClock, h, notice, pill, route, table, update } from './dom.js';
+import { gapColumns } from './gaps.js';
 import { timeline } from './timeline.js';
+
+/** Choosing a rule draws the page anew, and the list must keep the focus for the next arrow key. */
+let wasChosen = false;
 
 function describe(instance) {
   return card('',
     h('p', { class: 'facts' },
       pill(instance.state, 'info'), h('span', {}, chips(instance.binding)), h('span', {}, chips(instance.variables)),
+      instance.in_doubt && pill('in doubt', 'warn'), instance.old_text && pill('old text'),
       instance.overflowed && pill('overflowed', 'warn'),
       h('span', { class: 'muted' }, instance.deadline ? `Deadline ${instance.deadline}` : 'No deadline')),
     timeline(instance.evidence));
 }
 
+function results(found) {
+  const none = found.in_doubt ? 'The accepted events leave no live instance with these keys.' : 'No live instance has these keys. It has ended, or had not begun by then.';
+  return [
+    notice(found.as_of ? `The rule has been judged up to ${dateAndClock(found.as_of)} UTC. Later events do not show yet.` : 'The rule has judged nothing yet.'),
+    found.instances.map(describe),
+    !found.instances.length && found.as_of && card('', notice(none)),
+    found.in_doubt && card('In doubt', notice('A gap may have changed this.', 'warn'), table(gapColumns(), found.gaps)),
+    found.more && notice('There are more. Give another key to narrow them down.'),
+  ];
+}
+
 export async function showLookup(page, query, signal) {
   const rule = query.get('rule');
   const keys = query.getAll('key');
-  const rules = h('select', { 'aria-label': 'Rule', change: () => (location.hash = route('lookup', { rule: rules.value })) });
+  const rules = h('select', { 'aria-label': 'Rule', change: choose });
   const form = h('form', { class: 'bar' }, h('h1', {}, 'Look up'), rules);
   page.append(form);
+  if (wasChosen) rules.focus();
+  wasChosen = false;
+
+  function choose() {
+    wasChosen = true;
+    location.hash = route('lookup', { rule: rules.value });
+  }
   watchStatus((status) => {
     if (rules.length) return;
     rules.append(new Option('Choose a rule', ''), ...status.rules.map((each) => new Option(each.name)));
@@ -39,8 +62,11 @@ export async function showLookup(page, query, signal) {
   });
   if (!keys.length) return;
 
-  const found = await get('/v1/instances', [['rule', rule], ...keys.map((key) => ['key', key])]);
-  page.append(...found.instances.map(describe));
-  if (!found.instances.length) page.append(card('', notice('No live instance has these keys. It has ended, or never began.')));
-  if (found.more) page.append(notice('There are more. Give another key to narrow them down.'));
+  const look = () => get('/v1/instances', [['rule', rule], ...keys.map((key) => ['key', key])]);
+  const list = h('div');
+  update(list, results(await look()));
+  page.append(list);
+  if (keys.some((key) => /=\s|\s$/.test(key))) page.append(notice('A key here starts or ends with a blank, which counts as part of it.', 'warn'));
+  // What is shown says how old it is, so a look that fails can wait for the next.
+  watchStatus(() => look().then((found) => update(list, results(found)), () => {}), signal);
 }

@@ -42,12 +42,20 @@ function pulse(text, tone) {
   Object.assign(document.querySelector('#pulse'), { textContent: text, className: `pill ${tone}` });
 }
 
+const stale = document.querySelector('#stale');
+
 watchStatus((status) => {
+  stale.hidden = true;
   if (!status.ready) pulse('Not ready', 'bad');
   else if (status.blind_rules.length) pulse(`Blind rules (${status.blind_rules.length})`, 'bad');
   else if (status.waits.length) pulse(`Waiting (${status.waits.length})`, 'warn');
+  else if (status.nodes.some((node) => !node.up)) pulse('A node is down', 'warn');
+  else if (status.warnings.length) pulse(`Warnings (${status.warnings.length})`, 'warn');
   else pulse(status.lag_ms === undefined ? 'Healthy' : `Healthy, ${duration(status.lag_ms)} behind`, 'good');
 });
-pollStatus(() => pulse('This node is not answering', 'bad'));
+pollStatus(() => {
+  pulse('This node is not answering', 'bad');
+  stale.hidden = false;
+});
 addEventListener('hashchange', navigate);
 navigate();

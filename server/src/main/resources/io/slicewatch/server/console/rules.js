@@ -45,7 +45,7 @@ export function showRules(page, query, signal) {
     found.sort((a, b) => flags(b).length - flags(a).length);
     update(list,
       rules.length ? table(COLUMNS, found.slice(0, SHOWN), (rule) => ({ 'data-key': rule.name })) : notice('No rules yet. Load some with "slicewatch rules apply".'),
-      h('footer', {}, `${count(Math.min(found.length, SHOWN))} of ${count(rules.length)}`));
+      h('footer', {}, `${count(Math.min(found.length, SHOWN))} of ${count(rules.length)}. Matches are counted since each shard last started or moved.`));
   }
   watchStatus((status) => {
     rules = status.rules.map((rule) => withBlindness(rule, status));
@@ -56,15 +56,24 @@ export function showRules(page, query, signal) {
 export async function showRule(page, query, signal) {
   const machine = await get('/v1/machine', { rule: query.get('name') });
   const facts = h('p', { class: 'facts' });
+  const body = h('div', { class: 'pair' });
+  let drawn;
+  function draw(latest) {
+    if (latest.text !== drawn) body.replaceChildren(card('Text', h('pre', { class: 'scroll' }, latest.text)), card('States', diagram(latest)));
+    drawn = latest.text;
+  }
+  draw(machine);
   page.append(
     h('div', { class: 'bar' },
       h('h1', {}, machine.name),
       h('a', { class: 'button', href: route('alerts', { rule: machine.name }) }, 'Alerts'),
       h('a', { class: 'button', href: route('lookup', { rule: machine.name }) }, 'Look up a key')),
     facts,
-    h('div', { class: 'pair' }, card('Text', h('pre', { class: 'scroll' }, machine.text)), card('States', diagram(machine))));
+    body);
   watchStatus((status) => {
     const rule = status.rules.find((each) => each.name === machine.name);
     if (rule) update(facts, `${count(rule.instances)} instances`, counted(rule.instances_by_state), flags(withBlindness(rule, status)));
+    else update(facts, notice('This rule is no longer in force.', 'warn'));
+    if (rule) get('/v1/machine', { rule: machine.name }).then(draw, () => {});
   }, signal);
 }

@@ -1,6 +1,6 @@
 // The steps of an instance, in order.
 
-import { chips, dateAndClock, duration, h } from './dom.js';
+import { chips, dateAndClock, duration, h, pill } from './dom.js';
 
 function describe(step) {
   if (!step.deadline) return [h('b', {}, step.event), ' from ', h('bdi', { class: 'source' }, step.source || 'an unnamed source')];
@@ -17,7 +17,7 @@ export function timeline(steps, tone = '') {
     return [omitted, h('li', { class: i === steps.length - 1 ? tone : '' },
       h('span', { class: 'step' }, i + 1),
       h('div', {},
-        h('div', {}, describe(step)),
+        h('div', {}, describe(step), step.dropped && pill('dropped', 'warn')),
         h('div', { class: 'muted facts' },
           step.time && dateAndClock(step.time), elapsed && h('span', {}, elapsed),
           step.from && h('span', {}, `${step.from} → ${step.to}`)),

@@ -43,15 +43,16 @@ public final class ScriptRunner {
         });
     verdicts.sort(Comparator.comparingLong(Verdict::decidedNs));
     List<Difference> differences = new ArrayList<>();
-    // Those that name a message choose first, so that a looser one cannot take their verdict.
+    // Those that name a message come first, so a looser one is what is reported as missing.
     List<Expectation> expectations = new ArrayList<>(script.expectations());
     expectations.sort(Comparator.comparing(expected -> expected.message() == null));
+    Matching matching = new Matching(verdicts);
     for (Expectation expected : expectations) {
-      if (!removeMatch(expected, verdicts)) {
+      if (!matching.add(expected)) {
         differences.add(new Difference(expected.untilNs(), missing(script, expected)));
       }
     }
-    for (Verdict verdict : verdicts) {
+    for (Verdict verdict : matching.unexpected()) {
       // Every drop is also reported for the whole rule, which would say nothing new in a test.
       if (!verdict.binding().isEmpty() && !followsExpectedDoubt(verdict, script)) {
         differences.add(new Difference(verdict.decidedNs(), unexpected(script, verdict)));
@@ -92,22 +93,6 @@ public final class ScriptRunner {
                     && expected.rule().equals(verdict.rule().name())
                     && verdict.binding().entrySet().containsAll(expected.binding().entrySet())
                     && expected.fromNs() <= verdict.decidedNs());
-  }
-
-  private static boolean removeMatch(Expectation expected, List<Verdict> verdicts) {
-    for (int i = 0; i < verdicts.size(); i++) {
-      Verdict verdict = verdicts.get(i);
-      if (verdict.isViolation() == expected.violation()
-          && verdict.rule().name().equals(expected.rule())
-          && verdict.binding().equals(expected.binding())
-          && (expected.message() == null || expected.message().equals(verdict.message()))
-          && verdict.decidedNs() >= expected.fromNs()
-          && verdict.decidedNs() <= expected.untilNs()) {
-        verdicts.remove(i);
-        return true;
-      }
-    }
-    return false;
   }
 
   private static String missing(Script script, Expectation expected) {

@@ -71,6 +71,20 @@ class ScriptTest {
   }
 
   @Test
+  void anExpectationLeavesTheVerdictOnItsEdgeToTheOneThatNeedsIt() {
+    RuleSet rules = RuleSet.compile("event a(k: key) rule r per k { state s { on a fail \"m\" } }");
+    String test =
+        """
+        test "t" {
+          wait 1s  a(k = "1")  expect violation r(k = "1")
+          wait 1s  a(k = "1")  expect violation r(k = "1") "m"
+        }
+        """;
+
+    assertThat(ScriptRunner.differences(parse(test, rules).getFirst(), rules)).isEmpty();
+  }
+
+  @Test
   void coverageNamesTheLinesThatNoTestTook() {
     Coverage coverage = new Coverage(RULES);
     coverage.add(script("hold(hold = 1) capture(hold = 1) wait 1h"));

@@ -1,0 +1,148 @@
+package io.slicewatch.cli;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The console in a real browser says what it does not know. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConsoleDoubtTest {
+  private final Chromium chromium = new Chromium();
+  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2));
+  private final String node = scratch.cluster().endpoints().getFirst();
+  private final ClusterClient client = new ClusterClient(List.of(node), null);
+  private final Page page = chromium.newPage(1280, 860);
+
+  ConsoleDoubtTest() throws IOException {
+    String rules = Files.readString(Path.of("../examples/tallyfin.rules"));
+    client.applyRules(Map.of("tallyfin.rules", rules), false, false);
+  }
+
+  @AfterEach
+  void leave() {
+    page.unrouteAll();
+    page.navigate("about:blank");
+  }
+
+  @AfterAll
+  void stop() {
+    chromium.close();
+    scratch.close();
+  }
+
+  @Test
+  void lookUpFollowsAKeyAndSaysHowFarItIsJudgedAndWhetherItIsInDoubt() {
+    open("lookup?rule=no_hold_on_closed_account&key=account%3Dfollowed");
+    assertThat(page.getByText("The rule has been judged up to")).isVisible();
+
+    post("{'event':'close','account':'followed'}");
+    assertThat(page.locator("main .pill")).hasText("closed");
+
+    post("{'event':'reopen','account':'followed','lost':true}");
+    assertThat(page.getByText("A gap may have changed this")).isVisible();
+  }
+
+  @Test
+  void aSuspectShowsItsFailingLine() {
+    post("{'event':'hold','account':'a','hold':'short','amount':100}");
+    post("{'event':'release','hold':'short','lost':true}");
+    post("{'event':'capture','hold':'short','amount':500}");
+
+    open("alerts?rule=capture_within_hold&verdict=suspect");
+    page.getByLabel("Filter").fill("hold=short");
+    page.waitForURL("**text=short");
+    page.locator("tbody a").click();
+
+    assertThat(page.locator(".line.taken.bad")).containsText("captured more than was held");
+  }
+
+  @Test
+  void aStepThatWasDroppedIsMarked() {
+    post("{'event':'close','account':'gone','lost':true}");
+    post("{'event':'hold','account':'gone','hold':'h','amount':1}");
+
+    open("alerts?rule=no_hold_on_closed_account&verdict=suspect&text=gone");
+    page.locator("tbody a").click();
+
+    assertThat(page.locator(".timeline li:has(.pill:text('dropped')) b")).hasText("close");
+  }
+
+  @Test
+  void aPageWhoseNodeHangsIsMarkedUntilItAnswersAgain() {
+    open("alerts");
+    assertThat(page.locator("#pulse")).not().hasText("Connecting");
+    page.route("**/v1/**", Route::abort);
+    assertThat(page.getByText("What is shown may be out of date")).isVisible();
+    assertThat(page.getByText("This list may be out of date")).isVisible();
+
+    page.getByLabel("Live").uncheck();
+    page.unrouteAll();
+
+    assertThat(page.getByText("What is shown may be out of date")).isHidden();
+    assertThat(page.getByText("This list may be out of date")).isHidden();
+  }
+
+  @Test
+  void aWarningIsNotHealth() {
+    answerStatus(status -> {
+      status.putArray("warnings").add("the destination pager is failing");
+      status.putArray("waits");
+    });
+
+    open("cluster");
+
+    assertThat(page.locator("#pulse")).hasText("Warnings (1)");
+  }
+
+  @Test
+  void aLaneThatAnswersAgainMakesNoRate() {
+    AtomicInteger asked = new AtomicInteger();
+    answerStatus(status -> {
+      boolean isSilent = asked.incrementAndGet() % 2 == 1;
+      status.put("accepted", isSilent ? 0 : 1_000_000).put("open_sources", isSilent ? 1 : 2);
+      if (isSilent) {
+        ((ObjectNode) status.path("lanes").path(0)).remove("accepted");
+      }
+    });
+
+    open("cluster");
+    assertThat(page.locator(".tile:has-text('Sources') b")).hasText("2");
+
+    Assertions.assertThat(page.locator(".tile b").first().textContent()).isEqualTo("–");
+  }
+
+  private void answerStatus(Consumer<ObjectNode> change) {
+    ObjectNode real = (ObjectNode) client.status();
+    page.route(
+        "**/v1/status*",
+        route -> {
+          ObjectNode status = real.deepCopy();
+          change.accept(status);
+          route.fulfill(new Route.FulfillOptions().setBody(status.toString()));
+        });
+  }
+
+  private void open(String address) {
+    page.navigate("http://" + node + "/#/" + address);
+  }
+
+  private void post(String line) {
+    Described.Reply reply =
+        new Described(node).post("/v1/events?on_arrival=true", line.replace('\'', '"'));
+    Assertions.assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+  }
+}

@@ -1,0 +1,18 @@
+// The columns of a table of gaps.
+
+import { dateAndClock, h } from './dom.js';
+import { hasEnded } from './settled.js';
+
+function gapEnd(gap, status) {
+  if (gap.until) return dateAndClock(gap.until);
+  if (gap.cause !== 'silent' || !status) return 'not known then';
+  return hasEnded(gap, status) ? 'has ended since' : 'still open';
+}
+
+export const gapColumns = (status) => [
+  ['Source', (gap) => h('bdi', {}, gap.source)],
+  ['Cause', (gap) => gap.cause],
+  ['From (UTC)', (gap) => (gap.from ? dateAndClock(gap.from) : 'the start')],
+  ['Until', (gap) => gapEnd(gap, status)],
+  ['Gap', (gap) => h('code', {}, gap.id)],
+];
