@@ -119,6 +119,15 @@ final class ClusterClient {
     return other;
   }
 
+  /** Which of the nodes it will try first. */
+  int node() {
+    return current;
+  }
+
+  void turnTo(int node) {
+    current = node % endpoints.size();
+  }
+
   static Credentials readCredentials(Path file) {
     try {
       return Credentials.read(file);

@@ -14,31 +14,54 @@ final class RelayCalls implements Nodes {
 
   private static final int TIME_TIMEOUT_MS = 500;
 
+  /** A node whose error is over this and still growing has lost touch with the others. */
+  private static final long USUAL_ERROR_NS = 3_000_000;
+
   private final ClusterClient client;
 
-  private RelayCalls(ClusterClient client) {
+  /** The client that reads the time, and whose node new logs start from. */
+  private final ClusterClient first;
+
+  private volatile long lastErrorNs = Long.MAX_VALUE;
+
+  RelayCalls(ClusterClient client, ClusterClient first) {
     this.client = client;
+    this.first = first;
   }
 
   static Nodes of(ClusterOption cluster) {
     // Every log keeps a connection, and Java would close all but five after each call.
     System.setProperty("http.maxConnections", "10000");
-    return new RelayCalls(cluster.client());
+    ClusterClient client = cluster.client();
+    return new RelayCalls(client, client);
   }
 
   @Override
   public Nodes forLog(int nodesOn) {
-    return new RelayCalls(client.forAnotherCaller(nodesOn));
+    return new RelayCalls(client.forAnotherCaller(nodesOn), first);
   }
 
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) throws IOException {
-    return call("/v1/relay", batch.encode(), BATCH_TIMEOUT_MS, RelayBatch.Receipt.class);
+    int tried = client.node();
+    RelayBatch.Receipt receipt =
+        call("/v1/relay", batch.encode(), BATCH_TIMEOUT_MS, RelayBatch.Receipt.class);
+    if (first.node() == tried) {
+      // A node that takes no batches may still tell the time, and no new log should start there.
+      first.turnTo(client.node());
+    }
+    return receipt;
   }
 
   @Override
   public RelayBatch.Time time() throws IOException {
-    return call("/v1/time", null, TIME_TIMEOUT_MS, RelayBatch.Time.class);
+    RelayBatch.Time time = call("/v1/time", null, TIME_TIMEOUT_MS, RelayBatch.Time.class);
+    boolean isAdrift = time.errorNs() > Math.max(USUAL_ERROR_NS, lastErrorNs);
+    lastErrorNs = isAdrift ? Long.MAX_VALUE : time.errorNs();
+    if (isAdrift) {
+      client.turnTo(client.node() + 1);
+    }
+    return time;
   }
 
   private <T> T call(String path, byte @Nullable [] body, int timeoutMs, Class<T> type)

@@ -70,7 +70,7 @@ class TruthfulAnswersTest {
     assertThat(found.findValues("old_text")).hasSize(2);
     assertThat(api.get(path).json().path("instances")).hasSize(3);
     assertThat(api.get(path + "&limit=0").status()).isEqualTo(400);
-    assertThat(api.get("/v1/instances?rule=total&key=card=other").json().has("as_of")).isTrue();
+    eventually(() -> api.get("/v1/instances?rule=total&key=card=other").json(), none -> none.has("as_of"));
   }
 
   @Test
@@ -92,6 +92,20 @@ class TruthfulAnswersTest {
     String query = "?source=slow&incarnation=a&sequence=0&close=true";
 
     post(query, "{\"event\":\"nobody_wants\",\"time\":\"" + old + "\"}");
+  }
+
+  @Test
+  void everyRefusedLineIsListedAndARetryClaimsNoneAsAccepted() {
+    client.applyRules(Map.of("late.rules", "event tardy(id: key)"), true, false);
+    String line = "{\"event\":\"tardy\",\"id\":\"a\",\"time\":\"2020-01-01T00:00:00Z\"}\n";
+    String path = "/v1/events?source=tardy&incarnation=a&sequence=0&close=true";
+
+    JsonNode first = api.post(path, line.repeat(150)).json();
+    Described.Reply again = api.post(path, line.repeat(150));
+
+    assertThat(first.path("refused")).hasSize(150);
+    assertThat(again.status()).isEqualTo(422);
+    assertThat(again.json().has("accepted")).isFalse();
   }
 
   private void post(String query, String line) {

@@ -112,6 +112,31 @@ class RefusedTimesTest {
   }
 
   @Test
+  void aMissingFirstPostIsAGapUnlessItComes() {
+    submit(posted().event("other", "hold", "a").unnumbered(), false);
+    Post second = posted().event("pay", "capture", "b").numbered(1);
+
+    assertThat(submit(second, false))
+        .isEqualTo(new Post.Conflict(Post.Conflict.Cause.OUT_OF_SEQUENCE, 0));
+    run(5);
+
+    assertThat(violations()).isEmpty();
+    assertThat(submit(posted().event("pay", "capture", "c").numbered(0), false))
+        .isInstanceOf(Post.Taken.class);
+  }
+
+  @Test
+  void aTagOfCoarseTimesProvesNothingAboutItsSourcesLaterEvents() {
+    Post.OwnTimes coarse = new Post.OwnTimes(SECOND / 2, startNs - 1, false);
+    Post first = at(posted(), "hold", "other", 0).as(Post.Numbering.CLIENT, 1, 0, coarse);
+    Post later = at(posted(), "hold", "a", 0).as(Post.Numbering.CLIENT, 1, 1, coarse);
+
+    long tagNs = ((Post.Taken) submit(first, false)).tagNs();
+
+    assertThat(((Post.Taken) submit(later, false)).tagNs()).isGreaterThan(tagNs);
+  }
+
+  @Test
   void aClientThatIsRefusedAgainAndAgainHoldsUpNoAlert() {
     submit(held("a").unnumbered(), false);
     for (int i = 0; i < 20; i++) {

@@ -22,6 +22,7 @@ final class Guess {
 
   long lines;
   private @Nullable Map<String, Set<FieldType>> candidates;
+  private final Map<String, Integer> longestBytes = new HashMap<>();
 
   static boolean isName(String name) {
     return name.matches("[A-Za-z]\\w{0,127}");
@@ -33,6 +34,9 @@ final class Guess {
       int id = line.id(member);
       if ((id < 0 || id >= declared.reservedCount) && line.hasValue(member)) {
         seen.merge(line.name(member), fits(line, member), (_, _) -> Set.of());
+        if (candidates == null || candidates.containsKey(line.name(member))) {
+          longestBytes.merge(line.name(member), line.ends[member] - line.starts[member], Math::max);
+        }
       }
     }
     narrow(seen);
@@ -40,6 +44,7 @@ final class Guess {
 
   void add(Guess other) {
     lines += other.lines;
+    other.longestBytes.forEach((name, bytes) -> longestBytes.merge(name, bytes, Math::max));
     if (other.candidates != null) {
       narrow(other.candidates);
     }
@@ -56,6 +61,7 @@ final class Guess {
     });
   }
 
+  /** Leaves out any field that could make an event too large to send. */
   List<EventSchema.Field> fields() {
     List<EventSchema.Field> fields = new ArrayList<>();
     if (candidates != null) {
@@ -65,7 +71,16 @@ final class Guess {
               .findFirst()
               .ifPresent(type -> fields.add(new EventSchema.Field(name, type))));
     }
-    return fields.subList(0, Math.min(fields.size(), Protocol.MAX_FIELDS));
+    List<EventSchema.Field> kept = new ArrayList<>();
+    long room = Protocol.MAX_EVENT_BYTES;
+    for (EventSchema.Field field : fields) {
+      long bytes = (long) longestBytes.getOrDefault(field.name(), 0) + FieldValues.MAX_GROWTH;
+      if (bytes <= room && kept.size() < Protocol.MAX_FIELDS) {
+        kept.add(field);
+        room -= bytes;
+      }
+    }
+    return kept;
   }
 
   private static Set<FieldType> fits(Members line, int member) {
@@ -73,7 +88,8 @@ final class Guess {
     Members.Kind kind = line.kind(member);
     int length = line.ends[member] - line.starts[member];
     if (FieldValues.isWord(kind) && Utf8.isValid(line.bytes, line.starts[member], length)) {
-      if (length > 0 && length <= Keys.MAX_KEY_BYTES) {
+      // A table's keys are checked for signs of a spreadsheet, which must not stop a guess.
+      if (length > 0 && length <= Keys.MAX_KEY_BYTES && kind != Members.Kind.CELL) {
         types.add(FieldType.KEY);
       }
       if (kind != Members.Kind.WHOLE) {

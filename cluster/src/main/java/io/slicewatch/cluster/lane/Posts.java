@@ -83,7 +83,11 @@ final class Posts {
       boolean skips =
           answer instanceof Post.Conflict conflict
               && conflict.cause() == Post.Conflict.Cause.OUT_OF_SEQUENCE;
-      Source skipping = skips ? find(post.parts().getFirst()) : null;
+      Post.Part first = post.parts().getFirst();
+      if (skips && find(first) == null && sources.objectionTo(first, nowNs) == null) {
+        sources.enrol(first.numbered(first.incarnation(), 0), nowNs);
+      }
+      Source skipping = skips ? find(first) : null;
       if (skipping != null && skipping.declarations.names.isEmpty()) {
         sources.gather(skipping, post);
       }
@@ -139,9 +143,10 @@ final class Posts {
     } else if (known == null) {
       Receipts receipts = draft.state().receipts();
       boolean continues = part.numbering() == Post.Numbering.CLIENT && first > 0;
-      return receipts.hasForgotten(PostedSources.info(part)) || (continues && receipts.hasDropped())
-          ? Post.Conflict.Cause.FORGOTTEN
-          : null;
+      if (receipts.hasForgotten(PostedSources.info(part)) || (continues && receipts.hasDropped())) {
+        return Post.Conflict.Cause.FORGOTTEN;
+      }
+      return continues ? Post.Conflict.Cause.OUT_OF_SEQUENCE : null;
     } else if (part.numbering() == Post.Numbering.KEY) {
       boolean isSameBody = first + part.lines().size() == known.nextSequence;
       return isSameBody ? null : Post.Conflict.Cause.KEY_REUSED;
@@ -190,11 +195,21 @@ final class Posts {
     }
     PostWriter writer = new PostWriter(draft, intake, post, null, sources.promisedNs(known), nowNs);
     Source source = sources.open(post, part, nowNs);
-    long lastNs = writer.write(part, repeats, source.lastNs, source);
+    long lastNs = writer.write(part, repeats, afterLastTag(part, source), source);
+    lastNs = repeats == part.lines().size() ? source.lastNs : lastNs;
     sources.wrote(source, writer, part.firstSequence() + part.lines().size(), lastNs, 0);
     watch.promised(source, source.impliedPromiseNs(), nowNs);
     sources.finish(part, source, nowNs);
     return writer.refused();
+  }
+
+  /**
+   * The earliest time for a source's next event. Its last answer's tag proves the order of all its
+   * events up to that tag, so one that could race must lie after it.
+   */
+  private static long afterLastTag(Post.Part part, Source source) {
+    boolean races = requireNonNull(part.ownTimes()).errorNs() > 0 && source.lastNs > 0;
+    return races ? Tags.sign(source.lastNs, part.incarnation()) + 1 : source.lastNs;
   }
 
   private Map<Integer, DropReason> acceptStamped(Post post, @Nullable Source known, long nowNs) {

@@ -66,7 +66,7 @@ final class RefusedPost {
   /**
    * Reads a post.
    *
-   * @param promisedNs if its source gives its own times, a time that its events are later than
+   * @param promisedNs a time that its source's missing events are later than, unless they are late
    */
   RefusedPost(Post post, @Nullable Source skipping, long promisedNs, long nowNs) {
     this.first = post.parts().getFirst().withoutLines();
@@ -95,7 +95,7 @@ final class RefusedPost {
     long leastNs = events.values().stream().mapToLong(Span::fromNs).min().orElse(earliestNs);
     long mostNs = events.values().stream().mapToLong(Span::untilNs).max().orElse(latestNs);
     if (skipping != null) {
-      long skippedNs = skipping.lastNs > 0 ? skipping.lastNs + 1 : nowNs;
+      long skippedNs = skipping.lastNs > 0 ? skipping.lastNs + 1 : promisedNs + 1;
       leastNs = Math.max(1, Math.min(leastNs, skippedNs - errorNs));
       mostNs = Math.max(mostNs, nowNs + errorNs);
     }

@@ -46,8 +46,8 @@ public final class RuleDesk implements Actor {
   /** From the agent, which gets it back once the map's newest program is built. */
   public record Prepare(ClusterMap map) implements Message {}
 
-  /** From the agent: an operator's request, with the newest map. */
-  public record Apply(Address caller, Request.ApplyRules request, ClusterMap map)
+  /** From the agent: an operator's request, with the newest map and its own monotonic time. */
+  public record Apply(Address caller, Request.ApplyRules request, ClusterMap map, long sinceNs)
       implements Message {}
 
   /** A request that has been merged into the files of a map's newest change, and compiled. */
@@ -112,6 +112,11 @@ public final class RuleDesk implements Actor {
   private void startNext() {
     while (job == null && !queue.isEmpty()) {
       Apply apply = queue.remove();
+      if (context.monotonicNs() - apply.sinceNs > Errands.PATIENCE_NS) {
+        // Its caller has gone on to another node, and may have applied newer files since.
+        context.send(apply.caller, new Reply.Refused("this node could not apply it in time", true));
+        continue;
+      }
       try {
         start(apply);
       } catch (RuleException | RuleFileMerge.BadRequest bad) {

@@ -40,11 +40,12 @@ final class EventRoutes {
   /**
    * What became of a request's events.
    *
-   * @param accepted all that are on two disks, with the ignored and repeated ones
+   * @param accepted all that are on two disks, with the ignored and repeated ones. It is null if
+   *     that is not known
    */
   record Outcome(
       @Nullable String error,
-      int accepted,
+      @Nullable Integer accepted,
       int repeated,
       int ignored,
       int lost,
@@ -72,7 +73,6 @@ final class EventRoutes {
 
   private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(5);
   private static final long CHANGE_CHECK_NS = 5_000_000;
-  private static final int MAX_REFUSALS_LISTED = 100;
   private static final Duration DESK_PATIENCE = PostDesk.PATIENCE.plusSeconds(4);
 
   private final ClusterAccess cluster;
@@ -233,7 +233,6 @@ final class EventRoutes {
     List<Refusal> refused =
         new TreeMap<>(taken.refused())
             .entrySet().stream()
-                .limit(MAX_REFUSALS_LISTED)
                 .map(refusal ->
                     new Refusal(events.lineOf(refusal.getKey()), Words.of(refusal.getValue())))
                 .toList();
@@ -243,18 +242,18 @@ final class EventRoutes {
           taken.refused().size()
               + " of the events were refused, and are now a gap. Do not send them again";
     } else if (taken.repeatsMayBeRefused()) {
-      error = "these events had arrived before, and some of this source's events were refused";
+      error = "these events had arrived before, and any of them may have been refused then";
     }
     int accepted = Math.max(0, events.size() - events.lost() - taken.refused().size());
     return Answer.json(
         error == null ? 200 : 422,
         new Outcome(
             error,
-            accepted,
+            taken.repeatsMayBeRefused() ? null : Integer.valueOf(accepted),
             repeated,
             events.ignored(),
             events.lost(),
-            error == null ? null : refused,
+            refused.isEmpty() ? null : refused,
             nextSequence,
             Words.time(taken.tagNs())));
   }

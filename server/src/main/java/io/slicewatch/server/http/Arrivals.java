@@ -100,6 +100,11 @@ public final class Arrivals {
       }
     }
 
+    /** Whether its last bytes may have waited for so long that their sender has given up. */
+    boolean mayBeAbandoned() {
+      return System.nanoTime() - chunkNs > POST_PATIENCE_NS;
+    }
+
     /** An answer is being written. A client that had sent nothing more has waited for it. */
     void answered() {
       floorNs = hasBegun ? floorNs : System.nanoTime();

@@ -76,13 +76,13 @@ class RetriesTest {
   }
 
   @Test
-  void eventsFromBeforeASourcesFirstKnownNumberAreRefusedAndNotTakenForRepeats() {
-    rig.post(tick("shop", "second", 1));
-
+  void aFirstPostThatIsOvertakenIsNeitherSkippedNorTakenForARepeat() {
+    assertThat(answerTo(tick("shop", "second", 1)))
+        .isEqualTo(new Post.Conflict(Post.Conflict.Cause.OUT_OF_SEQUENCE, 0));
     assertThat(answerTo(tick("shop", "first", 0)))
-        .isEqualTo(new Post.Conflict(Post.Conflict.Cause.FORGOTTEN, 2));
+        .isInstanceOfSatisfying(Post.Taken.class, taken -> assertThat(taken.repeated()).isZero());
     rig.run(1500);
-    assertThat(rig.transcript).containsExactly("second", "refused first");
+    assertThat(rig.transcript).containsExactly("first", "refused second");
   }
 
   @Test

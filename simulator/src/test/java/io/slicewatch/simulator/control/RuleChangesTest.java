@@ -2,6 +2,7 @@ package io.slicewatch.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Reply.RuleOutcome;
 import io.slicewatch.cluster.control.Request;
@@ -52,6 +53,34 @@ class RuleChangesTest {
               RuleOutcome.Kind.REMOVED);
       rig.run(2);
       assertThat(rig.map(1).changes()).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aNodeThatWakesDoesNotApplyARequestThatOthersHaveOvertaken() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      int sleeper = (rig.status(1).leader() + 1) % 3;
+      int other = (sleeper + 1) % 3;
+      Map<String, String> newer = Map.of("all.rules", EVENTS + rule("r", "a", 20));
+      rig.world
+          .network()
+          .setFilter((from, _, message) ->
+              from.node() == sleeper && message instanceof ControlMessage.Forward);
+      Map<String, String> older = Map.of("all.rules", EVENTS + rule("r", "a", 1));
+      // The first keeps the node's desk busy, so that the second has not begun when it is paused.
+      rig.send(sleeper, new Request.ApplyRules(older, false, false), _ -> {});
+      rig.send(sleeper, new Request.ApplyRules(older, false, false), _ -> {});
+      rig.run(0.1);
+      rig.host(sleeper).pause();
+      rig.run(25);
+      assertThat(rig.ask(other, new Request.ApplyRules(newer, false, false)))
+          .isInstanceOf(Reply.Applied.class);
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.host(sleeper).resume();
+      rig.run(25);
+
+      assertThat(rig.map(other).inForce().ruleFiles()).isEqualTo(newer);
     }
   }
 

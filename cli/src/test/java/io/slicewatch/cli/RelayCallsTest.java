@@ -1,0 +1,88 @@
+package io.slicewatch.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.slicewatch.feeds.Nodes;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A relay whose first node is cut off from the others, and still answers. */
+class RelayCallsTest {
+  private static final long MS = 1_000_000;
+  private static final RelayBatch BATCH =
+      new RelayBatch(
+          new RelayBatch.Header(
+              new RelayedLog("log", 1, null, null, 0, null, null), 0, 0, 0, 0, 0, List.of(), false),
+          List.of());
+
+  private final AtomicLong driftNs = new AtomicLong(10 * MS);
+  private final AtomicInteger refused = new AtomicInteger();
+  private final HttpServer cutOff = node(() -> driftNs.addAndGet(MS), 503);
+  private final HttpServer healthy = node(() -> MS, 200);
+  private final ClusterClient client =
+      new ClusterClient(List.of(endpointOf(cutOff), endpointOf(healthy)), null);
+  private final Nodes nodes = new RelayCalls(client, client);
+
+  RelayCallsTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    cutOff.stop(0);
+    healthy.stop(0);
+  }
+
+  @Test
+  void theTimeIsSoonReadFromAnotherNode() throws IOException {
+    nodes.time();
+    nodes.time();
+
+    assertThat(nodes.time().errorNs()).isEqualTo(MS);
+    assertThat(nodes.time().errorNs()).isEqualTo(MS);
+  }
+
+  @Test
+  void aNewLogDoesNotStartOnTheNodeThatAnotherHasLeft() throws IOException {
+    nodes.forLog(0).relay(BATCH);
+    int before = refused.get();
+
+    nodes.forLog(0).relay(BATCH);
+
+    assertThat(refused).hasValue(before);
+  }
+
+  private HttpServer node(LongSupplier errorNs, int batchStatus) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        call -> {
+          boolean isTime = call.getRequestURI().getPath().equals("/v1/time");
+          refused.addAndGet(!isTime && batchStatus != 200 ? 1 : 0);
+          byte[] body =
+              isTime
+                  ? Answer.JSON.writeValueAsBytes(new RelayBatch.Time(1, errorNs.getAsLong()))
+                  : "{}".getBytes(UTF_8);
+          call.sendResponseHeaders(isTime ? 200 : batchStatus, body.length);
+          call.getResponseBody().write(body);
+          call.close();
+        });
+    server.start();
+    return server;
+  }
+
+  private static String endpointOf(HttpServer server) {
+    return "127.0.0.1:" + server.getAddress().getPort();
+  }
+}

@@ -1,0 +1,25 @@
+# V8: a post without a time was blamed for slow answers, a slow link or the post before it
+
+State: partly fixed
+
+**Found by** models on real processes: the check of promises under faults, and a tester of senders. One part came from new simulator seeds.
+
+| How it showed: false violations, with no gap, when | Cause | Fix |
+|---|---|---|
+| Disks were slow, and a numbered client had to keep events back until it was answered | A slow answer was no trouble | An answer that takes over 1 s counts as turning a post away, so retries are awaited |
+| A body or a TLS handshake took over 1 s | A post was dated from its last byte | It is dated from its first, or from the start of the handshake that it followed. The sweep waits for it meanwhile |
+| A post was pipelined behind one whose answer was held back | The connection was not read until that answer | It is read until the next request has begun, which is then dated and waited for |
+
+The same change dates no post before the last answer on its connection. After a stall of the port, posts that followed one another used to race (part of V25).
+
+The sweep waits 10 s for a post with a valid token, and 3 s for a handshake or a head, whose sender is not known yet. Waiting for every open connection was the
+first idea. A pool's idle connections would then have delayed every alert.
+
+A line end after a body, which some clients send, first counted as the start of the next request. That would have dated it minutes too early.
+
+**Tests.** `ArrivalsTest` and `SlowAnswersTest`. The testers' scripts pass.
+
+**Cost.** Posts over slow links have wider bounds, so more of them race, and one that takes over 1 s is a `delayed` gap. Anyone who can reach a secured node's port
+can delay the alerts of types that are posted without times by up to 3 s, by leaving handshakes unfinished.
+
+**Left.** A node that is still joining answers 503 before any lane waits for it. The client's retry is then stamped as new, some tenths of a second late.
