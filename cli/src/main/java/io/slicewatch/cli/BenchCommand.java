@@ -138,8 +138,7 @@ final class BenchCommand implements Callable<Integer> {
         throw CommandFailure.badInput("--part needs --cluster on the command line");
       }
       Part playing = connect(workload, part, ClusterOption.parse(cluster));
-      Terminal.println(
-          play(playing, startAt == null ? BenchParts.awaitStart() : startAt).toLine());
+      Terminal.println(play(playing, startAt == null ? BenchParts.awaitStart() : startAt).toLine());
       return 0;
     }
     Result result = new Result(workload, merge.isEmpty() ? playAll(workload) : merged());

@@ -70,7 +70,8 @@ class TruthfulAnswersTest {
     assertThat(found.findValues("old_text")).hasSize(2);
     assertThat(api.get(path).json().path("instances")).hasSize(3);
     assertThat(api.get(path + "&limit=0").status()).isEqualTo(400);
-    eventually(() -> api.get("/v1/instances?rule=total&key=card=other").json(), none -> none.has("as_of"));
+    eventually(
+        () -> api.get("/v1/instances?rule=total&key=card=other").json(), none -> none.has("as_of"));
   }
 
   @Test

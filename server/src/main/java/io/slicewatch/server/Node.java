@@ -132,8 +132,10 @@ public final class Node {
         ProcessStatus.address(self.id()),
         context -> new ProcessKeeper(context, runtime, folder, port, membership, follow));
     Arrivals arrivals =
-        new Arrivals(port.greetings(), (untilNs, turnedAway) ->
-            runtime.tell(PostDesk.address(self.id()), new PostDesk.Swept(untilNs, turnedAway)));
+        new Arrivals(
+            port.greetings(),
+            (untilNs, turnedAway) ->
+                runtime.tell(PostDesk.address(self.id()), new PostDesk.Swept(untilNs, turnedAway)));
     arrivals.start(port.loop());
     HttpService http =
         new HttpService(

@@ -151,7 +151,8 @@ public final class TraceReader {
 
   private static RuntimeException explain(IOException e) {
     if (e instanceof ZipException || e instanceof EOFException) {
-      return new TraceException("the compressed data is damaged, cut short or followed by other data at or after here");
+      return new TraceException(
+          "the compressed data is damaged, cut short or followed by other data at or after here");
     }
     if (e instanceof CharacterCodingException) {
       return new TraceException("the UTF-16 is damaged at or after here");

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.slicewatch.engine.Sources;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.time.ZoneId;
 import java.nio.ByteBuffer;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -163,7 +163,8 @@ class TraceReaderTest {
   void whatFollowsAGzipMemberIsReadOrRefused() throws IOException {
     byte[] member = gzip(PING);
     for (byte[] rest : List.of(PING.getBytes(UTF_8), Arrays.copyOf(member, 6))) {
-      byte[] joined = ByteBuffer.allocate(member.length + rest.length).put(member).put(rest).array();
+      byte[] joined =
+          ByteBuffer.allocate(member.length + rest.length).put(member).put(rest).array();
       assertThatThrownBy(() -> Reading.of(joined, TraceOptions.DEFAULT, 999, 1))
           .hasMessageContaining("followed by other data");
     }

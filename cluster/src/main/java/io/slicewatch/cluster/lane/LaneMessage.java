@@ -3,8 +3,8 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.SourceInfo;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -289,7 +289,8 @@ public final class NodeAgent implements Actor {
           context.send(caller, new Reply.Refused("another override is under way", true));
       case Request.OverrideVoters _ -> askOwnController(overrideCallers, caller, request);
       case Request.ApplyRules apply when map != null ->
-          context.send(RuleDesk.address(self.id()), new RuleDesk.Apply(caller, apply, map, sinceNs));
+          context.send(
+              RuleDesk.address(self.id()), new RuleDesk.Apply(caller, apply, map, sinceNs));
       case Request.ApplyRules _ when context.monotonicNs() - sinceNs < Errands.PATIENCE_NS ->
           context.schedule(FIRST_MAP_RETRY_NS, () -> takeRequest(caller, request, sinceNs));
       case Request.ApplyRules _ ->

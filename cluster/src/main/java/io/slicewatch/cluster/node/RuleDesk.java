@@ -4,7 +4,6 @@ import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Reply.RuleOutcome;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
-import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.PastTypes;
@@ -184,7 +183,11 @@ public final class RuleDesk implements Actor {
       laneTimeout.cancel();
     }
     if (job != null) {
-      finish(job, job.lanesAwaited.isEmpty() ? dryRun(job) : new Reply.Refused("lanes " + job.lanesAwaited + " are not answering", true));
+      finish(
+          job,
+          job.lanesAwaited.isEmpty()
+              ? dryRun(job)
+              : new Reply.Refused("lanes " + job.lanesAwaited + " are not answering", true));
       startNext();
     }
   }

@@ -25,7 +25,12 @@ import java.util.function.Consumer;
  * @param gaps some of those that put the very binding asked for in doubt, instance or not
  */
 public record Inspection(
-    boolean running, String problem, List<Found> instances, boolean more, long asOfNs, List<Verdict.Gap> gaps)
+    boolean running,
+    String problem,
+    List<Found> instances,
+    boolean more,
+    long asOfNs,
+    List<Verdict.Gap> gaps)
     implements Message {
   /** Asks for up to {@code limit} instances of a rule that have these keys, by parameter. */
   public record Query(String rule, Map<String, String> binding, int limit) implements Message {}
@@ -88,7 +93,8 @@ public record Inspection(
         return new Inspection(true, "", found, true, asOfNs, List.copyOf(gaps));
       }
     }
-    return new Inspection(true, isUnderstood ? "" : problem, found, false, asOfNs, List.copyOf(gaps));
+    return new Inspection(
+        true, isUnderstood ? "" : problem, found, false, asOfNs, List.copyOf(gaps));
   }
 
   private static void collect(

@@ -55,7 +55,12 @@ final class InstanceRoutes {
 
   /** The doubt is that of the binding asked for, which may have no instance, or of one listed. */
   record Instances(
-      String rule, List<Found> instances, boolean more, @Nullable String asOf, boolean inDoubt, List<Gap> gaps) {}
+      String rule,
+      List<Found> instances,
+      boolean more,
+      @Nullable String asOf,
+      boolean inDoubt,
+      List<Gap> gaps) {}
 
   private static final int MAX_LIMIT = 1000;
   private static final Duration PATIENCE = Duration.ofSeconds(3);

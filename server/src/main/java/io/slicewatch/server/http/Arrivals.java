@@ -22,8 +22,8 @@ import java.util.concurrent.locks.LockSupport;
  * other post has waited only as long as the kernel says, which it measures in its own ticks of 1 to
  * 10 ms. What is left of one of those counts as time on the network.
  *
- * <p>A post is dated from its first byte, or from the start of a handshake that it waited for. So
- * a slow link widens its bound, and the sweep waits for it meanwhile.
+ * <p>A post is dated from its first byte, or from the start of a handshake that it waited for. So a
+ * slow link widens its bound, and the sweep waits for it meanwhile.
  *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */

@@ -223,7 +223,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     releaseBody();
     Arrivals arrivals = service.arrivals();
     Arrivals.Arrival arrival = isPostOfEvents() ? arrivals.read(incoming) : null;
-    if (refusal == null && requireNonNull(route).role() == Role.ADMIN && incoming.mayBeAbandoned()) {
+    if (refusal == null
+        && requireNonNull(route).role() == Role.ADMIN
+        && incoming.mayBeAbandoned()) {
       // Its sender may have given the order to another node, and others after it.
       refusal = HttpFailure.unavailable("this node stood still, and the request is too old");
     }

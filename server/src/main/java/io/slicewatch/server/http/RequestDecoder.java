@@ -124,7 +124,9 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
-    while ((paused || headBytes == 0) && in.isReadable() && isLineEnd(in.getByte(in.readerIndex()))) {
+    while ((paused || headBytes == 0)
+        && in.isReadable()
+        && isLineEnd(in.getByte(in.readerIndex()))) {
       in.skipBytes(1);
     }
     if (paused) {

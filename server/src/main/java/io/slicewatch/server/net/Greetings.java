@@ -32,7 +32,9 @@ public final class Greetings {
     return ns == null ? OptionalLong.empty() : OptionalLong.of(ns);
   }
 
-  /** The earliest start, from {@code sinceNs} on and up to {@code untilNs}, that is still listed. */
+  /**
+   * The earliest start, from {@code sinceNs} on and up to {@code untilNs}, that is still listed.
+   */
   public long earliestNs(long sinceNs, long untilNs) {
     long earliestNs = untilNs;
     for (long ns : beganNs.values()) {

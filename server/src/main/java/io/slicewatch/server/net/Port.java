@@ -114,7 +114,9 @@ public final class Port implements AutoCloseable {
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
       channel
           .pipeline()
-          .addLast(new FirstBytes(channel, requireNonNull(services), loop, handshakes, seats, greetings));
+          .addLast(
+              new FirstBytes(
+                  channel, requireNonNull(services), loop, handshakes, seats, greetings));
       var _ = loop.register(channel);
       seats.take(channel);
     }

@@ -68,9 +68,7 @@ final class TestNode implements AutoCloseable {
         new Port.Services(
             runtime.peers(),
             runtime.listeners(),
-            new HttpService(
-                    routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), arrivals)
-                ::install,
+            new HttpService(routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), arrivals)::install,
             guard));
   }
 
