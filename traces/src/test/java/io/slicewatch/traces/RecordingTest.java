@@ -23,8 +23,9 @@ class RecordingTest {
           ping,2027-01-04T10:00:00Z,a,
           other,2027-01-04T10:00:01Z,b,12
           other,2027-01-04T10:00:02Z,c,%s
-          """;
-      Path file = Files.writeString(folder.resolve("trace.csv"), table.formatted(amount));
+          """
+              .formatted(amount);
+      Path file = Files.writeString(folder.resolve("trace.csv"), table);
 
       try (Recording recording =
           Recording.read(file, rules, TraceOptions.DEFAULT, new Resources(1, 64 << 20, folder))) {
