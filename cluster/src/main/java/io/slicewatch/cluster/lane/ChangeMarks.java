@@ -56,6 +56,11 @@ final class ChangeMarks {
     return number;
   }
 
+  /** The event types that the newest change declares. */
+  Set<String> newestTypes(ClusterMap map) {
+    return programs.latest(map).latest().events().keySet();
+  }
+
   /** Adds the marker of the newest change to a frontier that lacks it. */
   LaneFrontier mark(ClusterMap map, LaneFrontier next, long greatestNs) {
     if (!isDue(map, next)) {

@@ -161,6 +161,9 @@ final class Intake {
       boolean isEvent = cursor.kind() == EventCursor.Kind.EVENT;
       if ((late || !isEvent) && timeNs <= wildNs && takeIfMassLoss(source, late)) {
         skip(source, frame, sequence, isEvent, refusals);
+      } else if (!isEvent && source.info.ownTimes() && cursor.reason() == DropReason.FUTURE) {
+        logRun(source, frame);
+        refuseUntimed(source, Math.min(timeNs, nowNs), nowNs, refusals);
       } else if (late || timeNs > wildNs) {
         logRun(source, frame);
         refuse(source, late ? DropReason.LATE : DropReason.FUTURE, nowNs, refusals);
@@ -286,22 +289,43 @@ final class Intake {
   }
 
   private void refuse(Source source, DropReason reason, long nowNs, Refusals refusals) {
+    long errorNs = Math.max(cursor.earlyNs(), cursor.lateNs());
+    Between when = reason == DropReason.FUTURE ? refusals.trueTimeOf(source.nextSequence) : null;
+    if (when == null) {
+      // An emitter's time from the future says nothing, so that event counts as happening on
+      // arrival.
+      long timeNs = reason == DropReason.LATE ? cursor.timeNs() : nowNs;
+      logRefused(source, reason, Math.max(source.lastNs, timeNs), errorNs, refusals);
+      return;
+    }
+    long middleNs = when.fromNs + (when.untilNs - when.fromNs) / 2;
+    errorNs += when.untilNs - middleNs;
+    if (errorNs > Protocol.MAX_ERROR_NS) {
+      stretchOfRecord(source, middleNs - errorNs, middleNs + errorNs);
+    }
+    logRefused(source, reason, middleNs, errorNs, refusals);
+  }
+
+  /** An emitter that drops an event for its own time gives it the earliest that it can have had. */
+  private void refuseUntimed(Source source, long earliestNs, long nowNs, Refusals refusals) {
+    if (nowNs - earliestNs > Protocol.MAX_ERROR_NS) {
+      stretchOfRecord(source, earliestNs, nowNs);
+    }
+    long originalNs = Math.max(source.lastNs, earliestNs);
+    logRefused(source, DropReason.FUTURE, originalNs, nowNs - earliestNs, refusals);
+  }
+
+  /** Keys go only with a bound, so a record whose time is less certain is a gap for its type. */
+  private void stretchOfRecord(Source source, long fromNs, long untilNs) {
+    List<String> type = List.of(source.declarations.names.get(cursor.schemaIndex()));
+    stretch(source, type, Math.max(1, fromNs), untilNs, Gap.Reason.FUTURE);
+  }
+
+  private void logRefused(
+      Source source, DropReason reason, long originalNs, long errorNs, Refusals refusals) {
     int schema = cursor.schemaIndex();
     long openNs = draft.state().frontier().ofType(source.declarations.names.get(schema)) + 1;
-    // A time from the future says nothing, so that event counts as happening on arrival.
-    long originalNs = Math.max(source.lastNs, reason == DropReason.LATE ? cursor.timeNs() : nowNs);
-    long errorNs = Math.max(cursor.earlyNs(), cursor.lateNs());
     long sequence = source.nextSequence;
-    Between when = reason == DropReason.FUTURE ? refusals.trueTimeOf(sequence) : null;
-    if (when != null) {
-      originalNs = when.fromNs + (when.untilNs - when.fromNs) / 2;
-      errorNs += when.untilNs - originalNs;
-      if (errorNs > Protocol.MAX_ERROR_NS) {
-        List<String> type = List.of(source.declarations.names.get(schema));
-        long fromNs = Math.max(1, originalNs - errorNs);
-        stretch(source, type, fromNs, originalNs + errorNs, Gap.Reason.FUTURE);
-      }
-    }
     boolean wasEvent = cursor.kind() == EventCursor.Kind.EVENT;
     noteUse(source.declarations, schema, originalNs);
     reserve(cursor.valuesLength());

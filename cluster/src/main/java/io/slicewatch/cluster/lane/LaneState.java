@@ -84,6 +84,7 @@ final class LaneState implements RecordSink {
       long sinceNs,
       long phaseOffset,
       long settledNs,
+      long listing,
       @Nullable List<EventSchema> logged) {}
 
   private final Map<Integer, Source> byRef = new LinkedHashMap<>();
@@ -382,8 +383,10 @@ final class LaneState implements RecordSink {
         source.settledNs = wrote.settledNs();
         source.phaseOffset = offset;
       }
-      case Note.Declared declared ->
-          declare(source(declared.ref()), declared.types().stream().map(EventSchema::of).toList());
+      case Note.Declared declared -> {
+        declare(source(declared.ref()), declared.types().stream().map(EventSchema::of).toList());
+        source(declared.ref()).listing = declared.listing();
+      }
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
       case Note.Skipped skipped -> {
         Source source = source(skipped.ref());
@@ -479,6 +482,7 @@ final class LaneState implements RecordSink {
               s.sinceNs,
               s.phaseOffset,
               s.settledNs,
+              s.listing,
               s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas()));
     }
     return new Head(
@@ -529,6 +533,7 @@ final class LaneState implements RecordSink {
         state.declare(source, schemas);
       }
       source.settledNs = s.settledNs();
+      source.listing = s.listing();
       source.firstSequence = s.first();
       source.nextSequence = s.next();
       source.refused = s.refused();

@@ -101,8 +101,12 @@ sealed interface Note {
   record Wrote(int ref, long nextSequence, long refused, long lastNs, long settledNs)
       implements Note {}
 
-  /** The event types of a source that posts, from now on. */
-  record Declared(int ref, List<String> types) implements Note {}
+  /**
+   * The event types of a source that posts, from now on.
+   *
+   * @param listing see {@link Source#listing}
+   */
+  record Declared(int ref, List<String> types, long listing) implements Note {}
 
   /** The time of the last event of one of a relayed log's sources. See {@link LastTimes}. */
   record Reached(long incarnation, long lastNs) implements Note {}

@@ -111,8 +111,15 @@ public record Post(
    *
    * @param errorNs how wrong they may be, either way
    * @param promiseNs a time that all of its later events are later than, or {@link #ABSENT}
+   * @param types those that it says it has, or null for all that are ever declared
    */
-  public record OwnTimes(long errorNs, long promiseNs, boolean closes) {}
+  public record OwnTimes(
+      long errorNs, long promiseNs, boolean closes, @Nullable List<String> types) {
+    /** For a source that has just the types of its posts. */
+    public OwnTimes(long errorNs, long promiseNs, boolean closes) {
+      this(errorNs, promiseNs, closes, List.of());
+    }
+  }
 
   /**
    * One source's share of a post.
@@ -176,6 +183,14 @@ public record Post(
   /** Makes lanes and incarnations of clients' names for things. It must never change. */
   public static long hash(String text) {
     return Hashing.komihash5_0().hashBytesToLong(text.getBytes(UTF_8));
+  }
+
+  /** Whether any line's time or tag lies after one time, and no later than another. */
+  boolean hasTimeIn(long afterNs, long untilNs) {
+    return parts.stream()
+        .flatMap(part -> part.lines.stream())
+        .mapToLong(line -> Math.max(line.timeNs, line.tagNs + 1))
+        .anyMatch(timeNs -> timeNs > afterNs && timeNs <= untilNs);
   }
 
   int size() {

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.engine.Sources;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
@@ -192,8 +193,9 @@ final class PostWriter implements Intake.Refusals {
       nextTimelyLine++;
     }
     long untilNs = nextTimelyLine < lines.size() ? lines.get(nextTimelyLine).timeNs() : nowNs;
-    untilNs = Math.max(Math.max(1, lastNs), untilNs);
-    return new Intake.Between(Math.clamp(Math.max(lastNs, promisedNs + 1), 1, untilNs), untilNs);
+    long afterNs = Sources.isOrdered(part.incarnation()) ? lastNs : 0;
+    untilNs = Math.max(Math.max(1, afterNs), untilNs);
+    return new Intake.Between(Math.clamp(Math.max(afterNs, promisedNs + 1), 1, untilNs), untilNs);
   }
 
   @Override

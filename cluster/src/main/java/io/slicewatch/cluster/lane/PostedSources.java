@@ -28,13 +28,17 @@ final class PostedSources {
   /** A source gathers the types of all its posts, but no undeclared names past this many. */
   private static final int MAX_GATHERED_NAMES = 256;
 
+  private static final long ALL_TYPES = 1;
+
   private final Draft draft;
+  private final SourceGaps gaps;
   private final Watch watch;
   private final Registry registry;
   private final Map<String, Long> acceptedByType = new TreeMap<>();
 
-  PostedSources(Draft draft, Watch watch, Registry registry) {
+  PostedSources(Draft draft, Watch watch, Registry registry, SourceGaps gaps) {
     this.draft = draft;
+    this.gaps = gaps;
     this.watch = watch;
     this.registry = registry;
   }
@@ -85,7 +89,11 @@ final class PostedSources {
 
   /** Opens a source with its own times, if it is not open. That alone is no sign of life. */
   Source open(Post post, Post.Part part, long nowNs) {
-    Request.Hello hello = hello(part, hostOf(post), nowNs);
+    return open(post, part, earliestNs(part, 0, nowNs), nowNs);
+  }
+
+  private Source open(Post post, Post.Part part, long earliestNs, long nowNs) {
+    Request.Hello hello = hello(part, hostOf(post), earliestNs);
     boolean isNew = draft.state().find(hello.source(), 0) == null;
     Source source = registry.open(hello, draft.state().nextPostedRef(), nowNs);
     gather(source, post);
@@ -96,19 +104,61 @@ final class PostedSources {
     return source;
   }
 
-  /** Adds a post's types to its source's. */
+  /**
+   * Waits for a source with its own times while its post is turned away, which is no fault of its
+   * own. That may be its first contact.
+   *
+   * @param promiseNs a time that the events which it has yet to bring are later than
+   */
+  Source holdBack(Post post, Post.Part part, long promiseNs, long nowNs) {
+    Source source = open(post, part, promiseNs + 1, nowNs);
+    if (post.relay() == null) {
+      watch.heldBack(source);
+    } else {
+      // A log may have to bring a whole backlog before it can promise, so it holds only its types.
+      watch.heard(source);
+    }
+    return source;
+  }
+
+  /**
+   * Adds a post's types to its source's. If the source lists others than it did, they replace them.
+   */
   void gather(Source source, Post post) {
-    Set<String> types = new HashSet<>(source.declarations.names);
+    Post.OwnTimes own = post.parts().getFirst().ownTimes();
+    long listing = own == null ? 0 : listingOf(own.types());
+    boolean isRelisted = listing != source.listing;
+    Set<String> types = new HashSet<>(isRelisted ? List.of() : source.declarations.names);
     boolean takesUndeclared = post.relay() != null || types.size() < MAX_GATHERED_NAMES;
     List<String> given =
         post.schemas().stream()
             .filter(schema -> takesUndeclared || !schema.fields().isEmpty())
             .map(EventSchema::name)
             .toList();
-    if (types.addAll(given)) {
-      Collection<String> kept = types.size() <= Protocol.MAX_EVENT_TYPES ? types : given;
-      draft.note(new Note.Declared(source.ref(), List.copyOf(new TreeSet<>(kept))));
+    if (types.addAll(given) || isRelisted) {
+      declare(source, types.size() <= Protocol.MAX_EVENT_TYPES ? types : given, listing);
     }
+  }
+
+  /** Gives the types that a change declares to the open sources that have all types. */
+  void declareToAll(Collection<String> declared) {
+    for (Source source : draft.state().sources()) {
+      if (!source.ended() && source.listing == ALL_TYPES) {
+        Set<String> types = new HashSet<>(source.declarations.names);
+        if (types.addAll(declared)) {
+          declare(source, types, ALL_TYPES);
+          gaps.widen(source);
+        }
+      }
+    }
+  }
+
+  private void declare(Source source, Collection<String> types, long listing) {
+    draft.note(new Note.Declared(source.ref(), List.copyOf(new TreeSet<>(types)), listing));
+  }
+
+  private static long listingOf(@Nullable List<String> types) {
+    return types == null ? ALL_TYPES : Post.hash(String.join(",", new TreeSet<>(types)));
   }
 
   /** Records how far a source has got, once a post's events are written. */
@@ -170,9 +220,8 @@ final class PostedSources {
     return Math.max(own.errorNs(), earliestNs) - own.errorNs();
   }
 
-  private static Request.Hello hello(Post.Part part, String host, long nowNs) {
-    return new Request.Hello(
-        0, 0, info(part, host), 0, part.firstSequence(), earliestNs(part, 0, nowNs));
+  private static Request.Hello hello(Post.Part part, String host, long earliestNs) {
+    return new Request.Hello(0, 0, info(part, host), 0, part.firstSequence(), earliestNs);
   }
 
   private static String hostOf(Post post) {

@@ -45,23 +45,19 @@ final class Posts {
   Posts(
       Draft draft,
       ClusterClock clock,
+      PostedSources sources,
       Watch watch,
-      Registry registry,
       Intake intake,
       PostWatch postWatch,
       RefusedPosts refusedPosts) {
     this.draft = draft;
     this.clock = clock;
     this.watch = watch;
-    this.sources = new PostedSources(draft, watch, registry);
+    this.sources = sources;
     this.intake = intake;
     this.postWatch = postWatch;
     this.refusedPosts = refusedPosts;
-    this.relays = new Relays(draft, watch, sources, intake);
-  }
-
-  Map<String, Long> acceptedByType() {
-    return sources.acceptedByType();
+    this.relays = new Relays(draft, sources, intake);
   }
 
   /**
@@ -69,8 +65,12 @@ final class Posts {
    *
    * @param refused whether its node has refused it, so that it is only to become a gap
    */
-  LaneMessage take(Post sent, boolean refused, long horizonNs) {
+  LaneMessage take(Post sent, boolean refused, long admittedNs) {
     long nowNs = clock.nowNs();
+    // A clock that may be behind, as after a suspension, cannot tell yet what is from the future.
+    long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
+    boolean isUnsure = !refused && sent.hasTimeIn(aheadNs, aheadNs + clock.errorNs());
+    long horizonNs = isUnsure ? 0 : admittedNs;
     if (sent.relay() != null) {
       return relays.take(sent, sent.relay(), nowNs, horizonNs);
     }
@@ -102,7 +102,9 @@ final class Posts {
    * A source that was opened under the text's hash alone, by version 0.1.0, keeps that.
    */
   private Post.Part identify(Post.Part part) {
-    if (part.numbering() != Post.Numbering.CLIENT || find(part) != null) {
+    if (part.numbering() != Post.Numbering.CLIENT
+        || find(part) != null
+        || draft.state().receipts().hasForgotten(PostedSources.info(part))) {
       return part;
     }
     long incarnation =
@@ -117,15 +119,17 @@ final class Posts {
     if (conflict != null) {
       return new Post.Conflict(conflict, known == null ? 0 : known.nextSequence);
     }
+    Post.Busy full = known == null ? sources.objectionTo(part, nowNs) : null;
     long earliestNs = PostedSources.earliestNs(part, repeats(part, known), nowNs);
-    if (repeats(part, known) < part.lines().size() && Math.min(earliestNs, nowNs) > horizonNs) {
-      if (known != null && !known.ended()) {
-        watch.promised(known, Math.min(earliestNs - 1, nowNs), nowNs);
-        watch.heldBack(known);
+    if (full == null
+        && repeats(part, known) < part.lines().size()
+        && Math.min(earliestNs, nowNs) > horizonNs) {
+      if (part.ownTimes() != null) {
+        sources.holdBack(post, part, earliestNs - 1, nowNs);
       }
       return backpressure();
     }
-    return known == null ? sources.objectionTo(part, nowNs) : null;
+    return full;
   }
 
   static Post.Busy backpressure() {

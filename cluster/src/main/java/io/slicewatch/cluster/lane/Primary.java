@@ -59,6 +59,7 @@ final class Primary implements ClientListener {
   private final Rollback rollback;
   private final PostWatch postWatch;
   private final RefusedPosts refusedPosts;
+  private final PostedSources postedSources;
   private final Posts posts;
   private final Admission admission;
   private final Shedder shedder;
@@ -109,7 +110,8 @@ final class Primary implements ClientListener {
       postWatch.postsMayBeLost();
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
-    posts = new Posts(draft, clock, watch, registry, intake, postWatch, refusedPosts);
+    postedSources = new PostedSources(draft, watch, registry, gaps);
+    posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
     marks = new ChangeMarks(context, services, lane);
     feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
@@ -308,6 +310,9 @@ final class Primary implements ClientListener {
     long inFlight = draft.entriesInFlight();
     boolean due = (stale && inFlight <= 1) || (draft.waitingReplies() > 0 && inFlight == 0);
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
+      if (ChangeMarks.isDue(map, draft.state().frontier())) {
+        postedSources.declareToAll(marks.newestTypes(map));
+      }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
       next = refusedPosts.settle(postWatch.hold(newcomers.hold(map, next)), clock.nowNs());
       draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
@@ -344,7 +349,7 @@ final class Primary implements ClientListener {
 
   private LaneStatus status(boolean allSources) {
     LaneState state = draft.state();
-    Map<String, Long> byType = posts.acceptedByType();
+    Map<String, Long> byType = postedSources.acceptedByType();
     for (Declarations declared : state.declarations()) {
       for (int i = 0; i < declared.taken.length; i++) {
         byType.merge(declared.names.get(i), declared.taken[i], Long::sum);

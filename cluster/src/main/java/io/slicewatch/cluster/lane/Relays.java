@@ -25,13 +25,11 @@ final class Relays {
   private static final int NAMED = 16;
 
   private final Draft draft;
-  private final Watch watch;
   private final PostedSources sources;
   private final Intake intake;
 
-  Relays(Draft draft, Watch watch, PostedSources sources, Intake intake) {
+  Relays(Draft draft, PostedSources sources, Intake intake) {
     this.draft = draft;
-    this.watch = watch;
     this.sources = sources;
     this.intake = intake;
   }
@@ -47,22 +45,25 @@ final class Relays {
       long position = known == null ? -1 : known.nextSequence;
       return new Post.Conflict(Post.Conflict.Cause.OUT_OF_SEQUENCE, position);
     }
-    long earliestNs = earliestNs(post, relay);
-    if (earliestNs != Long.MAX_VALUE && Math.min(earliestNs, nowNs) > horizonNs) {
-      if (known != null && !known.ended()) {
-        Post.OwnTimes own = requireNonNull(log.ownTimes());
-        watch.promised(known, Math.min(earliestNs - 1, own.promiseNs() - own.errorNs()), nowNs);
-        watch.heard(known);
-      }
-      return Posts.backpressure();
-    }
     Post.Busy full = known == null ? sources.objectionTo(log, nowNs) : null;
     if (full != null) {
       return full;
     }
+    long earliestNs = earliestNs(post, relay);
+    boolean isStale =
+        known != null && relay.next() == known.nextSequence && PostedSources.isStale(log, known);
+    if (!isStale && earliestNs != Long.MAX_VALUE && Math.min(earliestNs, nowNs) > horizonNs) {
+      long promiseNs = Math.min(earliestNs, PostedSources.earliestNs(log, 0, nowNs)) - 1;
+      Source source = sources.holdBack(post, log, promiseNs, nowNs);
+      if (known == null) {
+        // The log has a position now, so no other relay would say what it starts with.
+        relay.losses().forEach(loss -> record(loss, source, 0, nowNs));
+      }
+      return Posts.backpressure();
+    }
 
     long promisedNs = known == null ? 0 : known.promiseNs;
-    if (known != null && relay.next() == known.nextSequence && PostedSources.isStale(log, known)) {
+    if (known != null && isStale) {
       relay.losses().forEach(loss -> record(loss, known, promisedNs, nowNs));
       return new Post.Taken(0, false, Map.of(), 0, 0);
     }

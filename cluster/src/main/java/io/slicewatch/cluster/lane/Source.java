@@ -29,6 +29,9 @@ final class Source {
    */
   long settledNs;
 
+  /** If it posts its own times, a hash of the types that it last listed, which may be all. */
+  long listing;
+
   Note.Phase phase = Note.Phase.WATCHED;
   long gapId;
   long sinceNs;

@@ -45,11 +45,28 @@ final class SourceGaps {
 
   /** Opens a gap after a silent source's last promise. */
   void open(Source source) {
+    open(source, source.promiseNs + 1);
+  }
+
+  private void open(Source source, long fromNs) {
     List<String> types = source.declarations.names;
-    long fromNs = source.promiseNs + 1;
     Gap gap = isOneOfMany() ? sharedGap(source, fromNs) : open(source.info.name(), types, fromNs);
     draft.note(new Note.Standing(source.ref(), Note.Phase.SILENT, gap.id(), fromNs));
     join(source);
+  }
+
+  /** Replaces a silent source's open gap by one that has the types that it has gained. */
+  void widen(Source source) {
+    if (source.phase == Note.Phase.SILENT) {
+      long narrowId = source.gapId;
+      boolean wasLast = leave(source);
+      open(source, source.sinceNs);
+      if (wasLast) {
+        // The new gap, which is placed first, stands for all that this one may have held.
+        long untilNs = Math.max(source.sinceNs, commonNs() + 1);
+        draft.gap(new GapNotice.Ended(untilNs + 1, narrowId, untilNs, true));
+      }
+    }
   }
 
   private Gap open(String source, List<String> types, long fromNs) {

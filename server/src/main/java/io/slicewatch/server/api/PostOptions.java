@@ -75,14 +75,15 @@ record PostOptions(
     require(call.parameter("error_ms") == null || ownTimes, "error_ms goes with promise or close");
     require(!onArrival || !ownTimes, "on_arrival is for events without times");
     require(key == null || !key.isBlank(), "Idempotency-Key is empty");
+    List<String> listed = types == null ? null : List.of(types.split(",", -1));
     return new PostOptions(
         source,
         incarnation,
         call.number("sequence", 0, Long.MAX_VALUE / 2),
         numbered ? null : key,
-        ownTimes ? new Post.OwnTimes(errorNs, promiseNs, closes) : null,
+        ownTimes ? new Post.OwnTimes(errorNs, promiseNs, closes, listed) : null,
         onArrival,
-        types == null ? null : List.of(types.split(",", -1)));
+        listed);
   }
 
   /** What is left of parameters that are wrong. */

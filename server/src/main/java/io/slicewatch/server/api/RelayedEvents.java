@@ -170,7 +170,8 @@ final class RelayedEvents {
       long impliedNs = Math.max(0, backlogNs) - log.delayNs() - 1;
       promiseNs = Math.max(promiseNs, Math.min(impliedNs, header.mostImpliedNs()));
     }
-    Post.OwnTimes times = new Post.OwnTimes(header.errorNs(), promiseNs, header.closes());
+    Post.OwnTimes times =
+        new Post.OwnTimes(header.errorNs(), promiseNs, header.closes(), log.types());
     List<Post.Part> parts = new ArrayList<>(List.of(part(log.name(), times, unnamed)));
     linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));
 

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.map.Change;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -10,7 +11,10 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Sources that post their own times, and logs that are relayed. */
@@ -181,6 +185,83 @@ class OwnTimesTest {
     assertThat(later.atNs()).isLessThan(all.atNs());
     assertThat(all.covering(List.of("tick")))
         .rejects(new GapNotice.Stretch(later.atNs(), later.gap(), Long.MAX_VALUE));
+  }
+
+  @Test
+  void aSourceWhoseFirstPostMeetsBackpressureIsAwaited() {
+    rig.freeBytes = 0;
+    rig.run(1000);
+    long timeNs = rig.nowNs();
+    Posted tick = new Posted(RULES).line("shop", "tick", "own", timeNs, Post.ABSENT, false);
+    Post own = tick.as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(0, timeNs, false));
+    assertAwaitedUnderBackpressure(own);
+  }
+
+  @Test
+  void aLogWhoseFirstBatchMeetsBackpressureIsAwaited() {
+    rig.freeBytes = 0;
+    rig.run(1000);
+    long timeNs = rig.nowNs();
+    Posted tick = new Posted(RULES).line("", "tick", "own", timeNs, Post.ABSENT, false);
+    assertAwaitedUnderBackpressure(relayed(tick, 0, timeNs, false));
+  }
+
+  private void assertAwaitedUnderBackpressure(Post post) {
+    for (int i = 0; i < 10; i++) {
+      send(post);
+    }
+    assertThat(rig.answers()).allMatch(Post.Busy.class::isInstance);
+    rig.freeBytes = Long.MAX_VALUE;
+    rig.run(200);
+    send(post);
+
+    assertThat(rig.transcript).containsExactly("own");
+  }
+
+  @Test
+  void aSourceOfAllTypesIsAwaitedForATypeThatIsDeclaredWhileItStalls() {
+    list(null, "tick");
+    rig.run(1000);
+    declareLogin();
+    long declaredNs = rig.nowNs();
+    rig.run(5000);
+
+    assertThat(rig.frontier.ofType("login")).isLessThan(declaredNs);
+  }
+
+  @Test
+  void theGapOfASilentSourceOfAllTypesTakesInATypeThatIsDeclared() {
+    list(null, "tick");
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+    declareLogin();
+
+    assertThat(rig.transcript).containsExactly("Opened", "Opened", "Ended");
+    Gap narrow = ((GapNotice.Opened) rig.notices.getFirst()).gap();
+    Gap wide = ((GapNotice.Opened) rig.notices.get(1)).gap();
+    assertThat(wide.types()).containsExactly("login", "tick");
+    assertThat(wide.fromNs()).isEqualTo(narrow.fromNs());
+    assertThat(rig.notices.getLast().gapId()).isEqualTo(narrow.id());
+    assertThat(rig.notices).isSortedAccordingTo(GapNotice.ORDER);
+  }
+
+  @Test
+  void aSourceThatListsFewerTypesHoldsUpOnlyThose() {
+    list(null, "tick", "login");
+    list(List.of("tick"), "tick");
+    rig.run(5000);
+
+    assertThat(rig.frontier.lagging()).containsOnlyKeys("tick");
+  }
+
+  private void list(@Nullable List<String> listed, String... types) {
+    Post.Part part = part(new Post.OwnTimes(0, rig.nowNs(), false, listed), 0);
+    send(new Post(Stream.of(types).map(RULES::event).toList(), List.of(part), new byte[0], null));
+  }
+
+  private void declareLogin() {
+    Map<String, String> files = Map.of("all", "event tick(id: key) event login(id: key)");
+    rig.decide(new Change(1, files, false, Change.UNDECIDED, Set.of(), false));
+    rig.run(300);
   }
 
   private void promise(long promiseNs, boolean closes) {
