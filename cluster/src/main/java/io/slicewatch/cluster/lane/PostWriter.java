@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.engine.Sources;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
@@ -194,14 +195,18 @@ final class PostWriter implements Intake.Refusals {
       nextTimelyLine++;
     }
     long untilNs = nextTimelyLine < lines.size() ? lines.get(nextTimelyLine).timeNs() : nowNs;
-    untilNs = Math.max(Math.max(1, lastNs), untilNs);
-    return new Intake.Between(Math.clamp(Math.max(lastNs, promisedNs + 1), 1, untilNs), untilNs);
+    long afterNs = Sources.isOrdered(part.incarnation()) ? lastNs : 0;
+    untilNs = Math.max(Math.max(1, afterNs), untilNs);
+    return new Intake.Between(Math.clamp(Math.max(afterNs, promisedNs + 1), 1, untilNs), untilNs);
   }
 
   @Override
   public void refused(long firstSequence, int count, DropReason reason) {
     int first = (int) (firstSequence - part.firstSequence());
-    part.lines().subList(first, first + count).forEach(line -> refused.put(line.number(), reason));
+    // No rule can use an event without fields, which is how an undeclared one is logged.
+    part.lines().subList(first, first + count).stream()
+        .filter(line -> !post.schemas().get(line.schema()).fields().isEmpty())
+        .forEach(line -> refused.put(line.number(), reason));
   }
 
   @Override

@@ -45,23 +45,19 @@ final class Posts {
   Posts(
       Draft draft,
       ClusterClock clock,
+      PostedSources sources,
       Watch watch,
-      Registry registry,
       Intake intake,
       PostWatch postWatch,
       RefusedPosts refusedPosts) {
     this.draft = draft;
     this.clock = clock;
     this.watch = watch;
-    this.sources = new PostedSources(draft, watch, registry);
+    this.sources = sources;
     this.intake = intake;
     this.postWatch = postWatch;
     this.refusedPosts = refusedPosts;
-    this.relays = new Relays(draft, watch, sources, intake);
-  }
-
-  Map<String, Long> acceptedByType() {
-    return sources.acceptedByType();
+    this.relays = new Relays(draft, sources, intake);
   }
 
   /**
@@ -69,8 +65,12 @@ final class Posts {
    *
    * @param refused whether its node has refused it, so that it is only to become a gap
    */
-  LaneMessage take(Post sent, boolean refused, long horizonNs) {
+  LaneMessage take(Post sent, boolean refused, long admittedNs) {
     long nowNs = clock.nowNs();
+    // A clock that may be behind, as after a suspension, cannot tell yet what is from the future.
+    long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
+    boolean isUnsure = !refused && sent.hasTimeIn(aheadNs, aheadNs + clock.errorNs());
+    long horizonNs = isUnsure ? 0 : admittedNs;
     if (sent.relay() != null) {
       return relays.take(sent, sent.relay(), nowNs, horizonNs);
     }
@@ -83,7 +83,11 @@ final class Posts {
       boolean skips =
           answer instanceof Post.Conflict conflict
               && conflict.cause() == Post.Conflict.Cause.OUT_OF_SEQUENCE;
-      Source skipping = skips ? find(post.parts().getFirst()) : null;
+      Post.Part first = post.parts().getFirst();
+      if (skips && find(first) == null && sources.objectionTo(first, nowNs) == null) {
+        sources.enrol(first.numbered(first.incarnation(), 0), nowNs);
+      }
+      Source skipping = skips ? find(first) : null;
       if (skipping != null && skipping.declarations.names.isEmpty()) {
         sources.gather(skipping, post);
       }
@@ -102,7 +106,9 @@ final class Posts {
    * A source that was opened under the text's hash alone, by version 0.1.0, keeps that.
    */
   private Post.Part identify(Post.Part part) {
-    if (part.numbering() != Post.Numbering.CLIENT || find(part) != null) {
+    if (part.numbering() != Post.Numbering.CLIENT
+        || find(part) != null
+        || draft.state().receipts().hasForgotten(PostedSources.info(part))) {
       return part;
     }
     long incarnation =
@@ -117,15 +123,17 @@ final class Posts {
     if (conflict != null) {
       return new Post.Conflict(conflict, known == null ? 0 : known.nextSequence);
     }
+    Post.Busy full = known == null ? sources.objectionTo(part, nowNs) : null;
     long earliestNs = PostedSources.earliestNs(part, repeats(part, known), nowNs);
-    if (repeats(part, known) < part.lines().size() && Math.min(earliestNs, nowNs) > horizonNs) {
-      if (known != null && !known.ended()) {
-        watch.promised(known, Math.min(earliestNs - 1, nowNs), nowNs);
-        watch.heldBack(known);
+    if (full == null
+        && repeats(part, known) < part.lines().size()
+        && Math.min(earliestNs, nowNs) > horizonNs) {
+      if (part.ownTimes() != null) {
+        sources.holdBack(post, part, earliestNs - 1, nowNs);
       }
       return backpressure();
     }
-    return known == null ? sources.objectionTo(part, nowNs) : null;
+    return full;
   }
 
   static Post.Busy backpressure() {
@@ -139,9 +147,10 @@ final class Posts {
     } else if (known == null) {
       Receipts receipts = draft.state().receipts();
       boolean continues = part.numbering() == Post.Numbering.CLIENT && first > 0;
-      return receipts.hasForgotten(PostedSources.info(part)) || (continues && receipts.hasDropped())
-          ? Post.Conflict.Cause.FORGOTTEN
-          : null;
+      if (receipts.hasForgotten(PostedSources.info(part)) || (continues && receipts.hasDropped())) {
+        return Post.Conflict.Cause.FORGOTTEN;
+      }
+      return continues ? Post.Conflict.Cause.OUT_OF_SEQUENCE : null;
     } else if (part.numbering() == Post.Numbering.KEY) {
       boolean isSameBody = first + part.lines().size() == known.nextSequence;
       return isSameBody ? null : Post.Conflict.Cause.KEY_REUSED;
@@ -190,11 +199,21 @@ final class Posts {
     }
     PostWriter writer = new PostWriter(draft, intake, post, null, sources.promisedNs(known), nowNs);
     Source source = sources.open(post, part, nowNs);
-    long lastNs = writer.write(part, repeats, source.lastNs, source);
+    long lastNs = writer.write(part, repeats, afterLastTag(part, source), source);
+    lastNs = repeats == part.lines().size() ? source.lastNs : lastNs;
     sources.wrote(source, writer, part.firstSequence() + part.lines().size(), lastNs, 0);
     watch.promised(source, source.impliedPromiseNs(), nowNs);
     sources.finish(part, source, nowNs);
     return writer.refused();
+  }
+
+  /**
+   * The earliest time for a source's next event. Its last answer's tag proves the order of all its
+   * events up to that tag, so one that could race must lie after it.
+   */
+  private static long afterLastTag(Post.Part part, Source source) {
+    boolean races = requireNonNull(part.ownTimes()).errorNs() > 0 && source.lastNs > 0;
+    return races ? Tags.sign(source.lastNs, part.incarnation()) + 1 : source.lastNs;
   }
 
   private Map<Integer, DropReason> acceptStamped(Post post, @Nullable Source known, long nowNs) {
