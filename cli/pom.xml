@@ -111,6 +111,8 @@
   <profiles>
     <!-- Also makes target/slicewatch-VERSION.tar.gz, which runs with only a JDK. -->
     <profile>
+      <!-- It is off because a checkout runs without the archive. Use it to make a release. See
+           journal/switches.md. -->
       <id>release</id>
       <build>
         <plugins>

@@ -38,6 +38,8 @@
   <profiles>
     <!-- Generates the harness and writes the class path. The script "run" uses it. -->
     <profile>
+      <!-- It is off because no test needs the harness. Use it to run a microbenchmark. See
+           journal/switches.md. -->
       <id>jmh</id>
       <build>
         <directory>${project.basedir}/target/jmh</directory>

@@ -159,6 +159,9 @@ class Spool {
 /** Where one source's spools go, and what it has dropped for want of one. */
 class SpoolFolder {
   constructor(spoolDir, source, events, bufferBytes) {
+    // A folder on a disk lets unsent events outlive a reboot. Shared memory is the default because
+    // write-back can stall emit; that has not been measured. Choose a disk where a lost host's
+    // events matter more. See journal/switches.md.
     const chosen = spoolDir || process.env.SLICEWATCH_SPOOL_DIR;
     this.root = path.resolve(chosen || `/dev/shm/slicewatch-${process.geteuid()}`);
     this.isDefault = !chosen;

@@ -30,6 +30,9 @@ class SpoolFolder:
         events: list[str],
         buffer_bytes: int,
     ):
+        # A folder on a disk lets unsent events outlive a reboot. Shared memory is the default
+        # because write-back can stall emit; that has not been measured. Choose a disk where a lost
+        # host's events matter more. See journal/switches.md.
         chosen = spool_dir or os.environ.get("SLICEWATCH_SPOOL_DIR")
         self._root = Path(chosen or f"/dev/shm/slicewatch-{os.geteuid()}").absolute()
         self._is_default = not chosen

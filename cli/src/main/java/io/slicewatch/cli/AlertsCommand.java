@@ -42,6 +42,9 @@ final class AlertsCommand implements Callable<Integer> {
       description = "Start at a cursor that --show-cursor gave, or at 'end'.")
   String from = "0";
 
+  // Lets a script resume exactly where it stopped. It is off because it also keeps alerts in the
+  // log's order, so they wait behind a storm: 5.1 s instead of 2.3 to a slow reader. Use it for an
+  // export. See journal/interrupting.md.
   @Option(
       names = "--show-cursor",
       description = "Print on standard error the cursor after each group of verdicts.")

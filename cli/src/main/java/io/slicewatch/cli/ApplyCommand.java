@@ -26,9 +26,15 @@ final class ApplyCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "The rule files.")
   List<Path> paths = List.of();
 
+  // Makes the cluster's files exactly these. It is off because it would remove other teams' rules
+  // and their instances. Use it when one repository holds all the rules, or to rename a file. See
+  // journal/switches.md.
   @Option(names = "--prune", description = "Remove the cluster's other files, and their rules.")
   boolean prune;
 
+  // Makes a new rule exact at once. It is off because an earlier event that does matter would then
+  // give a false violation. Use it when every key that the rule will see is new. See
+  // journal/switches.md.
   @Option(
       names = "--fresh",
       description =

@@ -40,6 +40,8 @@ final class TestCommand implements Callable<Integer> {
       })
   List<Path> paths = List.of();
 
+  // Catches lines that no test reaches. It is off so that a first test can pass before all are
+  // written. Turn it on in CI. See journal/switches.md.
   @Option(names = "--strict", description = "Also fail if some line is reached by no test.")
   boolean strict;
 

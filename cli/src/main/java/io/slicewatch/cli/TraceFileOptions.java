@@ -29,6 +29,8 @@ final class TraceFileOptions {
       description = "The column or member with the time. Default: time.")
   String timeColumn = TraceOptions.DEFAULT.timeColumn();
 
+  // Keeps each source's rows in their order. It is off for tables because exports have ordinary
+  // columns of that name. Give it when the column means this. See journal/saved-files.md.
   @Option(
       names = "--source-column",
       paramLabel = "NAME",
@@ -36,18 +38,25 @@ final class TraceFileOptions {
           "The column or member with the source. Default: source in JSON, and none in a table.")
   @Nullable String sourceColumn;
 
+  // Orders each row after its cause. It is off for tables because exports have ordinary columns of
+  // that name. Give it when the column means this. See journal/saved-files.md.
   @Option(
       names = {"--after-column", "--tag-column"},
       paramLabel = "NAME",
       description = "The same for the causal tag. Default: after in JSON, and none in a table.")
   @Nullable String afterColumn;
 
+  // Rehearses the marked rows as drops. It is off for tables because exports have ordinary columns
+  // of that name. Give it when the column means this. See journal/saved-files.md.
   @Option(
       names = "--lost-column",
       paramLabel = "NAME",
       description = "The same for the mark of a drop. Default: lost in JSON, and none in a table.")
   @Nullable String lostColumn;
 
+  // Takes keys that look mangled by a spreadsheet. It is off because such keys usually are, and
+  // would split one slice in two. Use it when they are meant as they stand. See
+  // journal/saved-files.md.
   @Option(
       names = "--exact-keys",
       description = "Take a table's keys as they are, even NULL, 1E+11, or both 17 and 17.0.")
@@ -59,6 +68,8 @@ final class TraceFileOptions {
       description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
   Times.@Nullable Unit timeUnit;
 
+  // Takes times that name no zone. It is off because a guess would shift them by hours without a
+  // word. Give it when you know the export's zone. See journal/switches.md.
   @Option(
       names = "--zone",
       paramLabel = "ZONE",

@@ -22,6 +22,8 @@ class CommandReferenceTest {
     StringBuilder expected = new StringBuilder(page.substring(0, page.indexOf(MARK)) + MARK);
     Main.commandLine().getSubcommands().values().forEach(command -> describe(command, expected));
 
+    // Rewrites the page. It is off because the test could then never fail. Use it after changing a
+    // command's help. See journal/switches.md.
     if (Boolean.getBoolean("updateDocs")) {
       Files.writeString(PAGE, expected);
     }

@@ -133,6 +133,8 @@ class OldDataFoldersTest {
   }
 
   @Test
+  // Stores a folder for later releases to open. It is off because a stored folder must never
+  // change. Use it once for each release. See journal/switches.md.
   @EnabledIfSystemProperty(named = "writeFolder", matches = ".+")
   void writeThisVersionsFolder() throws Exception {
     List<String> founding =

@@ -196,6 +196,8 @@ public final class Main {
       @Option(names = "--nodes", paramLabel = "N", defaultValue = "3") int nodes,
       @Option(names = "--memory", paramLabel = "SIZE", defaultValue = "2g") String memory,
       @Option(names = "--port", paramLabel = "P", defaultValue = "12000") int port,
+      // Also finds what only a cut link shows. It is off because it needs root. Turn it on wherever
+      // you have that. See journal/fault-check.md.
       @Option(
               names = "--partitions",
               description = "Give each node a network namespace, use TLS, and cut links too.")

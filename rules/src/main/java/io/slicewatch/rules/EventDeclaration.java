@@ -24,6 +24,9 @@ public record EventDeclaration(
     return fieldSpellings.get(field);
   }
 
+  // `new key` keeps earlier gaps and a rule's past from putting a fresh key in doubt. It is off
+  // because a key that does repeat could then give a false violation. Use it for IDs that are never
+  // used again. See journal/switches.md.
   /** Whether this event mints the field's value, so that no earlier event names it. */
   public boolean isNewKey(int field) {
     return newKeys.contains(schema.fields().get(field).name());

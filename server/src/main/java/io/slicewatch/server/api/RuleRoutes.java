@@ -19,7 +19,11 @@ final class RuleRoutes {
   record Apply(
       @Nullable Map<String, String> files,
       @Nullable List<String> remove,
+      // As `rules apply --prune`: off because it removes other teams' rules. Set it to make the
+      // cluster's files exactly these. See journal/switches.md.
       boolean prune,
+      // As `rules apply --fresh`: it makes new rules exact at once, and is off because it risks
+      // false violations. Set it when no earlier event matters. See journal/switches.md.
       boolean fresh,
       boolean dryRun) {}
 

@@ -1,0 +1,28 @@
+# Switches that are off by default
+
+Beside each one, the code says what it gains, why it is off and when to turn it on, and names a note. This is the note for those that no experiment decided.
+None of their gains has been measured, but for `--one-producer`.
+
+A default is the choice that cannot give a wrong verdict, lose data or hide a failure. A switch is how a user says something that the cluster cannot know.
+
+| The user says | Switch | If that is untrue |
+|---|---|---|
+| No earlier event matters | `rules apply --fresh`, `new key` | False violations |
+| These are all the cluster's files | `rules apply --prune` | Other teams' rules go, with their instances |
+| The topic has only these types | `kafka --types` | Nothing waits for the others, which gives false violations |
+| One producer writes each partition | `kafka --one-producer` | Two producers gave 81 false violations in 200 cases |
+| Times are in this zone | `--zone` | They shift by hours |
+| Nobody need hear of this rule yet | `shadow` | Its violations reach nobody |
+| The node shares its machine | `--cores`, `--memory` | Some of the machine lies idle |
+
+`error_ms` goes the other way: own times are exact unless the client says how wrong they are. That keeps a post's verdicts equal to those of `check` on the same lines.
+
+| Trades | Switch | Against |
+|---|---|---|
+| Events that outlive a reboot | A spool folder on disk | Write-back, which can stall `emit` |
+| Fewer sockets and handshakes | `sharedConnection()` | One connection's trouble holds up every source on it |
+| Finding a leaked buffer | Netty's leak detection | Stack traces on the event path |
+| `jps` and `jstat` | The JVM's counters | A mapped file whose write-back can pause the JVM |
+
+The rest are for one task each, and would get in the way of any other: `node --local`, `rules test --strict`, `KILL_AFTER`, `-DupdateDocs`, `-DwriteFolder`, and the Maven profiles
+`peer`, `checks`, `release` and `jmh`.
