@@ -181,6 +181,16 @@ final class ClusterClient {
     return exchange(body == null ? "GET" : "POST", path, body, timeoutMs).body();
   }
 
+  /** The cluster's ID, which any credentials may ask for. */
+  String clusterId() {
+    String id =
+        exchange("GET", "/v1/time", null, PROMPT_MS).headers().getHeaderField("Slicewatch-Cluster");
+    if (id == null) {
+      throw CommandFailure.unfinished("what answers at --cluster is not a Slicewatch node");
+    }
+    return id;
+  }
+
   JsonNode call(String method, String path, @Nullable Object body) {
     byte[] bytes = body == null ? null : JsonMapper.shared().writeValueAsBytes(body);
     try {
@@ -248,6 +258,8 @@ final class ClusterClient {
   private Answer accept(Answer answer) {
     if (answer.status() >= 500) {
       throw CommandFailure.unfinished(errorIn(answer));
+    } else if (answer.status() == 413) {
+      throw CommandFailure.tooLarge(errorIn(answer));
     } else if (answer.status() >= 300) {
       throw CommandFailure.badInput(errorIn(answer));
     }

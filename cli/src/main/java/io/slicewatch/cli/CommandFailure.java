@@ -7,6 +7,7 @@ final class CommandFailure extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final int exitStatus;
+  private boolean isTooLarge;
 
   private CommandFailure(int exitStatus, String message) {
     super(message);
@@ -16,6 +17,17 @@ final class CommandFailure extends RuntimeException {
   /** The user's input or usage is wrong. */
   static CommandFailure badInput(String message) {
     return new CommandFailure(BAD_INPUT, message);
+  }
+
+  /** A node has refused a request for its size. */
+  static CommandFailure tooLarge(String message) {
+    CommandFailure failure = badInput(message);
+    failure.isTooLarge = true;
+    return failure;
+  }
+
+  boolean isTooLarge() {
+    return isTooLarge;
   }
 
   /** The command could not finish. */

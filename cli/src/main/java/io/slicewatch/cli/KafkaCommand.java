@@ -15,6 +15,7 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
     })
 final class KafkaCommand implements Callable<Integer> {
   private static final String SERVERS = "bootstrap.servers";
+  private static final String DEFAULT_GROUP = "slicewatch";
   private static final long LEAVE_SECONDS = 5;
 
   @Parameters(paramLabel = "TOPIC", arity = "1..*", description = "The topics to read.")
@@ -52,8 +54,8 @@ final class KafkaCommand implements Callable<Integer> {
       names = "--group",
       paramLabel = "NAME",
       description =
-          "The consumer group. A new one starts at the topics' ends. Default: slicewatch.")
-  String group = "slicewatch";
+          "The consumer group. A new one starts at the topics' ends. Default: the cluster's own.")
+  @Nullable String group;
 
   @Option(
       names = "--config",
@@ -135,7 +137,16 @@ final class KafkaCommand implements Callable<Integer> {
             eventColumn, timeColumn, sourceColumn, afterColumn, null, timeUnit, zone, false);
     KafkaSettings settings =
         new KafkaSettings(
-            topics, group, client(), layout, types, timeError(), maxDelay, fresh, oneProducer);
+            topics,
+            Objects.requireNonNullElse(group, DEFAULT_GROUP),
+            this::groupId,
+            client(),
+            layout,
+            types,
+            timeError(),
+            maxDelay,
+            fresh,
+            oneProducer);
     CompletableFuture<Void> stop = new CompletableFuture<>();
     CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
     // Leaving the group hands the partitions on at once.
@@ -156,6 +167,11 @@ final class KafkaCommand implements Callable<Integer> {
     } finally {
       left.complete(null);
     }
+  }
+
+  /** Two clusters in one group would each get half of a topic. */
+  private String groupId() {
+    return group != null ? group : DEFAULT_GROUP + "-" + cluster.client().clusterId();
   }
 
   private Duration timeError() {

@@ -51,7 +51,7 @@ final class RelayCalls implements Nodes {
       if (failure.exitStatus() == CommandFailure.UNFINISHED) {
         throw new IOException(failure.getMessage(), failure);
       }
-      throw failure;
+      throw failure.isTooLarge() ? new TooLarge(String.valueOf(failure.getMessage())) : failure;
     }
   }
 }

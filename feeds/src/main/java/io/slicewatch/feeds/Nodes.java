@@ -14,6 +14,15 @@ public interface Nodes {
    */
   Nodes forLog(int nodesOn);
 
+  /** The nodes have too little memory for a batch. */
+  final class TooLarge extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public TooLarge(String message) {
+      super(message);
+    }
+  }
+
   RelayBatch.Receipt relay(RelayBatch batch) throws IOException;
 
   RelayBatch.Time time() throws IOException;

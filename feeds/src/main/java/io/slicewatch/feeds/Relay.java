@@ -38,12 +38,17 @@ public final class Relay {
    * @param places says where in the log the record with an index is
    */
   public long send(RelayBatch batch, IntFunction<String> places) {
+    return receiptOf(batch, places).position();
+  }
+
+  /** Does the same, and gives the whole answer. */
+  public RelayBatch.Receipt receiptOf(RelayBatch batch, IntFunction<String> places) {
     String name = batch.header().log().name();
     while (!stopped) {
       try {
         RelayBatch.Receipt receipt = nodes.relay(batch);
         report(name, receipt, places);
-        return receipt.position();
+        return receipt;
       } catch (IOException e) {
         unreachable.warn(name + " is waiting for the cluster: " + e.getMessage());
         LockSupport.parkNanos(RETRY_PAUSE.toNanos());

@@ -85,6 +85,7 @@ final class LaneState implements RecordSink {
       long phaseOffset,
       long settledNs,
       long listing,
+      @Nullable Long bookmark,
       @Nullable List<EventSchema> logged) {}
 
   private final Map<Integer, Source> byRef = new LinkedHashMap<>();
@@ -387,6 +388,7 @@ final class LaneState implements RecordSink {
         declare(source(declared.ref()), declared.types().stream().map(EventSchema::of).toList());
         source(declared.ref()).listing = declared.listing();
       }
+      case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
       case Note.Skipped skipped -> {
         Source source = source(skipped.ref());
@@ -483,6 +485,7 @@ final class LaneState implements RecordSink {
               s.phaseOffset,
               s.settledNs,
               s.listing,
+              s.bookmark,
               s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas()));
     }
     return new Head(
@@ -534,6 +537,7 @@ final class LaneState implements RecordSink {
       }
       source.settledNs = s.settledNs();
       source.listing = s.listing();
+      source.bookmark = s.bookmark();
       source.firstSequence = s.first();
       source.nextSequence = s.next();
       source.refused = s.refused();

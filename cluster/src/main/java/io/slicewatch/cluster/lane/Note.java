@@ -4,6 +4,7 @@ import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.SourceInfo;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A record of a lane's log that is not for shards. */
 sealed interface Note {
@@ -25,7 +26,8 @@ sealed interface Note {
           Passing.class,
           Wrote.class,
           Declared.class,
-          Reached.class);
+          Reached.class,
+          Bookmarked.class);
 
   /**
    * A source's first contact.
@@ -110,6 +112,9 @@ sealed interface Note {
 
   /** The time of the last event of one of a relayed log's sources. See {@link LastTimes}. */
   record Reached(long incarnation, long lastNs) implements Note {}
+
+  /** What a relayed log keeps with its position, from now on. */
+  record Bookmarked(int ref, @Nullable Long bookmark) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -76,6 +76,7 @@ public record Post(
    * @param isOneSource whether the events without a source are in one emitter's order
    * @param undeclared the names of types that were left out, so that a later rule knows their past
    * @param host the host that the log ends with, or null if there is none
+   * @param bookmark what to keep with the next position, for the log's next relay
    */
   public record Relay(
       long next,
@@ -83,7 +84,8 @@ public record Post(
       boolean isOneSource,
       List<Loss> losses,
       Set<String> undeclared,
-      @Nullable String host) {}
+      @Nullable String host,
+      @Nullable Long bookmark) {}
 
   /**
    * A stretch of a relayed log whose events will never be known.
@@ -230,8 +232,14 @@ public record Post(
    * Nothing was taken because of the post's numbers, and it becomes a gap unless it is sent again.
    *
    * @param expected the sequence number that the lane would take next, if it knows one
+   * @param bookmark what a relayed log has kept with that
    */
-  public record Conflict(Cause cause, long expected) implements LaneMessage {
+  public record Conflict(Cause cause, long expected, @Nullable Long bookmark)
+      implements LaneMessage {
+    public Conflict(Cause cause, long expected) {
+      this(cause, expected, null);
+    }
+
     /** What is wrong with the numbers. */
     public enum Cause {
       /** Events before these are missing. */

@@ -9,6 +9,7 @@ import io.slicewatch.wire.Protocol;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Takes the posts that relay a log from outside, such as a Kafka partition.
@@ -43,7 +44,8 @@ final class Relays {
     Source known = sources.recall(post, log);
     if (log.firstSequence() < 0 || (known != null && known.nextSequence != log.firstSequence())) {
       long position = known == null ? -1 : known.nextSequence;
-      return new Post.Conflict(Post.Conflict.Cause.OUT_OF_SEQUENCE, position);
+      return new Post.Conflict(
+          Post.Conflict.Cause.OUT_OF_SEQUENCE, position, known == null ? null : known.bookmark);
     }
     Post.Busy full = known == null ? sources.objectionTo(log, nowNs) : null;
     if (full != null) {
@@ -83,6 +85,9 @@ final class Relays {
         .forEach(type -> intake.noteUndeclared(type, Math.min(promisedNs + 1, nowNs)));
     write(post, relay, writer, source);
     sources.wrote(source, writer, relay.next(), source.lastNs, 0);
+    if (!Objects.equals(relay.bookmark(), source.bookmark)) {
+      draft.note(new Note.Bookmarked(source.ref(), relay.bookmark()));
+    }
     sources.finish(log, source, nowNs);
     return new Post.Taken(0, false, writer.refused(), 0, 0);
   }

@@ -32,6 +32,8 @@ final class Source {
   /** If it posts its own times, a hash of the types that it last listed, which may be all. */
   long listing;
 
+  @Nullable Long bookmark;
+
   Note.Phase phase = Note.Phase.WATCHED;
   long gapId;
   long sinceNs;

@@ -9,39 +9,90 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Questions to the brokers, from any thread. A failure is the cause of a CompletionException. */
 final class Brokers implements AutoCloseable {
   /** The oldest record that a partition still has. Its offset is negative if there is none. */
   record Oldest(long offset, long timeNs) {}
 
+  /**
+   * A topic at some moment.
+   *
+   * @param id new when it is deleted and made again
+   * @param isReplicated whether a leader may have to wait for followers
+   */
+  record Topic(String name, Uuid id, int partitions, boolean isReplicated) {
+    List<TopicPartition> all() {
+      return IntStream.range(0, partitions).mapToObj(i -> new TopicPartition(name, i)).toList();
+    }
+  }
+
+  /**
+   * Where a partition ends, with its open transactions.
+   *
+   * @param isWhole false if its leader has further records, which it shows once they are replicated
+   * @param epoch its leader's, or -1
+   */
+  record End(long offset, boolean isWhole, int epoch) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
+
   private final Admin admin;
 
   Brokers(Map<String, String> client) {
     Map<String, Object> settings = new HashMap<>(client);
-    settings.putIfAbsent("request.timeout.ms", "5000");
-    settings.putIfAbsent("default.api.timeout.ms", "15000");
+    // The user's timeouts are the consumer's. A look that takes long says nothing.
+    settings.put("request.timeout.ms", "5000");
+    settings.put("default.api.timeout.ms", "15000");
     admin = Admin.create(settings);
   }
 
-  /** A topic that is deleted and made again has a new ID. */
-  Uuid idOf(String topic) {
+  CompletableFuture<Topic> describe(String topic) {
     return of(admin.describeTopics(List.of(topic)).allTopicNames())
-        .join()
-        .values()
-        .iterator()
-        .next()
-        .topicId();
+        .thenApply(all -> {
+          TopicDescription found = all.values().iterator().next();
+          boolean isReplicated =
+              found.partitions().stream().anyMatch(each -> each.replicas().size() > 1);
+          return new Topic(topic, found.topicId(), found.partitions().size(), isReplicated);
+        });
+  }
+
+  boolean isCompacted(String topic) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try {
+      Config config =
+          of(admin.describeConfigs(List.of(resource)).all()).join().values().iterator().next();
+      ConfigEntry policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+      return policy != null
+          && String.valueOf(policy.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof AuthorizationException)) {
+        throw e;
+      }
+      LOG.warn("may not read the settings of {}, and takes it not to be compacted", topic);
+      return false;
+    }
   }
 
   Oldest oldest(TopicPartition partition) {
@@ -60,17 +111,58 @@ final class Brokers implements AutoCloseable {
     return found < 0 ? end : Math.min(found, end);
   }
 
-  /** Asks where partitions end, with their open transactions. Each has its own answer. */
-  Map<TopicPartition, CompletableFuture<Long>> ends(Collection<TopicPartition> partitions) {
-    ListOffsetsResult result =
-        admin.listOffsets(
-            partitions.stream().collect(Collectors.toMap(each -> each, _ -> OffsetSpec.latest())),
-            new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED));
-    return partitions.stream()
-        .collect(
-            Collectors.toMap(
-                each -> each,
-                each -> of(result.partitionResult(each)).thenApply(ListOffsetsResultInfo::offset)));
+  /**
+   * Asks where partitions end. Each has its own answer.
+   *
+   * <p>The end that Kafka tells stands still while a follower is missing. But the leader then
+   * declines to name its record with the greatest timestamp, as it otherwise does only when empty.
+   */
+  Map<TopicPartition, CompletableFuture<End>> ends(
+      Collection<TopicPartition> partitions, Collection<TopicPartition> replicated) {
+    ListOffsetsResult newest = list(replicated, OffsetSpec.maxTimestamp());
+    ListOffsetsResult starts = list(replicated, OffsetSpec.earliest());
+    ListOffsetsResult ends = list(partitions, OffsetSpec.latest());
+    Map<TopicPartition, CompletableFuture<End>> answers = new HashMap<>();
+    for (TopicPartition id : partitions) {
+      answers.put(
+          id,
+          of(ends.partitionResult(id))
+              .thenApply(end -> new End(end.offset(), true, end.leaderEpoch().orElse(-1))));
+    }
+    for (TopicPartition id : replicated) {
+      CompletableFuture<Long> shown =
+          of(newest.partitionResult(id))
+              .thenApply(ListOffsetsResultInfo::offset)
+              .exceptionallyCompose(Brokers::shownIfUnsupported);
+      answers.computeIfPresent(
+          id,
+          (_, asked) ->
+              asked
+                  .thenCombine(
+                      of(starts.partitionResult(id)),
+                      (end, start) -> new End(end.offset, end.offset <= start.offset(), end.epoch))
+                  .thenCombine(
+                      shown,
+                      (end, offset) ->
+                          new End(
+                              offset > 0 ? Math.max(end.offset, offset + 1) : end.offset,
+                              end.isWhole || offset >= 0,
+                              end.epoch)));
+    }
+    return answers;
+  }
+
+  /** Brokers before version 3.0 cannot be asked. */
+  private static CompletableFuture<Long> shownIfUnsupported(Throwable failure) {
+    return failure.getCause() instanceof UnsupportedVersionException
+        ? CompletableFuture.completedFuture(0L)
+        : CompletableFuture.failedFuture(failure);
+  }
+
+  private ListOffsetsResult list(Collection<TopicPartition> partitions, OffsetSpec which) {
+    return admin.listOffsets(
+        partitions.stream().collect(Collectors.toMap(each -> each, _ -> which)),
+        new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED));
   }
 
   private ListOffsetsResultInfo offset(TopicPartition partition, OffsetSpec which) {

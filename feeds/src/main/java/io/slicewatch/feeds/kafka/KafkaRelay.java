@@ -62,8 +62,12 @@ public final class KafkaRelay {
           "allow.auto.create.topics", "false",
           "group.protocol", "classic");
 
-  /** A question about where a partition ends. */
-  private record Look(long askedNs, CompletableFuture<Long> end) {}
+  /** A question about where a partition ends, and whether its topic is still the same. */
+  private record Look(
+      long askedNs,
+      Partition.Place fetched,
+      CompletableFuture<Brokers.End> end,
+      CompletableFuture<Brokers.Topic> topic) {}
 
   /** A partition that the group has given to this relay. */
   private static final class Assigned {
@@ -91,18 +95,18 @@ public final class KafkaRelay {
   private boolean announced = true;
 
   private KafkaRelay(
-      KafkaSettings settings,
       Nodes nodes,
       Consumer<String> out,
       Brokers brokers,
-      KafkaConsumer<byte[], byte[]> consumer)
-      throws InterruptedException {
+      KafkaConsumer<byte[], byte[]> consumer,
+      ClusterTimes times,
+      Starts starts) {
     this.nodes = nodes;
     this.out = out;
     this.brokers = brokers;
     this.consumer = consumer;
-    this.times = ClusterTimes.start(nodes, null);
-    this.starts = new Starts(settings, brokers, times);
+    this.times = times;
+    this.starts = starts;
   }
 
   /**
@@ -115,15 +119,20 @@ public final class KafkaRelay {
       KafkaSettings settings, Nodes nodes, Consumer<String> out, CompletableFuture<?> stop)
       throws InterruptedException {
     Map<String, Object> reading = consumerSettings(settings);
-    try (Brokers brokers = new Brokers(settings.client());
-        KafkaConsumer<byte[], byte[]> consumer =
-            new KafkaConsumer<>(
-                reading, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+    try (Brokers brokers = new Brokers(settings.client())) {
       settings.topics().forEach(topic -> requireTopic(brokers, topic));
-      KafkaRelay relay = new KafkaRelay(settings, nodes, out, brokers, consumer);
-      consumer.subscribe(settings.topics(), relay.new Rebalances());
-      while (!stop.isDone()) {
-        relay.step();
+      ClusterTimes times = ClusterTimes.start(nodes, null);
+      reading.put("group.id", settings.groupId().get());
+      try (KafkaConsumer<byte[], byte[]> consumer =
+          new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+        Starts starts = new Starts(settings, nodes, brokers, times);
+        starts.begin(
+            settings.topics().stream().map(topic -> requireTopic(brokers, topic)).toList());
+        KafkaRelay relay = new KafkaRelay(nodes, out, brokers, consumer, times, starts);
+        consumer.subscribe(settings.topics(), relay.new Rebalances());
+        while (!stop.isDone()) {
+          relay.step();
+        }
       }
     } catch (KafkaException | CompletionException e) {
       throw explain(e);
@@ -139,13 +148,12 @@ public final class KafkaRelay {
         throw new KafkaProblem("Kafka's setting " + name + " must be " + value, true);
       }
     });
-    all.put("group.id", settings.group());
     return all;
   }
 
-  private static void requireTopic(Brokers brokers, String topic) {
+  private static Brokers.Topic requireTopic(Brokers brokers, String topic) {
     try {
-      brokers.idOf(topic);
+      return brokers.describe(topic).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof UnknownTopicOrPartitionException
           ? new KafkaProblem("Kafka has no topic '" + topic + "'", true)
@@ -168,9 +176,7 @@ public final class KafkaRelay {
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
       long nowNs = nowNs();
-      records
-          .nextOffsets()
-          .forEach((id, next) -> opened(id).add(records.records(id), next.offset(), nowNs));
+      records.nextOffsets().forEach((id, next) -> opened(id).add(records.records(id), next, nowNs));
     } catch (OffsetOutOfRangeException e) {
       e.partitions().forEach(this::recover);
     }
@@ -232,16 +238,20 @@ public final class KafkaRelay {
         retryOrThrow(id, e);
         return;
       }
-      consumer.seek(id, entry.partition.fetchedUntil());
+      consumer.seek(id, entry.partition.fetchedUntil().toSeek());
     }
     Partition partition = entry.partition;
     Look look = entry.look;
-    if (look != null && look.end.isDone()) {
+    if (look != null && look.end.isDone() && look.topic.isDone()) {
       entry.look = null;
-      if (!look.end.isCompletedExceptionally()) {
-        partition.progress().ended(look.end.join(), look.askedNs, nowNs());
-      } else {
-        trouble.warn("cannot find the end of " + id + ": " + look.end.exceptionNow().getMessage());
+      try {
+        if (!look.topic.join().id().equals(partition.topic().id())) {
+          open(id);
+          return;
+        }
+        partition.looked(look.end.join(), look.fetched, look.askedNs, nowNs());
+      } catch (CompletionException e) {
+        trouble.warn("cannot find the end of " + id + ": " + e.getMessage());
       }
     }
     if (!partition.advance()) {
@@ -256,7 +266,7 @@ public final class KafkaRelay {
   private void recover(TopicPartition id) {
     try {
       if (starts.recover(id, opened(id))) {
-        consumer.seek(id, opened(id).fetchedUntil());
+        consumer.seek(id, opened(id).fetchedUntil().toSeek());
       } else {
         open(id);
       }
@@ -276,11 +286,37 @@ public final class KafkaRelay {
   private void lookAtEnds() {
     lookedNs = System.nanoTime();
     List<TopicPartition> due =
-        assigned.keySet().stream().filter(id -> entryOf(id).look == null).toList();
-    if (!due.isEmpty()) {
-      long askedNs = nowNs();
-      brokers.ends(due).forEach((id, end) -> entryOf(id).look = new Look(askedNs, end));
+        assigned.keySet().stream()
+            .filter(id -> entryOf(id).look == null && entryOf(id).partition != null)
+            .toList();
+    if (due.isEmpty()) {
+      return;
     }
+    long askedNs = nowNs();
+    Map<String, CompletableFuture<Brokers.Topic>> topics = new HashMap<>();
+    brokers
+        .ends(due, due.stream().filter(id -> opened(id).topic().isReplicated()).toList())
+        .forEach((id, end) ->
+            entryOf(id).look =
+                new Look(
+                    askedNs,
+                    opened(id).fetchedUntil(),
+                    end,
+                    topics.computeIfAbsent(id.topic(), this::lookAt)));
+  }
+
+  /** No partition may promise while its topic has another that the cluster does not wait for. */
+  private CompletableFuture<Brokers.Topic> lookAt(String name) {
+    return brokers
+        .describe(name)
+        .thenApplyAsync(
+            topic -> {
+              if (!starts.isRegistered(topic)) {
+                starts.register(topic);
+              }
+              return topic;
+            },
+            Thread::startVirtualThread);
   }
 
   /** Committed offsets are never read. They are for the tools that show a group's lag. */

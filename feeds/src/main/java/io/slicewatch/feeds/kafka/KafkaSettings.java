@@ -4,12 +4,14 @@ import io.slicewatch.traces.TraceOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What to read from Kafka, and how.
  *
- * @param group the consumer group. It also names the positions that the cluster keeps
+ * @param group names the positions that the cluster keeps
+ * @param groupId gives the name of Kafka's consumer group, once the cluster answers
  * @param client settings of Kafka's client, such as its servers and their TLS
  * @param types the event types whose rules wait for the topics, or null for all
  * @param timeError how wrong the events' times may be, either way
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record KafkaSettings(
     List<String> topics,
     String group,
+    Supplier<String> groupId,
     Map<String, String> client,
     TraceOptions layout,
     @Nullable List<String> types,

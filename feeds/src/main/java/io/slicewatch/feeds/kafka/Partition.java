@@ -2,6 +2,7 @@ package io.slicewatch.feeds.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -9,8 +10,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** The records of one partition on their way to the cluster. Only the polling thread uses it. */
@@ -21,38 +24,67 @@ final class Partition {
   /** A larger value would not fit in a batch, and becomes a bad record. */
   private static final int MAX_VALUE_BYTES = RelayBatch.MAX_BYTES - 2 * Relay.BATCH_BYTES;
 
-  private record Fetched(long offset, RelayBatch.Entry entry) {}
+  /**
+   * An offset, and the epoch of a leader whose records reach it, or -1. Kafka can tell from the two
+   * whether it has lost what lay before.
+   */
+  record Place(long offset, int epoch) {
+    OffsetAndMetadata toSeek() {
+      return new OffsetAndMetadata(offset, epoch < 0 ? Optional.empty() : Optional.of(epoch), "");
+    }
+  }
+
+  private record Fetched(Place place, RelayBatch.Entry entry) {}
 
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
-  private record Sent(long next, CompletableFuture<Long> position) {}
+  private record Sent(
+      RelayBatch.Header header,
+      List<Fetched> records,
+      long reachedBeforeNs,
+      CompletableFuture<Long> position) {}
 
+  private final Brokers.Topic topic;
+  private final boolean isCompacted;
   private final RelayedLog log;
   private final long errorNs;
   private final Relay relay;
   private final Deque<Fetched> fetched = new ArrayDeque<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
-  private final Progress progress = new Progress();
+  private final Progress progress;
   private long fetchedBytes;
-  private long fetchedUntil;
+  private long batchBytes = Relay.BATCH_BYTES;
+  private Place fetchedUntil;
+
+  /**
+   * What was fetched before this is known to be of this topic, and not of a new one of its name.
+   */
+  private Place checkedUntil;
+
   private long position;
   private @Nullable Sent sent;
   private long sentAtNs = System.nanoTime() - Relay.PROMISE_EVERY.toNanos();
   private boolean watched;
 
-  Partition(RelayedLog log, long errorNs, Relay relay, long position) {
+  Partition(
+      Brokers.Topic topic,
+      boolean isCompacted,
+      RelayedLog log,
+      long errorNs,
+      Relay relay,
+      Place start) {
+    this.topic = topic;
+    this.isCompacted = isCompacted;
     this.log = log;
     this.errorNs = errorNs;
     this.relay = relay;
-    this.position = position;
-    this.fetchedUntil = position;
+    this.progress = new Progress(topic.isReplicated(), start.epoch);
+    this.position = start.offset;
+    this.fetchedUntil = start;
+    this.checkedUntil = start;
   }
 
-  RelayedLog log() {
-    return log;
-  }
-
-  Progress progress() {
-    return progress;
+  Brokers.Topic topic() {
+    return topic;
   }
 
   /** The offset before which the cluster has every record. */
@@ -60,8 +92,8 @@ final class Partition {
     return position;
   }
 
-  /** The offset that the consumer must go on from. */
-  long fetchedUntil() {
+  /** Where the consumer must go on from. */
+  Place fetchedUntil() {
     return fetchedUntil;
   }
 
@@ -74,24 +106,43 @@ final class Partition {
   }
 
   /** Takes a poll's records. A tombstone is no event. */
-  void add(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long nowNs) {
+  void add(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, long nowNs) {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       byte[] value = record.value();
       if (value != null) {
         long timeNs = record.timestamp() > 0 ? MILLISECONDS.toNanos(record.timestamp()) : nowNs;
         RelayBatch.Entry entry =
             new RelayBatch.Entry(timeNs, value.length > MAX_VALUE_BYTES ? new byte[0] : value);
-        fetched.add(new Fetched(record.offset(), entry));
+        fetched.add(
+            new Fetched(new Place(record.offset(), record.leaderEpoch().orElse(-1)), entry));
         fetchedBytes += RelayBatch.sizeOf(entry);
       }
     }
-    fetchedUntil = nextOffset;
+    boolean hasHoles = next.offset() - fetchedUntil.offset > records.size();
+    if (isCompacted && hasHoles && progress.isBehind(nowNs)) {
+      // They may be transactions' markers, or records that were compacted away unread.
+      losses.clear();
+      losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
+    }
+    fetchedUntil = new Place(next.offset(), next.leaderEpoch().orElse(-1));
   }
 
-  /** Passes over the records before an offset, which become a gap. */
-  void lose(long untilOffset, RelayBatch.Loss loss) {
-    fetchedUntil = untilOffset;
-    losses.add(loss);
+  /**
+   * Passes over the records before an offset, which become a gap from the last promise until now.
+   */
+  void lose(long untilOffset, long nowNs) {
+    fetchedUntil = new Place(untilOffset, -1);
+    losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
+  }
+
+  /**
+   * Takes a look that found the topic unchanged.
+   *
+   * @param fetchedBefore how far it had been fetched when the look was asked for
+   */
+  void looked(Brokers.End end, Place fetchedBefore, long askedNs, long nowNs) {
+    checkedUntil = fetchedBefore;
+    progress.ended(end, askedNs, nowNs);
   }
 
   /**
@@ -104,47 +155,87 @@ final class Partition {
       if (!sent.position.isDone()) {
         return true;
       }
-      position = sent.position.join();
-      boolean taken = position == sent.next;
+      Sent answered = sent;
       sent = null;
-      if (!taken) {
+      if (answered.position.isCompletedExceptionally()
+          && answered.position.exceptionNow() instanceof Nodes.TooLarge
+          && !answered.records.isEmpty()) {
+        takeBack(answered);
+        return true;
+      }
+      position = answered.position.join();
+      if (position != answered.header.next()) {
         return false;
       }
       watched = true;
+      batchBytes = Math.min(Relay.BATCH_BYTES, batchBytes + batchBytes / 8 + 1);
     }
-    long waitNs = fetched.isEmpty() ? Relay.PROMISE_EVERY.toNanos() : GATHER_NS;
-    if (fetchedBytes >= Relay.BATCH_BYTES || System.nanoTime() - sentAtNs >= waitNs) {
+    boolean hasChecked = !fetched.isEmpty() && isChecked(fetched.getFirst());
+    long waitNs = hasChecked ? GATHER_NS : Relay.PROMISE_EVERY.toNanos();
+    if ((hasChecked && fetchedBytes >= batchBytes) || System.nanoTime() - sentAtNs >= waitNs) {
       send();
     }
     return true;
   }
 
-  private void send() {
-    List<Fetched> taken = new ArrayList<>();
-    long leftBytes = fetchedBytes - Relay.BATCH_BYTES;
-    while (!fetched.isEmpty() && fetchedBytes > leftBytes) {
-      taken.add(fetched.removeFirst());
-      fetchedBytes -= RelayBatch.sizeOf(taken.getLast().entry);
+  private boolean isChecked(Fetched record) {
+    return record.place.offset < checkedUntil.offset;
+  }
+
+  /** The next batch is half as large. A record that is too much by itself becomes a bad one. */
+  private void takeBack(Sent refused) {
+    long bytes = 0;
+    for (Fetched record : refused.records.reversed()) {
+      RelayBatch.Entry entry =
+          refused.records.size() > 1
+              ? record.entry
+              : new RelayBatch.Entry(record.entry.timeNs(), new byte[0]);
+      fetched.addFirst(new Fetched(record.place, entry));
+      bytes += RelayBatch.sizeOf(entry);
     }
-    long next = fetched.isEmpty() ? fetchedUntil : fetched.getFirst().offset;
+    fetchedBytes += bytes;
+    batchBytes = refused.records.size() > 1 ? bytes / 2 : batchBytes;
+    losses.addAll(refused.header.losses());
+    progress.unread(refused.reachedBeforeNs);
+  }
+
+  private void send() {
+    long reachedBeforeNs = progress.readUntilNs(position);
+    List<Fetched> taken = new ArrayList<>();
+    for (long bytes = 0; !fetched.isEmpty() && isChecked(fetched.getFirst()); ) {
+      int size = RelayBatch.sizeOf(fetched.getFirst().entry);
+      bytes += size;
+      if (bytes > batchBytes && !taken.isEmpty()) {
+        break;
+      }
+      taken.add(fetched.removeFirst());
+      fetchedBytes -= size;
+    }
+    Place next =
+        !fetched.isEmpty() && isChecked(fetched.getFirst())
+            ? fetched.getFirst().place
+            : checkedUntil;
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
             position,
-            next,
+            next.offset,
             errorNs,
-            Math.max(0, progress.readUntilNs(next) - log.delayNs()),
-            Math.max(0, progress.writableNs() - log.delayNs()),
+            Math.max(0, progress.readUntilNs(next.offset) - log.delayNs()),
+            Math.max(0, progress.writableNs(next.offset) - log.delayNs()),
             List.copyOf(losses),
-            false);
+            false,
+            next.epoch < 0 ? null : Long.valueOf(next.epoch));
     losses.clear();
     RelayBatch batch = new RelayBatch(header, taken.stream().map(Fetched::entry).toList());
     sentAtNs = System.nanoTime();
     sent =
         new Sent(
-            next,
+            header,
+            taken,
+            reachedBeforeNs,
             CompletableFuture.supplyAsync(
-                () -> relay.send(batch, index -> "at offset " + taken.get(index).offset),
+                () -> relay.send(batch, index -> "at offset " + taken.get(index).place.offset),
                 Thread::startVirtualThread));
   }
 }

@@ -16,15 +16,43 @@ final class Progress {
   private static final long OUTAGE_NS = Duration.ofSeconds(1).toNanos();
 
   private static final long LONGEST_GRACE_NS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * A producer waits 30 s by default for a leader that has vanished, and only then asks who leads.
+   */
+  private static final long GRACE_AFTER_LOST_LEADER_NS = Duration.ofSeconds(35).toNanos();
+
+  /**
+   * A leader gives up on a follower after 30 s by default. What stays hidden longer is no record.
+   */
+  private static final long LONGEST_HIDDEN_NS = Duration.ofSeconds(45).toNanos();
+
   private static final int MOST_LOOKS = 1000;
 
   private record Look(long timeNs, long end) {}
 
   private final Deque<Look> unreached = new ArrayDeque<>();
+  private final boolean isReplicated;
   private long reachedNs;
   private long latestNs;
   private long answeredNs;
   private long graceUntilNs;
+  private long lastEnd = -1;
+  private long endMovedNs;
+  private int epoch;
+
+  /** The records from this offset on were written while looks were answered without a break. */
+  private long watchedFrom = Long.MAX_VALUE;
+
+  /**
+   * Starts with no look taken.
+   *
+   * @param epoch that of the leader which wrote the last record that was read, or -1
+   */
+  Progress(boolean isReplicated, int epoch) {
+    this.isReplicated = isReplicated;
+    this.epoch = epoch;
+  }
 
   /**
    * Takes the end of the partition. After an outage, producers get as long again to send what they
@@ -32,18 +60,40 @@ final class Progress {
    *
    * @param askedNs the cluster's time before the end was asked for, and {@code nowNs} after
    */
-  void ended(long end, long askedNs, long nowNs) {
-    long silenceNs = answeredNs == 0 ? 0 : nowNs - answeredNs;
-    answeredNs = nowNs;
-    if (silenceNs > OUTAGE_NS) {
-      graceUntilNs = Math.max(graceUntilNs, nowNs + Math.min(silenceNs, LONGEST_GRACE_NS));
+  void ended(Brokers.End end, long askedNs, long nowNs) {
+    boolean hasMoved = end.offset() != lastEnd;
+    lastEnd = end.offset();
+    endMovedNs = hasMoved ? nowNs : endMovedNs;
+    boolean isWhole = end.isWhole() || nowNs - endMovedNs > LONGEST_HIDDEN_NS;
+    if (!isWhole && !hasMoved) {
+      return;
     }
-    if (askedNs >= graceUntilNs) {
+    allowForOutage(epoch >= 0 && end.epoch() > epoch, nowNs);
+    answeredNs = nowNs;
+    epoch = end.epoch();
+    if (askedNs < graceUntilNs) {
+      return;
+    }
+    latestNs = askedNs;
+    watchedFrom = Math.min(watchedFrom, end.offset());
+    if (isWhole) {
       if (unreached.size() == MOST_LOOKS) {
         unreached.removeLast();
       }
-      unreached.add(new Look(askedNs, end));
-      latestNs = askedNs;
+      unreached.add(new Look(askedNs, end.offset()));
+    }
+  }
+
+  private void allowForOutage(boolean hasNewLeader, long nowNs) {
+    long silenceNs = nowNs - answeredNs;
+    if (answeredNs == 0) {
+      graceUntilNs = hasNewLeader ? nowNs + LONGEST_GRACE_NS : 0;
+    } else if (silenceNs > OUTAGE_NS) {
+      watchedFrom = Long.MAX_VALUE;
+      graceUntilNs = Math.max(graceUntilNs, nowNs + Math.min(silenceNs, LONGEST_GRACE_NS));
+      if (hasNewLeader && isReplicated) {
+        graceUntilNs = Math.max(graceUntilNs, answeredNs + GRACE_AFTER_LOST_LEADER_NS);
+      }
     }
   }
 
@@ -55,8 +105,21 @@ final class Progress {
     return reachedNs;
   }
 
-  /** The last time at which producers are known to have been able to write, or 0. */
-  long writableNs() {
-    return latestNs;
+  /** Goes back to an earlier answer of {@link #readUntilNs}, since a batch was not taken. */
+  void unread(long earlierNs) {
+    reachedNs = earlierNs;
+  }
+
+  /** Whether records may have lain unread for longer than a look takes. */
+  boolean isBehind(long nowNs) {
+    return nowNs - reachedNs > 2 * OUTAGE_NS;
+  }
+
+  /**
+   * The time up to which the records before an offset vouch for those after it, or 0. Producers
+   * that were kept out write what they held one after another, so only watched records do.
+   */
+  long writableNs(long offset) {
+    return offset >= watchedFrom ? latestNs : 0;
   }
 }

@@ -1,92 +1,225 @@
 package io.slicewatch.feeds.kafka;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.feeds.ClusterTimes;
+import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides where reading a partition starts, and goes on after its records have gone. It blocks. */
+/**
+ * Decides where reading a partition starts, and goes on after its records have gone. It blocks.
+ *
+ * <p>Every command makes all of a topic's partitions known to the cluster, whoever is to read them,
+ * so that rules wait for all. They start at one time, so that no cause is read without its effect.
+ * The cluster keeps that time, in milliseconds, as the position of a log with the topic's name.
+ * That log holds the rules until the partitions do.
+ */
 final class Starts {
   private static final Logger LOG = LoggerFactory.getLogger(Starts.class);
 
+  /** In place of a time, for a topic whose every record is wanted. */
+  private static final long FROM_THE_START = 0;
+
+  /** A topic whose time to start at is more recent is being started by several commands at once. */
+  private static final long STARTING_MS = Duration.ofMinutes(1).toMillis();
+
   private final KafkaSettings settings;
+  private final Nodes nodes;
   private final Brokers brokers;
   private final ClusterTimes times;
+  private final long errorNs;
+  private final Map<String, Brokers.Topic> registered = new ConcurrentHashMap<>();
+  private final Set<Uuid> deleted = new HashSet<>();
 
-  /** New partitions all start at this one time, so that no effect is read without its cause. */
-  private final AtomicLong firstOpenedNs = new AtomicLong();
-
-  Starts(KafkaSettings settings, Brokers brokers, ClusterTimes times) {
+  Starts(KafkaSettings settings, Nodes nodes, Brokers brokers, ClusterTimes times) {
     this.settings = settings;
+    this.nodes = nodes;
     this.brokers = brokers;
     this.times = times;
+    this.errorNs = settings.timeError().toNanos();
   }
 
-  /** Starts at the cluster's position. If it has none, the records so far are too old to judge. */
-  Partition open(TopicPartition id, Relay relay) {
-    RelayedLog log = describe(id);
-    long cutNs = firstOpenedNs.updateAndGet(first -> first == 0 ? nowNs() : first);
-    long errorNs = settings.timeError().toNanos();
-    long none = RelayBatch.NO_POSITION;
-    RelayBatch.Header question = new RelayBatch.Header(log, none, none, 0, 0, 0, List.of(), false);
-    long position = relay.send(new RelayBatch(question, List.of()), _ -> "");
-    if (position != none) {
-      LOG.info("{} goes on from offset {}", id, position);
-      return new Partition(log, errorNs, relay, position);
+  /** Registers the topics when the command starts. The records so far are too old to judge. */
+  synchronized void begin(List<Brokers.Topic> topics) {
+    Relay relay = new Relay(nodes.forLog(0));
+    long nowMs = NANOSECONDS.toMillis(nowNs());
+    long proposedMs = nowMs;
+    Map<Brokers.Topic, Long> startsMs = new LinkedHashMap<>();
+    for (Brokers.Topic topic :
+        topics.stream().sorted(Comparator.comparing(Brokers.Topic::name)).toList()) {
+      long startMs = agreeOnStart(topic, proposedMs, relay);
+      proposedMs = nowMs - startMs < STARTING_MS ? startMs : proposedMs;
+      startsMs.put(topic, startMs);
     }
-    long start = brokers.firstFrom(id, cutNs);
+    startsMs.forEach(this::registerPartitions);
+    startsMs.forEach((topic, _) -> close(logOf(topic, topic.name()), List.of(), relay));
+  }
+
+  boolean isRegistered(Brokers.Topic topic) {
+    Brokers.Topic known = registered.get(topic.name());
+    return known != null
+        && known.id().equals(topic.id())
+        && known.partitions() >= topic.partitions();
+  }
+
+  /**
+   * Registers a topic that has gained partitions, or has been made again, while the command runs.
+   */
+  synchronized void register(Brokers.Topic topic) {
+    // A broker that lags may still tell of the topic that was deleted.
+    if (isRegistered(topic) || deleted.contains(topic.id())) {
+      return;
+    }
+    Relay relay = new Relay(nodes.forLog(0));
+    Brokers.Topic before = registered.get(topic.name());
+    registerPartitions(topic, agreeOnStart(topic, FROM_THE_START, relay));
+    close(logOf(topic, topic.name()), List.of(), relay);
+    if (before != null && !before.id().equals(topic.id())) {
+      LOG.warn("{} was deleted and made again. What was unread of it is a gap", topic.name());
+      deleted.add(before.id());
+      RelayBatch.Loss unread = new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs() + errorNs);
+      before.all().forEach(id -> close(logOf(before, id), List.of(unread), relay));
+    }
+  }
+
+  /**
+   * Gives the time that the topic's partitions start at. The first command to propose one decides.
+   */
+  private long agreeOnStart(Brokers.Topic topic, long proposedMs, Relay relay) {
+    RelayedLog log = logOf(topic, topic.name());
+    long startMs = ask(log, relay).position();
+    if (startMs != RelayBatch.NO_POSITION) {
+      return startMs;
+    }
+    // An earlier release kept no such time, so a partition that it never read is an added one.
+    boolean wasRead =
+        topic.all().stream()
+            .anyMatch(id -> ask(logOf(topic, id), relay).position() != RelayBatch.NO_POSITION);
+    return send(log, wasRead ? FROM_THE_START : proposedMs, List.of(), false, relay).position();
+  }
+
+  private void registerPartitions(Brokers.Topic topic, long startMs) {
+    topic.all().stream()
+        .map(id ->
+            CompletableFuture.runAsync(
+                () -> register(topic, id, MILLISECONDS.toNanos(startMs)),
+                Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+    registered.put(topic.name(), topic);
+  }
+
+  private void register(Brokers.Topic topic, TopicPartition id, long startNs) {
+    Relay relay = new Relay(nodes.forLog(id.partition()));
+    RelayedLog log = logOf(topic, id);
+    if (ask(log, relay).position() != RelayBatch.NO_POSITION) {
+      return;
+    }
+    long first = brokers.start(id);
+    long start = startNs == FROM_THE_START ? first : brokers.firstFrom(id, startNs);
     Brokers.Oldest oldest = brokers.oldest(id);
-    Partition partition = new Partition(log, errorNs, relay, start);
+    List<RelayBatch.Loss> losses = new ArrayList<>();
     if (oldest.offset() >= 0 && oldest.offset() < start && !settings.fresh()) {
       long fromNs = Math.max(1, oldest.timeNs() - log.delayNs() - errorNs);
-      partition.lose(start, new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, cutNs + errorNs));
+      losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, startNs + errorNs));
       LOG.warn("{} starts at offset {}. Its earlier records are too old, and are a gap", id, start);
     } else {
       LOG.info("{} starts at offset {}", id, start);
     }
-    return partition;
+    if (first > 0 && nowNs() - startNs > MILLISECONDS.toNanos(STARTING_MS)) {
+      losses.add(
+          new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, startNs), nowNs() + errorNs));
+      LOG.warn("offsets 0 to {} of {} were deleted unread, and are a gap", first - 1, id);
+    }
+    send(log, start, losses, false, relay);
+  }
+
+  /** Starts at the cluster's position. */
+  Partition open(TopicPartition id, Relay relay) {
+    Brokers.Topic topic = brokers.describe(id.topic()).join();
+    register(topic);
+    RelayedLog log = logOf(topic, id);
+    RelayBatch.Receipt kept = ask(log, relay);
+    if (kept.position() == RelayBatch.NO_POSITION) {
+      throw new UnknownTopicOrPartitionException("its topic has no such partition");
+    }
+    LOG.info("{} goes on from offset {}", id, kept.position());
+    Partition.Place start =
+        new Partition.Place(
+            kept.position(), kept.bookmark() == null ? -1 : kept.bookmark().intValue());
+    return new Partition(topic, brokers.isCompacted(id.topic()), log, errorNs, relay, start);
   }
 
   /**
-   * Deals with a partition that lacks the offset that was to be read next.
+   * Deals with a partition that lacks the offset that was to be read next, or what was before it.
    *
    * @return false if the topic is a new one, whose partitions must be opened afresh
    */
   boolean recover(TopicPartition id, Partition partition) {
-    if (describe(id).incarnation() != partition.log().incarnation()) {
+    if (!brokers.describe(id.topic()).join().id().equals(partition.topic().id())) {
       return false;
     }
     long start = brokers.start(id);
-    if (start <= partition.fetchedUntil()) {
+    long next = partition.fetchedUntil().offset();
+    if (start <= next) {
       throw new KafkaProblem(
           ("Kafka has lost records of %s that were counted, before offset %d, and may use their"
                   + " offsets again. Go on with a new --group, and retire the old group's sources")
-              .formatted(id, partition.fetchedUntil()),
+              .formatted(id, next),
           true);
     }
-    LOG.warn(
-        "offsets {} to {} of {} were deleted unread, and are a gap",
-        partition.fetchedUntil(),
-        start - 1,
-        id);
-    long untilNs = nowNs() + settings.timeError().toNanos();
-    partition.lose(start, new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, untilNs));
+    LOG.warn("offsets {} to {} of {} were deleted unread, and are a gap", next, start - 1, id);
+    partition.lose(start, nowNs());
     return true;
   }
 
+  private void close(RelayedLog log, List<RelayBatch.Loss> losses, Relay relay) {
+    for (long asked = RelayBatch.NO_POSITION, kept = ask(log, relay).position(); kept != asked; ) {
+      asked = kept;
+      kept = send(log, asked, losses, true, relay).position();
+    }
+  }
+
+  private RelayBatch.Receipt ask(RelayedLog log, Relay relay) {
+    return send(log, RelayBatch.NO_POSITION, List.of(), false, relay);
+  }
+
+  /** Sends a batch without records or a promise. */
+  private RelayBatch.Receipt send(
+      RelayedLog log, long position, List<RelayBatch.Loss> losses, boolean closes, Relay relay) {
+    RelayBatch.Header header =
+        new RelayBatch.Header(log, position, position, errorNs, 0, 0, losses, closes);
+    return relay.receiptOf(new RelayBatch(header, List.of()), _ -> "");
+  }
+
+  private RelayedLog logOf(Brokers.Topic topic, TopicPartition id) {
+    return logOf(topic, id.topic() + "-" + id.partition());
+  }
+
   /** The cluster keeps a position under this name and hash, so neither may ever change. */
-  private RelayedLog describe(TopicPartition id) {
-    long incarnation =
-        Hashing.komihash5_0().hashCharsToLong(settings.group() + "/" + brokers.idOf(id.topic()));
+  private RelayedLog logOf(Brokers.Topic topic, String name) {
     return new RelayedLog(
-        id.topic() + "-" + id.partition(),
-        incarnation,
+        name,
+        Hashing.komihash5_0().hashCharsToLong(settings.group() + "/" + topic.id()),
         settings.types(),
         settings.layout(),
         settings.maxDelay().toNanos(),

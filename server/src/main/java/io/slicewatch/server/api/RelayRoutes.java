@@ -40,8 +40,12 @@ final class RelayRoutes {
         new Route("GET", "/v1/time", Role.EMIT, 0, _ -> time()));
   }
 
+  private ClusterClock clock() {
+    return requireNonNull(cluster.readyView().services()).clock();
+  }
+
   private Answer time() {
-    ClusterClock clock = requireNonNull(cluster.readyView().services()).clock();
+    ClusterClock clock = clock();
     return cluster.withNodes(Answer.json(new RelayBatch.Time(clock.nowNs(), clock.errorNs())));
   }
 
@@ -52,13 +56,14 @@ final class RelayRoutes {
 
   private Answer relay(RelayBatch batch, Readings rules, PostDesk.@Nullable Reread again)
       throws EventRoutes.Outdated {
-    RelayedEvents read = new RelayedEvents(batch, rules);
+    RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs());
     PostDesk.Submit submit =
         new PostDesk.Submit(read.toPost(), false, false, 0, 0, rules.change(), again);
     return Answer.json(
         switch (EventRoutes.answerOf(events.submit(submit))) {
           case Post.Taken taken -> read.receipt(taken.refused().size());
-          case Post.Conflict other -> new RelayBatch.Receipt(other.expected(), 0, 0, 0, 0, null);
+          case Post.Conflict other ->
+              new RelayBatch.Receipt(other.expected(), 0, 0, 0, 0, null, other.bookmark());
           default -> throw HttpFailure.unavailable("the lane did not take the batch");
         });
   }

@@ -35,6 +35,7 @@ final class RelayedEvents {
 
   private final RelayBatch.Header header;
   private final RelayedLog log;
+  private final long errorNs;
   private final Declarations declared;
   private final Sources names = new Sources();
   private final RecordDecoder decoder;
@@ -51,13 +52,20 @@ final class RelayedEvents {
   private int firstMalformed;
   private @Nullable String problem;
 
-  RelayedEvents(RelayBatch batch, Readings rules) {
+  /**
+   * Reads a batch.
+   *
+   * @param skewNs how far the cluster's time is off the wall clocks. An emitter's times are the
+   *     cluster's, but any other producer's are its wall clock's
+   */
+  RelayedEvents(RelayBatch batch, Readings rules, long skewNs) {
     header = batch.header();
     log = header.log();
     TraceOptions layout = log.layout();
+    errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
     List<TypeReading> types = layout != null ? rules.spelt : rules.plain;
     declared = Declarations.of(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
-    unread = new UnreadRecords(log.delayNs() + header.errorNs(), header.errorNs());
+    unread = new UnreadRecords(log.delayNs() + errorNs, errorNs);
     decoder = new RecordDecoder(declared, names);
     schemaByType = new int[types.size()];
     Arrays.fill(schemaByType, -1);
@@ -69,7 +77,8 @@ final class RelayedEvents {
     for (int i = 0; i < records.size(); i++) {
       long timeNs = read(i, records.get(i));
       if (i >= records.size() - RECORDS_THAT_PROMISE) {
-        backlogNs = Math.min(backlogNs, timeNs);
+        // A record's own time may be a date to come, but the log's says when it was written.
+        backlogNs = Math.min(backlogNs, Math.min(timeNs, records.get(i).timeNs()));
       }
     }
     if (layout != null && !rules.outspelt.isEmpty()) {
@@ -170,8 +179,7 @@ final class RelayedEvents {
       long impliedNs = Math.max(0, backlogNs) - log.delayNs() - 1;
       promiseNs = Math.max(promiseNs, Math.min(impliedNs, header.mostImpliedNs()));
     }
-    Post.OwnTimes times =
-        new Post.OwnTimes(header.errorNs(), promiseNs, header.closes(), log.types());
+    Post.OwnTimes times = new Post.OwnTimes(errorNs, promiseNs, header.closes(), log.types());
     List<Post.Part> parts = new ArrayList<>(List.of(part(log.name(), times, unnamed)));
     linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));
 
@@ -194,7 +202,8 @@ final class RelayedEvents {
             log.layout() == null,
             losses,
             undeclared.names(),
-            log.host()));
+            log.host(),
+            header.bookmark()));
   }
 
   private Post.Part part(String source, Post.OwnTimes times, List<Post.Line> lines) {

@@ -55,6 +55,21 @@ class RelayedEventsTest {
   }
 
   @Test
+  void aRecordPromisesNoMoreThanWhenItWasWritten() {
+    byte[] due = "{\"event\":\"Due\",\"time\":\"2099-01-01T00:00:00Z\"}".getBytes(UTF_8);
+    Post post = read(List.of(), List.of(new RelayBatch.Entry(at(10), due)));
+
+    assertThat(requireNonNull(post.parts().getFirst().ownTimes()).promiseNs()).isLessThan(at(10));
+  }
+
+  @Test
+  void theBoundOfWallClocksHasTheirDistanceFromTheClustersTime() {
+    Post post = read(List.of(), List.of(record("New", 15)), 50, -600);
+
+    assertThat(requireNonNull(post.parts().getFirst().ownTimes()).errorNs()).isEqualTo(650);
+  }
+
+  @Test
   void soMayRecordsThatWerePassedOver() {
     RelayBatch.Loss passed = new RelayBatch.Loss(RelayBatch.Cause.LATE, 1, at(1));
 
@@ -62,6 +77,11 @@ class RelayedEventsTest {
   }
 
   private static Post read(List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records) {
+    return read(losses, records, 0, 0);
+  }
+
+  private static Post read(
+      List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records, long errorNs, long skewNs) {
     Program program =
         Program.of(
             List.of(
@@ -71,9 +91,9 @@ class RelayedEventsTest {
     Change change = new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true);
     RelayedLog log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND, null, null);
     RelayBatch.Header header =
-        new RelayBatch.Header(log, 0, records.size(), 0, 0, 0, losses, false);
+        new RelayBatch.Header(log, 0, records.size(), errorNs, 0, at(100), losses, false);
     Readings readings = new Readings(program, change, at(100));
-    return new RelayedEvents(new RelayBatch(header, records), readings).toPost();
+    return new RelayedEvents(new RelayBatch(header, records), readings, skewNs).toPost();
   }
 
   private static Post.Relay relayOf(Post post) {

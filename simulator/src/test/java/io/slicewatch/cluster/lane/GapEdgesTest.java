@@ -86,7 +86,7 @@ class GapEdgesTest {
     Post post = events.as(Post.Numbering.CLIENT, 1, 0, times);
     List<Post.Line> lines = post.parts().stream().flatMap(part -> part.lines().stream()).toList();
     Post.Part log = new Post.Part("shop", Post.Numbering.CLIENT, 1, 0, times, lines);
-    Post.Relay relay = new Post.Relay(lines.size(), 0, true, losses, Set.of(), null);
+    Post.Relay relay = new Post.Relay(lines.size(), 0, true, losses, Set.of(), null, null);
     rig.post(new Post(List.of(RULES.event("tick")), List.of(log), post.values(), null, relay));
     rig.run(200);
   }

@@ -281,7 +281,8 @@ class OwnTimesTest {
     if (parts.isEmpty() || !parts.getFirst().source().isEmpty()) {
       parts.addFirst(new Post.Part("", Post.Numbering.CLIENT, 1, position, times, List.of()));
     }
-    Post.Relay relay = new Post.Relay(position + post.size(), 0, false, List.of(), Set.of(), null);
+    Post.Relay relay =
+        new Post.Relay(position + post.size(), 0, false, List.of(), Set.of(), null, null);
     return new Post(List.of(RULES.event("tick")), parts, post.values(), null, relay);
   }
 

@@ -31,6 +31,7 @@ public record RelayBatch(Header header, List<Entry> records) {
    * @param promiseNs a time that the records of later batches are later than
    * @param mostImpliedNs up to this time, its last records promise their own times less the delay
    * @param closes whether the log ends here
+   * @param bookmark what the cluster is to keep with the next position, or null
    */
   public record Header(
       RelayedLog log,
@@ -40,7 +41,20 @@ public record RelayBatch(Header header, List<Entry> records) {
       long promiseNs,
       long mostImpliedNs,
       List<Loss> losses,
-      boolean closes) {}
+      boolean closes,
+      @Nullable Long bookmark) {
+    public Header(
+        RelayedLog log,
+        long from,
+        long next,
+        long errorNs,
+        long promiseNs,
+        long mostImpliedNs,
+        List<Loss> losses,
+        boolean closes) {
+      this(log, from, next, errorNs, promiseNs, mostImpliedNs, losses, closes, null);
+    }
+  }
 
   /** One JSON object, and the time that it has unless it gives its own. */
   public record Entry(long timeNs, byte[] value) {}
@@ -69,6 +83,7 @@ public record RelayBatch(Header header, List<Entry> records) {
    * @param refused how many events were late or in the future
    * @param malformed how many records could not be read
    * @param firstMalformed the index of the first of those, and {@code problem} is what was wrong
+   * @param bookmark if the batch did not start at the position, what is kept with that
    */
   public record Receipt(
       long position,
@@ -76,7 +91,18 @@ public record RelayBatch(Header header, List<Entry> records) {
       int ignored,
       int malformed,
       int firstMalformed,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      @Nullable Long bookmark) {
+    public Receipt(
+        long position,
+        int refused,
+        int ignored,
+        int malformed,
+        int firstMalformed,
+        @Nullable String problem) {
+      this(position, refused, ignored, malformed, firstMalformed, problem, null);
+    }
+  }
 
   /** The cluster's time at some moment while a node was asked for it. */
   public record Time(long timeNs, long errorNs) {}

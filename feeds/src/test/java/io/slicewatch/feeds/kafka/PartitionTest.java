@@ -1,0 +1,113 @@
+package io.slicewatch.feeds.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.feeds.Nodes;
+import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A partition's batches, to nodes that have room for 1,000 bytes. */
+@Timeout(60)
+class PartitionTest implements Nodes {
+  private static final long NOW_NS = 1_000_000_000_000L;
+
+  private final List<RelayBatch> taken = new CopyOnWriteArrayList<>();
+
+  @Test
+  void aBatchThatIsTooLargeIsHalvedAndALoneRecordBecomesABadOne() throws InterruptedException {
+    Partition partition = partition(false);
+    fetch(partition, 4, 600, 600, 2000, 600);
+    look(partition);
+    advanceUntil(partition, () -> partition.position() == 4);
+
+    assertThat(taken.stream().flatMap(batch -> batch.records().stream()))
+        .extracting(record -> record.value().length)
+        .containsExactly(600, 600, 0, 600);
+    assertThat(taken)
+        .filteredOn(batch -> batch.header().next() < 4)
+        .allMatch(batch -> batch.header().promiseNs() == 0);
+  }
+
+  @Test
+  void recordsWaitUntilALookHasFoundTheirTopicUnchanged() throws InterruptedException {
+    Partition partition = partition(false);
+    fetch(partition, 1, 10);
+    advanceUntil(partition, partition::isWatched);
+    assertThat(partition.position()).isZero();
+
+    look(partition);
+    advanceUntil(partition, () -> partition.position() == 1);
+    assertThat(taken.getLast().header().bookmark()).isEqualTo(7);
+  }
+
+  @Test
+  void holesInTheBacklogOfACompactedTopicAreAGap() throws InterruptedException {
+    for (boolean isCompacted : new boolean[] {false, true}) {
+      Partition partition = partition(isCompacted);
+      fetch(partition, 5, 10);
+      look(partition);
+      advanceUntil(partition, () -> partition.position() == 5);
+
+      assertThat(taken.stream().anyMatch(batch -> !batch.header().losses().isEmpty()))
+          .isEqualTo(isCompacted);
+    }
+  }
+
+  private Partition partition(boolean isCompacted) {
+    Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, 1, false);
+    RelayedLog log = new RelayedLog("pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null);
+    return new Partition(topic, isCompacted, log, 0, new Relay(this), new Partition.Place(0, -1));
+  }
+
+  private static void fetch(Partition partition, long next, int... sizes) {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    for (int size : sizes) {
+      records.add(new ConsumerRecord<>("pay", 0, records.size(), new byte[0], new byte[size]));
+    }
+    partition.add(records, new OffsetAndMetadata(next, Optional.of(7), ""), NOW_NS);
+  }
+
+  private static void look(Partition partition) {
+    Partition.Place fetched = partition.fetchedUntil();
+    partition.looked(new Brokers.End(fetched.offset(), true, 7), fetched, NOW_NS, NOW_NS);
+  }
+
+  private static void advanceUntil(Partition partition, BooleanSupplier done)
+      throws InterruptedException {
+    while (!done.getAsBoolean()) {
+      assertThat(partition.advance()).isTrue();
+      Thread.sleep(5);
+    }
+  }
+
+  @Override
+  public Nodes forLog(int nodesOn) {
+    return this;
+  }
+
+  @Override
+  public RelayBatch.Receipt relay(RelayBatch batch) {
+    if (batch.records().stream().mapToInt(RelayBatch::sizeOf).sum() > 1000) {
+      throw new TooLarge("send it in parts");
+    }
+    taken.add(batch);
+    return new RelayBatch.Receipt(batch.header().next(), 0, 0, 0, 0, null);
+  }
+
+  @Override
+  public RelayBatch.Time time() {
+    return new RelayBatch.Time(NOW_NS, 0);
+  }
+}

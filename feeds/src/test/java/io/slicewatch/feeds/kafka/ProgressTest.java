@@ -1,0 +1,86 @@
+package io.slicewatch.feeds.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** What looks at a partition's end let a relay promise. */
+class ProgressTest {
+  private static final long MS = 1_000_000;
+
+  private Progress progress = new Progress(true, 0);
+  private long nowNs = 1_000_000 * MS;
+
+  @Test
+  void anIdlePartitionIsReadUpToItsLastLook() {
+    look(1000, 5, true, 0);
+
+    assertThat(progress.readUntilNs(4)).isZero();
+    assertThat(progress.readUntilNs(5)).isEqualTo(nowNs);
+  }
+
+  @Test
+  void aLeaderThatWaitsForAFollowerIsNotIdle() {
+    look(1000, 5, true, 0);
+    long crashedNs = nowNs;
+    look(9000, 5, false, 0);
+    look(4000, 50, true, 0);
+
+    assertThat(progress.readUntilNs(50)).isEqualTo(crashedNs);
+    assertThat(progress.writableNs(50)).isZero();
+    look(2000, 50, true, 0);
+    assertThat(progress.readUntilNs(50)).isEqualTo(nowNs);
+  }
+
+  @Test
+  void aBusyPartitionWhoseNewestRecordIsNeverShownPromisesByItsRecords() {
+    for (int end = 1; end <= 20; end++) {
+      look(100, end, false, 0);
+    }
+
+    assertThat(progress.writableNs(20)).isEqualTo(nowNs);
+  }
+
+  @Test
+  void producersGetTheirOwnTimeoutToNoticeThatALeaderHasVanished() {
+    look(1000, 5, true, 0);
+    long lostNs = nowNs;
+    nowNs += 9000 * MS;
+    look(24_000, 5, true, 1);
+
+    assertThat(progress.readUntilNs(5)).isEqualTo(lostNs);
+    look(3000, 5, true, 1);
+    assertThat(progress.readUntilNs(5)).isEqualTo(nowNs);
+  }
+
+  @Test
+  void aLeaderThatHandsOverCostsNoWait() {
+    look(1000, 5, true, 0);
+    look(100, 5, true, 1);
+
+    assertThat(progress.readUntilNs(5)).isEqualTo(nowNs);
+  }
+
+  @Test
+  void recordsThatWereWrittenUnwatchedPromiseNothingUntilAllAreRead() {
+    look(1000, 500, true, 0);
+
+    assertThat(progress.writableNs(499)).isZero();
+    assertThat(progress.writableNs(500)).isEqualTo(nowNs);
+  }
+
+  @Test
+  void aNewRelayAllowsForABrokerThatHasRestartedSinceTheLastRecord() {
+    progress = new Progress(false, 3);
+    look(4000, 5, true, 4);
+
+    assertThat(progress.readUntilNs(5)).isZero();
+  }
+
+  private void look(int forMs, long end, boolean isWhole, int epoch) {
+    for (int ms = 0; ms < forMs; ms += 100) {
+      nowNs += 100 * MS;
+      progress.ended(new Brokers.End(end, isWhole, epoch), nowNs, nowNs);
+    }
+  }
+}
