@@ -118,6 +118,7 @@ final class Primary implements ClientListener {
     admission =
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
+    admission.follow(map, lane);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     advancedAtNs = context.monotonicNs() - QUIET_TICKS * TICK_NS;
     stopListening = context.listen(lane, this);
@@ -146,6 +147,8 @@ final class Primary implements ClientListener {
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
+      case LaneMessage.AskPast _ ->
+          context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward -> {
         int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
@@ -289,6 +292,7 @@ final class Primary implements ClientListener {
       committed.forget(draft.state().trim(trimOffset));
     }
     map = newer;
+    admission.follow(map, lane);
     nodes = Directory.endpoints(newer).equals(nodes) ? nodes : Directory.endpoints(newer);
     marks.report(map, committed);
   }

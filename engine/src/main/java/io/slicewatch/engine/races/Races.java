@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,28 @@ public final class Races implements Lookahead, VerdictSink {
   @Override
   public boolean isIdle() {
     return !hasSeenErrors;
+  }
+
+  @Override
+  public boolean isIdle(int rule, long untilNs) {
+    if (isIdle()) {
+      return true;
+    }
+    followProgram();
+    RuleRaces races = ofRule(rule);
+    long cutNs = engine.cutNs(rule);
+    tidy(races, cutNs);
+    AtomicBoolean mayRace =
+        new AtomicBoolean(
+            !races.isEmpty()
+                || races.storedTimes().isNeeded()
+                || races.commutation().isSteeredByTime());
+    engine.scanDue(
+        rule,
+        cutNs,
+        Times.plus(untilNs, Protocol.MAX_ERROR_NS),
+        due -> mayRace.compareAndSet(false, due.errorNs() > 0));
+    return !mayRace.get();
   }
 
   @Override
