@@ -201,7 +201,9 @@ final class PostedSources {
   /** The events that posts have brought in this term, with every type that was lately posted. */
   Map<String, Long> acceptedByType() {
     Map<String, Long> byType = new TreeMap<>(acceptedByType);
-    draft.state().postedNs().keySet().forEach(type -> byType.putIfAbsent(type, 0L));
+    draft.state().postedNs().keySet().stream()
+        .filter(draft.state().firstUseNs()::containsKey)
+        .forEach(type -> byType.putIfAbsent(type, 0L));
     return byType;
   }
 
