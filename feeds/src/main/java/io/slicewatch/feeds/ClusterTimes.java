@@ -25,6 +25,8 @@ public final class ClusterTimes {
   private final Semaphore wanted = new Semaphore(0);
   private final RareWarning unreachable = new RareWarning(LOG);
 
+  private volatile long answeredNs = System.nanoTime();
+
   private ClusterTimes(Nodes nodes) {
     this.nodes = nodes;
   }
@@ -67,6 +69,11 @@ public final class ClusterTimes {
     }
   }
 
+  /** For how long no node has told the time. */
+  public long unansweredForNs() {
+    return System.nanoTime() - answeredNs;
+  }
+
   private void keepReading() {
     try {
       while (true) {
@@ -89,6 +96,7 @@ public final class ClusterTimes {
     try {
       RelayBatch.Time time = nodes.time();
       into.add(askedNs, System.nanoTime(), time.timeNs(), time.errorNs());
+      answeredNs = System.nanoTime();
       return true;
     } catch (IOException e) {
       unreachable.warn("waiting for the cluster: " + e.getMessage());

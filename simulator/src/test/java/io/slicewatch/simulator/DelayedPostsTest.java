@@ -2,6 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;
@@ -156,6 +157,34 @@ class DelayedPostsTest {
     run(2);
 
     assertThat(verdicts()).contains("a not captured", "a no hold");
+  }
+
+  @Test
+  void keysThatWereNotPostedWhileRetriesWereAwaitedStayExact() {
+    settleOne();
+    post("hold", "untouched");
+    post("hold", "a");
+    outage();
+    post("capture", "a");
+    run(5);
+    cluster.hosts().get(cluster.map().log(0).primary().node()).kill();
+    run(NEWCOMER_WAIT_S + 30);
+
+    assertThat(verdicts()).contains("untouched not captured").noneMatch(v -> v.startsWith("a n"));
+  }
+
+  @Test
+  void aNodeThatLeavesWithoutHavingHadPostsMakesNoGap() {
+    settleOne();
+    operator.await(new Request.Drain(bystander().id(), false));
+    for (int i = 0; i < 20; i++) {
+      post("hold", "k" + i);
+      run(1);
+    }
+    run(8);
+
+    assertThat(cluster.map().members()).hasSize(cluster.hosts().size() - 1);
+    assertThat(verdicts()).hasSize(20).allMatch(verdict -> verdict.endsWith("not captured"));
   }
 
   @Test

@@ -56,6 +56,7 @@ final class Intake {
   private final Draft draft;
   private final Watch watch;
   private final SourceGaps gaps;
+  private final PartlyLate partlyLate;
   private final EventCursor cursor = new EventCursor();
   private byte[] scratch = new byte[0];
 
@@ -82,6 +83,7 @@ final class Intake {
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
+    this.partlyLate = new PartlyLate(draft, gaps);
   }
 
   void take(
@@ -179,6 +181,9 @@ final class Intake {
           cursor.assumeLift(liftNs);
         }
         extendRun(declared, schema, timeNs);
+        if (timeNs - cursor.earlyNs() <= frontier.commonNs()) {
+          noteIfPartlyLate(source, sequence, frontier.ofType(declared.names.get(schema)));
+        }
         if (Math.max(cursor.earlyNs(), cursor.lateNs()) > Protocol.MAX_ERROR_NS) {
           unsureTypes.add(declared.names.get(schema));
           unsureFromNs = Math.min(unsureFromNs, earliestNs());
@@ -187,6 +192,23 @@ final class Intake {
       }
     }
     logRun(source, frame);
+  }
+
+  /**
+   * No event is earlier than its source promised, and a bound over the greatest is a gap anyway.
+   */
+  private void noteIfPartlyLate(Source source, long sequence, long judgedNs) {
+    long fromNs = Math.max(earliestNs(), source.promiseNs + 1);
+    if (fromNs <= judgedNs && cursor.earlyNs() <= Protocol.MAX_ERROR_NS) {
+      reserve(cursor.valuesLength());
+      byte[] keys = Arrays.copyOf(scratch, cursor.copyKeys(scratch, 0));
+      partlyLate.add(source, cursor.schemaIndex(), sequence, keys, fromNs, judgedNs);
+    }
+  }
+
+  /** Call this after each frame of an emitter, and after each post. */
+  void settle() {
+    partlyLate.log();
   }
 
   private boolean takeIfMassLoss(Source source, boolean late) {

@@ -39,7 +39,7 @@ final class LaneState implements RecordSink {
    *
    * @param postedNs null in version 1
    * @param voters null before version 3, as are the two after it
-   * @param lastTimes null before version 4
+   * @param lastTimes null before version 4, as is the one after it
    */
   record Head(
       int version,
@@ -57,7 +57,8 @@ final class LaneState implements RecordSink {
       Receipts.@Nullable Stored receipts,
       long beganNs,
       int lastPostedRef,
-      LastTimes.@Nullable Stored lastTimes) {}
+      LastTimes.@Nullable Stored lastTimes,
+      Note.@Nullable Delay delays) {}
 
   /**
    * One source in a {@link Head}.
@@ -97,6 +98,7 @@ final class LaneState implements RecordSink {
   /** In front of {@link #byRef}, whose nodes and boxed keys miss the cache on every frame. */
   private @Nullable Source[] recent = new Source[16];
 
+  private final Delays delays = new Delays();
   private final LastTimes lastTimes = new LastTimes();
   private Declarations passingTypes = new Declarations(List.of());
   private @Nullable Source passing;
@@ -221,6 +223,10 @@ final class LaneState implements RecordSink {
       recent[slot] = source;
     }
     return source;
+  }
+
+  Delays delays() {
+    return delays;
   }
 
   LastTimes lastTimes() {
@@ -389,6 +395,8 @@ final class LaneState implements RecordSink {
         source(declared.ref()).listing = declared.listing();
       }
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
+      case Note.Delay more -> delays.add(more);
+      case Note.DelayOver _ -> delays.clear();
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
       case Note.Skipped skipped -> {
         Source source = source(skipped.ref());
@@ -504,7 +512,8 @@ final class LaneState implements RecordSink {
         receipts.stored(),
         beganNs,
         lastPostedRef,
-        lastTimes.stored());
+        lastTimes.stored(),
+        delays.all());
   }
 
   private static LaneState of(Head head) {
@@ -521,6 +530,9 @@ final class LaneState implements RecordSink {
     state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
     state.lastPostedRef = head.lastPostedRef();
+    if (head.delays() != null) {
+      state.delays.add(head.delays());
+    }
     if (head.lastTimes() != null) {
       state.lastTimes.restore(head.lastTimes());
     }

@@ -27,7 +27,9 @@ sealed interface Note {
           Wrote.class,
           Declared.class,
           Reached.class,
-          Bookmarked.class);
+          Bookmarked.class,
+          Delay.class,
+          DelayOver.class);
 
   /**
    * A source's first contact.
@@ -115,6 +117,12 @@ sealed interface Note {
 
   /** What a relayed log keeps with its position, from now on. */
   record Bookmarked(int ref, @Nullable Long bookmark) implements Note {}
+
+  /** More gaps and keys' hashes for the {@link Delays}. */
+  record Delay(List<Long> gapIds, List<Integer> keys) implements Note {}
+
+  /** Those have been passed on, or were too many. */
+  record DelayOver() implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

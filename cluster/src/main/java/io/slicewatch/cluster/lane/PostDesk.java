@@ -92,8 +92,9 @@ public final class PostDesk implements Actor {
    * @param doneNs every post that truly reached it by then is committed, or was turned away
    * @param turnedAwayNs when it last told a client to come back later, or 0
    * @param errorNs how wrong its clock may be
+   * @param postedNs when it last had a post without times, or 0
    */
-  public record Report(long bootId, long doneNs, long turnedAwayNs, long errorNs)
+  public record Report(long bootId, long doneNs, long turnedAwayNs, long errorNs, long postedNs)
       implements LaneMessage {}
 
   /** How long a post waits for its lane. */
@@ -164,6 +165,7 @@ public final class PostDesk implements Actor {
   private long nextId;
   private long announcedSinceNs;
   private long turnedAwayNs;
+  private long postedNs;
   private @Nullable Swept swept;
 
   public PostDesk(Context context, NodeServices services, ClusterMap map) {
@@ -212,6 +214,7 @@ public final class PostDesk implements Actor {
       return;
     }
     boolean timedByArrival = first.ownTimes() == null && !submit.onArrival();
+    postedNs = timedByArrival ? clock.nowNs() : postedNs;
     Post post = submit.post();
     if (first.numbering() != Post.Numbering.CLIENT) {
       Post.Loan kept = before == null ? null : before.forward.post().loan();
@@ -377,6 +380,6 @@ public final class PostDesk implements Actor {
         Stream.concat(open.values().stream(), rereading.values().stream())
             .mapToLong(post -> post.earliestNs)
             .reduce(doneNs, Math::min);
-    return new Report(services.bootId(), doneNs - 1, turnedAwayNs, errorNs);
+    return new Report(services.bootId(), doneNs - 1, turnedAwayNs, errorNs, postedNs);
   }
 }

@@ -8,7 +8,6 @@ import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Context;
-import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.Collection;
@@ -26,7 +25,8 @@ import java.util.TreeMap;
  * <p>It cannot cover a post that was turned away, or sent to a node that has gone silent. The
  * client will send that again, and nothing marks the retry as old. So the frontier stands still
  * until clients have had time to retry. If a post arrives in that time, the stretch is a gap for
- * its types. If none does, the wait was all that it cost.
+ * its types, and afterwards only for the keys that were posted in it. If none does, the wait was
+ * all that it cost.
  */
 final class PostWatch {
   // Clients back off, so they retry within about as long again as the trouble has lasted. After a
@@ -46,6 +46,7 @@ final class PostWatch {
    */
   private static final long LONGEST_WAIT_NS = Duration.ofSeconds(30).toNanos();
 
+  private static final long IDLE_NS = Duration.ofMinutes(1).toNanos();
   private static final long REMEMBERED_NS = Duration.ofDays(7).toNanos();
   private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
 
@@ -106,23 +107,36 @@ final class PostWatch {
     return awaitsRetries();
   }
 
+  /** Counts a post's keys among those that may have been delayed. */
+  void noteKeys(Post post) {
+    List<Integer> keys = draft.state().delays().newKeysOf(post);
+    if (!keys.isEmpty()) {
+      draft.note(new Note.Delay(List.of(), keys));
+    }
+  }
+
   boolean isWatching() {
     return !postedTypes().isEmpty();
   }
 
   /** Call this every tick. */
   void ask(ClusterMap map) {
+    if (!draft.state().delays().isEmpty()
+        && clock.nowNs() > draft.state().delayedUntilNs() + Protocol.MAX_AHEAD_NS) {
+      gaps.narrowDelays();
+    }
     if (!isWatching()) {
       heardByNode.clear();
       return;
     }
     List<Member> up = map.members().stream().filter(Member::up).toList();
+    heardByNode.entrySet().removeIf(node -> hasLeftIdle(map, node.getKey(), node.getValue()));
     boolean anyLost = heardByNode.keySet().retainAll(up.stream().map(Member::id).collect(toSet()));
     for (Member node : up) {
       // Clients may know of a node from when the map names its process, before it first reports.
       if (node.bootId() != Member.NO_BOOT && !heardByNode.containsKey(node.id())) {
         heardByNode.put(
-            node.id(), new Heard(new PostDesk.Report(node.bootId(), 0, 0, 0), clock.nowNs()));
+            node.id(), new Heard(new PostDesk.Report(node.bootId(), 0, 0, 0, 0), clock.nowNs()));
       }
     }
     if (anyLost) {
@@ -130,6 +144,14 @@ final class PostWatch {
     }
     noticeSilence();
     up.forEach(node -> context.send(PostDesk.address(node.id()), new PostDesk.Ask()));
+  }
+
+  /** No client was using a node that has left in good order and had no post for a long while. */
+  private boolean hasLeftIdle(ClusterMap map, int node, Heard last) {
+    return map.member(node) == null
+        && clock.nowNs() - last.atNs <= SILENCE_NS
+        && last.report.doneNs() > 0
+        && clock.nowNs() - Math.max(last.report.postedNs(), last.report.turnedAwayNs()) > IDLE_NS;
   }
 
   void heard(int node, PostDesk.Report report) {
@@ -210,7 +232,7 @@ final class PostWatch {
         .collect(groupingBy(frontier::ofType, TreeMap::new, toList()))
         .forEach((frontierNs, alike) -> {
           long fromNs = Math.min(earliestNs, frontierNs + 1);
-          gaps.stretch(Posts.HOST, alike, fromNs, untilNs, Gap.Reason.DELAYED);
+          gaps.delayed(alike, fromNs, untilNs);
           for (String type : alike) {
             boolean joins = gapEndNs(type) >= fromNs - 1;
             gapByType.put(

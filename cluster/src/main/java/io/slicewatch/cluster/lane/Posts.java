@@ -97,6 +97,9 @@ final class Posts {
     if (post.arrival() != null) {
       postWatch.expect(awaited(post, newTypes(post)));
       postWatch.keptOut(nowNs);
+      if (!refused) {
+        postWatch.noteKeys(post);
+      }
     }
     return answer instanceof Post.Busy ? answer : backpressure();
   }
@@ -264,7 +267,8 @@ final class Posts {
       postWatch.keptOut(arrival.earliestNs());
     }
     long firstNs = Math.min(arrival.readNs(), nowNs);
-    firstNs = Math.max(firstNs, draft.state().frontier().ofAny(List.copyOf(types)) + 1);
+    long latestOpenNs = draft.state().frontier().ofAny(List.copyOf(types)) + 1;
+    firstNs = Math.max(firstNs, latestOpenNs);
     Source known = find(post.parts().getFirst());
     firstNs = Math.max(firstNs, known == null ? 0 : known.lastNs + 1);
     firstNs = Math.max(firstNs, post.loan() == null ? 0 : post.loan().afterNs() + 1);
@@ -279,7 +283,8 @@ final class Posts {
       }
       if (postWatch.arrived(awaited(post, types), earliestNs)) {
         // The gap stands for the wait, so the bound need not.
-        earliestNs = Math.max(earliestNs, firstNs - arrival.errorNs());
+        earliestNs = Math.max(earliestNs, Math.max(latestOpenNs, firstNs - arrival.errorNs()));
+        postWatch.noteKeys(post);
       }
     }
     return new Stamps(post, firstNs, earliestNs, arrival.readNs() + arrival.errorNs(), nowNs);

@@ -157,7 +157,7 @@ final class Primary implements ClientListener {
                 ? new Post.Stale(change)
                 : posts.take(forward.post(), forward.refused(), admission.horizonNs());
         draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));
-        endLargeEntry();
+        finishTaking();
         prompter.postWaits();
       }
       case Post.Expect expect -> postWatch.expect(expect.types());
@@ -262,10 +262,11 @@ final class Primary implements ClientListener {
       heldBackFrames++;
       watch.heldBack(source);
     }
-    endLargeEntry();
+    finishTaking();
   }
 
-  private void endLargeEntry() {
+  private void finishTaking() {
+    intake.settle();
     if (draft.size() >= ENTRY_BYTES) {
       draft.frontier(draft.state().frontier());
     }

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.KeyHashes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -135,6 +136,28 @@ final class SourceGaps {
       Gap gap = new Gap(newId(), source, types, fromNs, reason);
       draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
     }
+  }
+
+  /** Records a stretch in which posts may have been delayed. It can be narrowed if it has an ID. */
+  void delayed(List<String> types, long fromNs, long untilNs) {
+    if (isOneOfMany()) {
+      pool.add(new Gap(0, Posts.HOST, types, fromNs, Gap.Reason.DELAYED), untilNs, 0);
+    } else {
+      Gap gap = new Gap(newId(), Posts.HOST, types, fromNs, Gap.Reason.DELAYED);
+      draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
+      draft.note(new Note.Delay(List.of(gap.id()), List.of()));
+    }
+  }
+
+  /** Tells the keys of those stretches, which are over. */
+  void narrowDelays() {
+    Delays delays = draft.state().delays();
+    if (!delays.hasTooManyKeys()) {
+      long atNs = Math.max(clock.nowNs(), commonNs()) + 1;
+      KeyHashes keys = new KeyHashes(delays.all().keys().stream().mapToInt(Integer::intValue));
+      delays.all().gapIds().forEach(id -> draft.gap(new GapNotice.Narrowed(atNs, id, keys)));
+    }
+    draft.note(new Note.DelayOver());
   }
 
   /** Records the events of one refused post that has too many for their keys to be logged. */

@@ -155,7 +155,10 @@ public final class Doubts implements GapHooks {
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->
           tracker.dismiss(word.covering(rule.eventNames()), word.atNs());
-      case Ended _, Dismissed _ -> {}
+      // A replaced text may read as a key what the events had as something else.
+      case GapNotice.Narrowed keys when tracker != null && keys.atNs() < rule.drainFromNs() ->
+          tracker.narrow(keys);
+      case Ended _, Dismissed _, GapNotice.Narrowed _ -> {}
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Ended;
+import io.slicewatch.engine.gaps.GapNotice.Narrowed;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import java.nio.BufferUnderflowException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The binary form of a notice: a version, a kind, its place in time, then its own fields. */
 final class GapCodec {
@@ -30,6 +32,7 @@ final class GapCodec {
   /** A dismissal that says how far the logs were complete. It sorts as any other. */
   private static final int DISMISSED_AS_LOGGED = 4;
 
+  private static final int NARROWED = 5;
   private static final int MAX_FIXED_BYTES = 48;
   private static final int MAX_UTF8_BYTES = 3;
   private static final List<Gap.Reason> REASONS = List.of(Gap.Reason.values());
@@ -42,6 +45,7 @@ final class GapCodec {
       case Stretch _ -> STRETCH;
       case Ended _ -> ENDED;
       case Dismissed _ -> DISMISSED;
+      case Narrowed _ -> NARROWED;
     };
   }
 
@@ -50,12 +54,14 @@ final class GapCodec {
         switch (notice) {
           case Opened opened -> opened.gap();
           case Stretch stretch -> stretch.gap();
-          case Ended _, Dismissed _ -> null;
+          case Ended _, Dismissed _, Narrowed _ -> null;
         };
     if (notice instanceof Dismissed word && word.loggedNs() != Long.MAX_VALUE) {
       return encodeAsLogged(word);
     }
-    ByteBuffer out = ByteBuffer.allocate(MAX_FIXED_BYTES + (gap == null ? 0 : maxTextBytes(gap)));
+    int keyBytes = notice instanceof Narrowed narrowed ? Integer.BYTES * narrowed.keys().size() : 0;
+    ByteBuffer out =
+        ByteBuffer.allocate(MAX_FIXED_BYTES + keyBytes + (gap == null ? 0 : maxTextBytes(gap)));
     out.put((byte) VERSION).put((byte) kind(notice)).putLong(notice.atNs());
     switch (notice) {
       case Opened opened -> writeGap(out, opened.gap());
@@ -64,6 +70,10 @@ final class GapCodec {
       case Ended ended ->
           out.putLong(ended.gapId()).putLong(ended.untilNs()).put((byte) (ended.known() ? 1 : 0));
       case Dismissed dismissed -> out.putLong(dismissed.gapId());
+      case Narrowed narrowed -> {
+        out.putLong(narrowed.gapId()).putInt(narrowed.keys().size());
+        narrowed.keys().stream().forEach(out::putInt);
+      }
     }
     return Arrays.copyOf(out.array(), out.position());
   }
@@ -82,6 +92,10 @@ final class GapCodec {
           out.putLong(timeNs);
         });
     return Arrays.copyOf(out.array(), out.position());
+  }
+
+  private static KeyHashes readKeys(ByteBuffer in) {
+    return new KeyHashes(IntStream.range(0, in.getInt()).map(_ -> in.getInt()));
   }
 
   private static Map<String, Long> readLagging(ByteBuffer in) {
@@ -107,6 +121,7 @@ final class GapCodec {
             new Stretch(
                 atNs, readGap(in), in.getLong(), version == FIRST_VERSION ? 0 : in.getLong());
         case ENDED -> new Ended(atNs, in.getLong(), in.getLong(), in.get() != 0);
+        case NARROWED -> new Narrowed(atNs, in.getLong(), readKeys(in));
         case DISMISSED -> new Dismissed(atNs, in.getLong());
         case DISMISSED_AS_LOGGED ->
             new Dismissed(atNs, in.getLong(), in.getLong(), readLagging(in));

@@ -83,6 +83,9 @@ public sealed interface GapNotice {
    */
   record Ended(long atNs, long gapId, long untilNs, boolean known) implements GapNotice {}
 
+  /** Says, after its end, that a {@link Gap.Reason#DELAYED} gap held events of only these keys. */
+  record Narrowed(long atNs, long gapId, KeyHashes keys) implements GapNotice {}
+
   /**
    * An operator's word that a gap, open or not, held nothing that matters.
    *

@@ -82,7 +82,9 @@ final class HeldBack {
 
   /** Takes out the violations that no gap could have prevented after all, oldest first. */
   void release(VerdictSink sink) {
-    for (Held held : select(each -> !timeline.allows(each.cause))) {
+    for (Held held :
+        select(each ->
+            !timeline.allows(each.cause) || timeline.spares(bindingIn(each.key), each.cause))) {
       Verdict violation = Verdict.fromBytes(verdictBytes(value(held.key)));
       map.remove(held.key);
       sink.accept(violation);

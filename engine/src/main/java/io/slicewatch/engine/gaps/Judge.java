@@ -251,8 +251,9 @@ final class Judge implements Case.TimerListener {
     Verdict violation = reworded(draft, decision.message());
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
-            && cases.canOnlyHaveHastened(
-                Objects.requireNonNull(decision.cause()), draft.timeNs()))) {
+            && (cases.timeline.spares(binding, Objects.requireNonNull(decision.cause()))
+                || cases.canOnlyHaveHastened(
+                    Objects.requireNonNull(decision.cause()), draft.timeNs())))) {
       sink.accept(violation);
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();

@@ -26,7 +26,9 @@ final class Ledger {
 
   /** Adds a notice. No rule version can still start at or before {@code passedNs}. */
   void add(GapNotice notice, LongSupplier passedNs) {
-    if (notices.add(notice) && notices.size() >= pruneAtSize) {
+    if (!(notice instanceof GapNotice.Narrowed)
+        && notices.add(notice)
+        && notices.size() >= pruneAtSize) {
       prune(passedNs.getAsLong());
       pruneAtSize = Math.max(LEAST_SIZE_TO_PRUNE, 2 * notices.size());
     }
@@ -60,6 +62,7 @@ final class Ledger {
                 ended.gapId(),
                 (_, open) ->
                     ended.known() ? null : new Stretch(open.atNs(), open.gap(), ended.untilNs()));
+        case GapNotice.Narrowed _ -> {}
         case Dismissed dismissed ->
             gaps.values().removeIf(dismissed.covering(dismissed.lagging().keySet()));
       }

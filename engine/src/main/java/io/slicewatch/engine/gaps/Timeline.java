@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
@@ -46,6 +47,7 @@ final class Timeline {
   private final Map<Long, Entry> open = new HashMap<>();
   private final Map<Long, TreeSet<Entry>> openByTypes = new TreeMap<>();
   private final List<Entry> closed = new ArrayList<>();
+  private final Narrowings narrowings = new Narrowings();
   private final List<Cause> windows = new ArrayList<>();
 
   boolean has(long gapId) {
@@ -78,6 +80,7 @@ final class Timeline {
               : oldestByKind.putIfAbsent(entry.stretch.isMassLoss(), entry);
       if (older != null) {
         closed.set(i, merge(older, entry));
+        narrowings.merged(older.id(), entry.id(), closed.get(i).id());
         closed.remove(older);
         return;
       }
@@ -133,6 +136,10 @@ final class Timeline {
   void dismiss(Predicate<Stretch> covered, long atNs) {
     List<Stretch> wereOpen = open.values().stream().map(Entry::stretch).filter(covered).toList();
     wereOpen.forEach(stretch -> clear(stretch.gapId(), atNs));
+    closed.stream()
+        .map(Entry::stretch)
+        .filter(covered)
+        .forEach(gone -> narrowings.forget(gone.gapId()));
     closed.removeIf(entry -> covered.test(entry.stretch));
   }
 
@@ -155,6 +162,9 @@ final class Timeline {
     }
     long untilNs = Value.later(leaving.reach.untilNs(), shape.longestStayNs());
     Cause lives = new Cause(Cause.ALL_TYPES, leaving.reach.fromNs(), untilNs);
+    closed.stream()
+        .filter(heir -> heir.reach.overlaps(lives))
+        .forEach(heir -> narrowings.forget(heir.id()));
     closed.replaceAll(heir ->
         !covered.test(heir.stretch) && heir.reach.overlaps(lives)
             ? merge(leaving, heir, heir.id())
@@ -184,6 +194,31 @@ final class Timeline {
       }
     }
     return closedAllows(cause);
+  }
+
+  /** Takes the keys of a gap, unless it has gone or has had another joined to it. */
+  boolean narrow(GapNotice.Narrowed notice) {
+    boolean isHere =
+        closed.stream()
+            .map(entry -> entry.stretch.gap())
+            .anyMatch(
+                gap -> gap.id() == notice.gapId() && !gap.source().equals(Gap.SEVERAL_SOURCES));
+    if (isHere) {
+      narrowings.add(notice);
+    }
+    return isHere;
+  }
+
+  /**
+   * Whether gaps allow a cause, but only ones that are known to have held none of a binding's keys.
+   */
+  boolean spares(Binding binding, Cause cause) {
+    return !narrowings.isEmpty()
+        && closedAllows(cause)
+        && openByTypes.values().stream().noneMatch(same -> same.first().reach.overlaps(cause))
+        && closed.stream()
+            .noneMatch(
+                entry -> entry.reach.overlaps(cause) && narrowings.mayConcern(entry.id(), binding));
   }
 
   boolean closedAllows(Cause cause) {
@@ -369,15 +404,20 @@ final class Timeline {
   void write(ByteWriter out) {
     List<Entry> entries = new ArrayList<>(closed);
     openByTypes.values().forEach(entries::addAll);
-    DoubtCodec.writeAll(
-        out, entries.stream().map(Entry::stretch).toList(), DoubtCodec::writeNotice);
+    List<GapNotice> notices = new ArrayList<>(entries.stream().map(Entry::stretch).toList());
+    notices.addAll(narrowings.all());
+    DoubtCodec.writeAll(out, notices, DoubtCodec::writeNotice);
     DoubtCodec.writeAll(out, windows, DoubtCodec::writeCause);
   }
 
   /** Adds what {@link #write} wrote to what is here. */
   void read(ByteReader in, RuleShape shape) {
-    for (Stretch stretch : in.readAll(DoubtCodec::readStretch)) {
-      addIfNew(stretch, shape.hiddenBy(stretch.gap()));
+    for (GapNotice notice : in.readAll(DoubtCodec::readNotice)) {
+      if (notice instanceof Stretch stretch) {
+        addIfNew(stretch, shape.hiddenBy(stretch.gap()));
+      } else {
+        narrowings.add((GapNotice.Narrowed) notice);
+      }
     }
     in.readAll(DoubtCodec::readCause).stream()
         .filter(window -> !windows.contains(window))

@@ -12,9 +12,11 @@ import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Keys;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** How much stays exact after a gap with unknown keys, and when doubt ends. */
@@ -124,6 +126,23 @@ class GapScenariosTest extends Scenarios {
         .notice(new Dismissed(at(10), Gap.ALL, at(9), Map.of("capture", at(5) - 1)));
 
     assertThat(verdicts(SETTLED)).containsExactly("* 5 inconclusive", "h 30 inconclusive");
+  }
+
+  @Test
+  void aDelayedGapWhoseKeysAreKnownLeavesOtherKeysExact() {
+    Gap delay = new Gap(GAP, "http", List.of("hold"), at(5), Gap.Reason.DELAYED);
+    KeyHashes posted = new KeyHashes(IntStream.of(KeyHashes.hash(Keys.pack("late"), 0)));
+    trace.hold(0, "a", "early").notice(new Stretch(at(5), delay, at(35)));
+    trace.hold(20, "b", "late").hold(21, "c", "other");
+    trace.notice(new GapNotice.Narrowed(at(40), GAP, posted));
+
+    assertThat(verdicts(SETTLED))
+        .containsExactlyInAnyOrder(
+            "* 5 inconclusive",
+            "early 30 inconclusive",
+            "early 30 neither captured nor released",
+            "late 50 inconclusive",
+            "other 51 neither captured nor released");
   }
 
   @Test

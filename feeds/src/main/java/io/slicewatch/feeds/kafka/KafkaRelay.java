@@ -41,6 +41,7 @@ public final class KafkaRelay {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaRelay.class);
   private static final Duration POLL = Duration.ofMillis(10);
   private static final long LOOK_EVERY_NS = Duration.ofMillis(100).toNanos();
+  private static final long CUT_OFF_NS = Duration.ofSeconds(5).toNanos();
   private static final long COMMIT_EVERY_NS = Duration.ofSeconds(2).toNanos();
 
   /** What a user may change. A dead relay's partitions must move well within the source wait. */
@@ -128,11 +129,7 @@ public final class KafkaRelay {
         Starts starts = new Starts(settings, nodes, brokers, times);
         starts.begin(
             settings.topics().stream().map(topic -> requireTopic(brokers, topic)).toList());
-        KafkaRelay relay = new KafkaRelay(nodes, out, brokers, consumer, times, starts);
-        consumer.subscribe(settings.topics(), relay.new Rebalances());
-        while (!stop.isDone()) {
-          relay.step();
-        }
+        new KafkaRelay(nodes, out, brokers, consumer, times, starts).run(settings.topics(), stop);
       }
     } catch (KafkaException | CompletionException e) {
       throw explain(e);
@@ -170,6 +167,23 @@ public final class KafkaRelay {
       return new KafkaProblem("Kafka: " + cause.getMessage() + why, true);
     }
     return cause instanceof RuntimeException other ? other : thrown;
+  }
+
+  /** A relay that is cut off from the cluster leaves its partitions to others until it is back. */
+  private void run(List<String> topics, CompletableFuture<?> stop) throws InterruptedException {
+    while (!stop.isDone()) {
+      if (times.unansweredForNs() > CUT_OFF_NS) {
+        if (!consumer.subscription().isEmpty()) {
+          LOG.warn("no node answers, so this command leaves its group until one does");
+          consumer.unsubscribe();
+        }
+        Thread.sleep(POLL);
+      } else if (consumer.subscription().isEmpty()) {
+        consumer.subscribe(topics, new Rebalances());
+      } else {
+        step();
+      }
+    }
   }
 
   private void step() {

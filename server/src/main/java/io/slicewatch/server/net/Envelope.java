@@ -8,15 +8,18 @@ import io.slicewatch.cluster.runtime.Message;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A message between nodes, and its frame: a length, the CRC32C of the rest, each actor's kind and
  * ID, the message's type name behind a length byte, and the message in CBOR.
  */
 public record Envelope(Address from, Address to, Message message) {
-  /** The longest frame. A longer message is a bug in its sender. */
+  /** The longest frame. A longer message is a bug in its sender, but no reason to stop the node. */
   static final int MAX_BYTES = 64 << 20;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Envelope.class);
   private static final Address.Kind[] KINDS = Address.Kind.values();
   private static final int FIXED_BYTES = Integer.BYTES + 2 * (1 + Long.BYTES) + 1;
 
@@ -27,12 +30,14 @@ public record Envelope(Address from, Address to, Message message) {
     }
   }
 
-  Encoded encode() {
+  /** Gives null for a message that is longer than a frame. */
+  @Nullable Encoded encode() {
     byte[] type = Codec.typeName(message).getBytes(US_ASCII);
     byte[] body = Codec.encode(message);
     int length = FIXED_BYTES + type.length + body.length;
     if (length > MAX_BYTES) {
-      throw new IllegalArgumentException(Codec.typeName(message) + " takes " + length + " bytes");
+      LOG.error("{} takes {} bytes, and is dropped", Codec.typeName(message), length);
+      return null;
     }
     ByteBuffer head = ByteBuffer.allocate(Integer.BYTES + FIXED_BYTES + type.length);
     head.putInt(length).putInt(0);

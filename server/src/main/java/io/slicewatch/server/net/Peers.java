@@ -80,7 +80,8 @@ public final class Peers implements AutoCloseable {
     boolean room =
         queuedBytes.get()
             < (id.traffic() == Traffic.CONTROL ? MAX_QUEUED_CONTROL_BYTES : MAX_QUEUED_BYTES);
-    if (!room || !outgoing.computeIfAbsent(id, this::newLink).offer(envelope.encode())) {
+    Envelope.Encoded frame = room ? envelope.encode() : null;
+    if (frame == null || !outgoing.computeIfAbsent(id, this::newLink).offer(frame)) {
       droppedMessages.increment();
     }
   }

@@ -264,6 +264,19 @@ class OwnTimesTest {
     rig.run(300);
   }
 
+  @Test
+  void aNewcomersEventWhoseBoundReachesJudgedTimeIsAcceptedAndIsAlsoLateNews() {
+    rig.run(2000);
+    long timeNs = rig.nowNs();
+    Posted tick = new Posted(RULES).line("shop", "tick", "a", timeNs, Post.ABSENT, false);
+    send(tick.as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(900 * MS, timeNs, true)));
+
+    assertThat(rig.transcript).containsExactly("a", "refused a");
+    RefusedEvent news = rig.refusals.getFirst();
+    assertThat(news.originalNs() - news.errorNs()).isLessThanOrEqualTo(timeNs - 900 * MS);
+    assertThat(((Post.Taken) rig.answers().getFirst()).refused()).isEmpty();
+  }
+
   private void promise(long promiseNs, boolean closes) {
     Post.Part part = part(new Post.OwnTimes(0, promiseNs, closes), 0);
     send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));

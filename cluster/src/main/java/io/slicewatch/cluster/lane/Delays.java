@@ -1,0 +1,60 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.engine.gaps.KeyHashes;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The gaps of the present wait for retries, and the keys that were posted in it. Such a gap holds
+ * no other events, so once it is over it leaves all other keys exact.
+ */
+final class Delays {
+  private final List<Long> gapIds = new ArrayList<>();
+  private final Set<Integer> keys = new TreeSet<>();
+
+  void add(Note.Delay more) {
+    gapIds.addAll(more.gapIds());
+    keys.addAll(more.keys());
+  }
+
+  void clear() {
+    gapIds.clear();
+    keys.clear();
+  }
+
+  Note.Delay all() {
+    return new Note.Delay(List.copyOf(gapIds), List.copyOf(keys));
+  }
+
+  boolean isEmpty() {
+    return gapIds.isEmpty() && keys.isEmpty();
+  }
+
+  boolean hasTooManyKeys() {
+    return keys.size() > KeyHashes.MOST;
+  }
+
+  /** The hashes of a post's keys that are not here yet, up to one too many. */
+  List<Integer> newKeysOf(Post post) {
+    Set<Integer> found = new TreeSet<>();
+    for (Post.Part part : post.parts()) {
+      for (Post.Line line : part.lines()) {
+        if (keys.size() + found.size() > KeyHashes.MOST) {
+          return List.copyOf(found);
+        }
+        int at = line.offset();
+        for (FieldType type : post.schemas().get(line.schema()).types()) {
+          if (type == FieldType.KEY && !keys.contains(KeyHashes.hash(post.values(), at))) {
+            found.add(KeyHashes.hash(post.values(), at));
+          }
+          at += line.lost() && type != FieldType.KEY ? 0 : Values.length(type, post.values(), at);
+        }
+      }
+    }
+    return List.copyOf(found);
+  }
+}
