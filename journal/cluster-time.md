@@ -99,31 +99,37 @@ In `ErrorBoundTest`, with a round trip of 0.1 ms, the two bounds add up to under
   Comparing stamps with true times showed a step at the cut. The margin now includes half the vote's trip. Any error that an election
   does leave is still forgotten by the timers that span it.
 
-## Not fixed: the only running clock has stopped
+## When the only running clock has stopped
 
-Seeds 7472 and 7081 at `137abd7` give a false violation. A timer spans a node's suspension, of 5,371 and 867 ms, and is still running
-when it should have ended. Cluster time has lost the suspension for good.
+Seeds 7472 and 7081 at `137abd7` gave false violations: a timer spanned a node's suspension while all other nodes restarted. The node
+noticed that its wall clock had gained, but nobody contradicted it, so all came to agree on the wrong time. In a `ControlRig`, a
+suspension of 5 s left time 4.997 s behind, with a stated error of 0.25 ms.
 
-A stopped clock is put right only by the probes of nodes whose clocks ran on. In both seeds all the other nodes had restarted, and a node
-that has no time yet claims nothing in its probes. Tracing the votes showed two ways to the same end:
-
-| Seed | Who leads | What happens |
-|---|---|---|
-| 7472 | The restarted node | `ClockElection.result` takes any `RUNNING` vote first. It chose one with an error of 5,382 ms over a `CONFIRMED` one with 20 ms, which was right and lay inside that error |
-| 7081 | The suspended node | Its clock is set, so `ClockKeeper.count` holds no election. A restarted node's `REMEMBERED` vote was right, and was ignored |
-
-The stopped node did notice that its wall clock had gained, and its error covered the truth. But `ClockKeeper.keep` halves a leader's error
-every second, on the ground that the others come over to its clock. They did, so all agreed on the wrong time.
-
-It is not peculiar to two nodes. In a `ControlRig`, run 5 s, suspend one node, kill the others or cut their power, run 5 s, resume and boot
-them, and run 30 s. With two nodes or three, time is then 4.997 s behind, with a stated error of 0.25 ms or less. If the others stay up, it is
-within 8 ms.
-
-None of these has been tried:
-
-| Option | What it leaves open |
+| Option | Why not, or why |
 |---|---|
-| Prefer a `CONFIRMED` vote that lies within a `RUNNING` vote's error | It does nothing for 7081, which has no election |
-| Let restarted nodes' votes push a leader forward, as probes do | The leader must hear them before it hands out its time. A `REMEMBERED` vote is only a wall clock, so wall clocks that are all set ahead would pass for a suspension, and a step forward cannot be undone |
-| Step a node's clock when its wall clock and its machine's uptime have both gained as much on it | It needs no other node and should cover both seeds, so try it first. It must not count a stop again that a reading has already made good, and it misses a paused virtual machine whose uptime stops too |
-| Report a gap of all types when a leader gives up an error that no running clock has checked | It covers the rest, but needs a way for the controller to put a gap in the lanes |
+| Let restarted nodes' votes push a leader forward, as probes do | Wall clocks that are all set ahead would pass for a suspension, and a step forward cannot be undone |
+| **Step when the wall clock and the machine's uptime have both gained as much** | Chosen. It needs no other node. It misses a paused virtual machine whose uptime stops too |
+| **Prefer a witnessed vote that lies within a running clock's error** | Chosen too, for that machine. It helps only if a restarted node leads |
+
+## What an election leaves wrong
+
+A timer that spans an outage is wrong by the election's true error, which no event's bound covers.
+
+| Option | Why not, or why |
+|---|---|
+| Widen all later bounds for as long as the longest timer | Rules wait for days, and bounds of 20 ms would make suspects of much untagged traffic |
+| Log the error, and add it to the timers that span it | Right, but not built: the finding of races would need a second kind of input |
+| **Make the true error small** | Chosen. A machine that stayed up now uses its monotonic clock, where its uptime had steps of 10 ms. A wall clock counts as borne out only within 1 ms of a witness's interval, where it was 20 ms |
+| **State the error until a prompt vote has checked it** | Chosen too. With 26 ms of delay one way, and a leader that had no time of its own, time came back 13 ms ahead. Nodes now keep their own estimate for a minute, and the leader moves to the first that reaches it promptly |
+| **Give a wall clock no allowance for drift** | Chosen later. The allowance had let a wall clock that was set by 20 ms pass after an outage of 20 s, and a capture with 8 ms to spare was then late. Running nodes follow monotonic clocks with all their drift, so following one through an outage adds no error |
+| **Log a gap if the wall clocks are wrong and every witness is rough** | Chosen too. It takes a restart of every machine, wrong wall clocks and a slow network at once, which is too rare to earn the finding of races a second input. Rough first meant 2 ms, and one simulator seed in 50 then had that gap. In 14 of 16 that we looked at, the witness was good to between 2 and 15 ms, as loaded real machines are. So it means 20 ms, and an error below that is still not carried |
+
+Two more seeds showed elections that were wrong by seconds. In one, an emitter that had been suspended for 5 s bore out a wall clock that
+had been set back by 5 s, and outvoted four right nodes. A later witness now wins over that. In the other, every clock had gone back and
+every emitter had restarted, so 15 s vanished. Such an outage is now a gap of every type.
+
+Later, two nodes that had each heard mostly suspended emitters outvoted a third by 1.1 s. Medians count heads, but suspensions do not agree with
+each other. A node now takes the largest group of witnesses that agree, and the leader the latest of the nodes' votes.
+
+A third had one suspended emitter outvote all the others, because it looked for the cluster more eagerly and each answer was a witness.
+In a fourth, a wall clock that was put right by 60 s looked like a suspension, and a new leader inherited that as its error.

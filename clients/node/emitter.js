@@ -9,6 +9,7 @@ const NAME = /^[A-Za-z]\w{0,511}$/;
 const MAX_EVENT_CHARS = 256 << 10;
 const MAX_KEY_CHARS = 512;
 const MAX_AHEAD_NS = 1000000000n;
+const LIFT_SPREAD_NS = 65536n;
 // Signing a tag moves the source's time on a little, so one that is this far ahead does not sign.
 const MAX_SIGNING_LIFT_NS = 2000000n;
 // Events this long before a received tag are ordered before it by their times alone.
@@ -113,7 +114,9 @@ class Emitter {
     if (problem) {
       json = `${json.slice(0, -1)},"@lost":true}`;
     }
-    this._lastNs = latest(nowNs, this._lastNs + 1n, isFuture ? 0n : causeNs + 1n);
+    // One tag must not lift two sources to one time, which an unsigned tag would then name.
+    const liftedNs = causeNs + 2n + (this._spool.incarnation % LIFT_SPREAD_NS);
+    this._lastNs = latest(nowNs, this._lastNs + 1n, isFuture || causeNs < nowNs ? 0n : liftedNs);
     this._lastEventNs = this._lastNs;
     if (!this._spool.append(momentNs, this._lastNs, json)) {
       this._spool.drop(momentNs, event);

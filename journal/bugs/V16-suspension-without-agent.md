@@ -13,4 +13,6 @@ Trusting each line's own time was simpler, but an emitter may have had the offse
 
 **Test.** `ClientTimesTest`. **Cost.** One small write every half second, to the new file `reading`.
 
-**Left.** Java's bounds still miss a stop of under 20 ms, a slew of over 1,250 parts in a million, and the lift of a lone event by an emitter of 0.1.0.
+Java's bounds also missed a stop of under 20 ms. Two readings no longer narrow each other if the wall clock gained 0.5 ms between them (`ClockHolesTest.theMonotonicClockOfAnEmitter4MsAwayStopsFor8Ms`).
+
+**Left.** They still miss a slew of over 1,250 parts in a million that is undone before the next reading, which has a test that is expected to fail. A real slew moves the wall clock alike, so it shows nowhere. They also miss the lift of a lone event by an emitter of 0.1.0.

@@ -20,6 +20,7 @@ from .spool import Spool, SpoolFolder
 _MAX_EVENT_BYTES = 256 << 10
 _MAX_KEY_CHARS = 512
 _MAX_AHEAD_NS = 1_000_000_000
+_LIFT_SPREAD_NS = 1 << 16
 # Signing a tag moves the source's time on a little, so one that is this far ahead does not sign.
 _MAX_SIGNING_LIFT_NS = 2_000_000
 # Events this long before a received tag are ordered before it by their times alone.
@@ -161,7 +162,9 @@ class Emitter:
             body = body[:-1] + b',"@after":"%b"}' % tags.to_text(cause_ns).encode()
         if problem:
             body = body[:-1] + b',"@lost":true}'
-        time_ns = self._last_ns = self._last_event_ns = max(now_ns, self._last_ns + 1, cause_ns + 1)
+        # One tag must not lift two sources to one time, which an unsigned tag would then name.
+        lifted_ns = cause_ns + 2 + spool.incarnation % _LIFT_SPREAD_NS if cause_ns >= now_ns else 0
+        time_ns = self._last_ns = self._last_event_ns = max(now_ns, self._last_ns + 1, lifted_ns)
         if not spool.append(moment_ns, time_ns, body):
             spool.drop(moment_ns, event)
             return "is dropping events, because its buffer is full"

@@ -6,6 +6,7 @@ import os
 import resource
 import signal
 import sys
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 from slicewatch import Emitter
@@ -102,6 +103,14 @@ def too_large():
     assert not emitter.emit("unlisted", {"hold": "large", "note": "x" * 300000}, after=tag)
     (spool,) = clients.iterdir()
     assert events(spool) == [{"@event": "unlisted", "hold": "large", "@after": tag, "@lost": True}]
+
+
+def one_tag_lifts_several_sources():
+    ahead = datetime.now(timezone.utc) + timedelta(seconds=0.9)
+    others = [Emitter("other", events=["hold"], spool_dir="s") for _ in range(3)]
+    assert all(other.emit("hold", {}, after=ahead.isoformat()) for other in others)
+    times = {log.read_text().split()[1] for log in clients.glob("*/0.log") if log.stat().st_size}
+    assert len(times) > 1
 
 
 globals()[case]()

@@ -169,6 +169,10 @@ public final class Emitter implements AutoCloseable {
         totals.accepted(), dropped, totals.refused(), errorNs, session.problem());
   }
 
+  boolean isClusterOutOfReach() {
+    return sender.isOutOfReach();
+  }
+
   Session session() {
     return session;
   }
@@ -190,7 +194,7 @@ public final class Emitter implements AutoCloseable {
   private Function<Totals, Delivery> judge() {
     AtomicLong reported = reportedGaps.get();
     return totals -> {
-      long gaps = totals.dropped() + totals.refused() + recorder.strayCount();
+      long gaps = totals.dropped() + totals.refused() + totals.malformedNotices() + recorder.strayCount();
       boolean more = reported.getAndAccumulate(gaps, Math::max) < gaps;
       return more ? Delivery.WITH_GAPS : Delivery.ACCEPTED;
     };

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.emitter.SourcePlan.AtExit;
@@ -23,6 +24,10 @@ public final class EmitterBuilder {
   /** Rounded up, it must stay under {@link Protocol#MAX_ERROR_NS}. */
   private static final Duration MAX_OWN_ERROR = Duration.ofMillis(900);
 
+  private static final Duration CONNECT_WAIT = Duration.ofSeconds(2);
+  private static final Duration CONNECT_POLL = Duration.ofMillis(100);
+  private static final int MOST_CONNECT_POLLS = 130;
+
   private final String source;
   private final Map<String, EventType> types = new LinkedHashMap<>();
   private @Nullable String cluster;
@@ -35,7 +40,7 @@ public final class EmitterBuilder {
   private long ownErrorNs;
   private boolean sharedConnection;
   private boolean closeOnExit = true;
-  private Duration connectWait = Duration.ofSeconds(2);
+  private @Nullable Duration connectWait;
 
   EmitterBuilder(String source) {
     require(
@@ -128,7 +133,7 @@ public final class EmitterBuilder {
     return this;
   }
 
-  /** Limits how long {@link #connect} waits for the cluster: 2 s by default. */
+  /** Limits how long {@link #connect} waits. By default that is 2 s, or 15 s while a node is reached. */
   public EmitterBuilder connectWait(Duration limit) {
     connectWait = limit;
     return this;
@@ -143,7 +148,14 @@ public final class EmitterBuilder {
    */
   public Emitter connect() {
     Emitter emitter = start();
-    Emitter.await(emitter.session().welcomed(), connectWait);
+    CompletableFuture<Long> welcomed = emitter.session().welcomed();
+    Emitter.await(welcomed, connectWait != null ? connectWait : CONNECT_WAIT);
+    // This process may itself be slow to start, as under a limit on its CPU.
+    for (int polls = 0; connectWait == null && polls < MOST_CONNECT_POLLS; polls++) {
+      if (emitter.isClusterOutOfReach() || Emitter.await(welcomed, CONNECT_POLL)) {
+        break;
+      }
+    }
     if (emitter.session().welcomed().isCompletedExceptionally()) {
       throw new IllegalStateException(
           "the cluster refuses the source: " + emitter.stats().problem());

@@ -148,7 +148,7 @@ final class Recorder {
 
   /** Drops an event whose own time or tag cannot be used. */
   private EmitStatus dropUntimed(Event event, int index, long moment, DropReason reason) {
-    long stamp = clock.stampOfDrop(moment);
+    long stamp = clock.stampOfDrop(moment, event.ownNs);
     event.tag = SourceClock.NONE;
     long origin = clock.origin(stamp, moment, SourceClock.NONE, SourceClock.NONE);
     return drop(event, index, stamp, origin, reason);

@@ -26,6 +26,18 @@ class DirectoryTest {
   }
 
   @Test
+  void aClusterThatTakesNoConnectionIsOutOfReachWithinTwoSeconds() {
+    host.silent.addAll(VirtualHost.NODES);
+    Emitter emitter = host.start(Holds.source());
+    host.run(500);
+    assertThat(emitter.isClusterOutOfReach()).isFalse();
+
+    host.run(1400);
+
+    assertThat(emitter.isClusterOutOfReach()).isTrue();
+  }
+
+  @Test
   void aSenderWithoutSourcesOutlivesTheOneNodeThatItWasGiven() {
     Sender adopter = new Sender(host, List.of("a:1"));
     adopter.stayInformed();

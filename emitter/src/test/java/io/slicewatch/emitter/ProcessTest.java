@@ -1,5 +1,9 @@
 package io.slicewatch.emitter;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.wire.Request.Ending;
@@ -96,6 +100,20 @@ class ProcessTest {
     }
     adoptOne();
     assertThat(node.lane.only().texts()).containsExactly("last 1");
+  }
+
+  @Test
+  void connectOutwaitsANodeThatIsReachedButSlow() throws Exception {
+    FutureTask<Emitter> connecting =
+        new FutureTask<>(Holds.source().cluster(cluster).spoolDirectory(spools)::connect);
+    synchronized (node.lane) {
+      new Thread(connecting).start();
+      assertThatThrownBy(() -> connecting.get(3, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+    }
+    try (Emitter emitter = connecting.get()) {
+      assertThat(emitter.isWatched()).isTrue();
+    }
   }
 
   @Test

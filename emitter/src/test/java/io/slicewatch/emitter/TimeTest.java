@@ -1,10 +1,13 @@
 package io.slicewatch.emitter;
 
+import java.time.Duration;
 import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.wire.Tags;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -87,7 +90,7 @@ class TimeTest {
     List<Long> times = times();
     assertThat(host.lane.only().texts()).containsExactly("a 1", "FUTURE wild", "tagged 1");
     assertThat(times.get(0)).isBetween(firstNs - MS / 2, firstNs + MS / 2);
-    assertThat(times.get(2)).isEqualTo(firstNs + 5 * MS + 1);
+    assertThat(times.get(2) - firstNs - 5 * MS).isBetween(2L, 257L);
   }
 
   @Test
@@ -112,12 +115,16 @@ class TimeTest {
     long nowNs = emitter.clusterTimeNs();
     assertThat(emitter.tagAfter(nowNs - 5)).as("it has emitted nothing").isEqualTo(nowNs - 5);
     hold(emitter, "a").after(nowNs + 5).after(nowNs - 5).emit();
-    long own = Tags.sign(nowNs + 6, incarnation);
+    long own = emitter.tagAfter(CausalTag.NONE);
     assertThat(emitter.tagAfter(CausalTag.NONE)).isEqualTo(own);
     assertThat(emitter.tagAfter(nowNs + 5)).isEqualTo(own);
     assertThat(emitter.tagAfter(own + 5)).isEqualTo(own + 5);
     hold(emitter, "b").emit();
-    assertThat(times()).containsExactly(nowNs + 6, own + 1);
+    List<Long> times = times();
+    assertThat(times).hasSize(2);
+    assertThat(times.get(0)).isBetween(nowNs + 7, nowNs + 262);
+    assertThat(own).isEqualTo(Tags.sign(times.get(0), incarnation));
+    assertThat(times.get(1)).isBetween(own + 2, own + 257);
   }
 
   @Test
@@ -139,6 +146,20 @@ class TimeTest {
   }
 
   @Test
+  void aTagOfCoarseOwnTimesProvesOnlyTheEventsBeforeIt() {
+    Emitter emitter = host.connect(Holds.source().ownTimes(Duration.ofMillis(200)));
+    long coarseNs = host.trueTimeNs();
+    hold(emitter, "before").at(coarseNs).emit();
+    long tag = emitter.tag();
+    hold(emitter, "after").at(coarseNs).emit();
+
+    assertThat(times()).containsExactly(coarseNs, tag + 1);
+    assertThat(Tags.isSignedBy(tag, host.lane.only().info.incarnation())).isTrue();
+    assertThat(host.lane.only().records.get(1).earliestNs())
+        .isLessThanOrEqualTo(coarseNs - 200 * MS);
+  }
+
+  @Test
   void ownTimesAreKeptExactlyAndABrokenPromiseIsRefused() {
     Emitter emitter = host.connect(Holds.source().ownTimes());
     long baseNs = emitter.clusterTimeNs() - 10_000 * MS;
@@ -157,5 +178,105 @@ class TimeTest {
     EmitterStats stats = emitter.stats();
     assertThat(List.of(stats.accepted(), stats.dropped(), stats.refused()))
         .containsExactly(3L, 1L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 500})
+  void noTagPassesForProofAboutAnotherSourceThatTheSameTagsLifted(long aheadMs) {
+    Emitter one = host.connect(Holds.source());
+    Emitter other = host.connect(Holds.source());
+    long received = one.clusterTimeNs() + aheadMs * MS;
+    List<Long> tags = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      hold(one, "a").after(received + i * MS / 5).emit();
+      hold(other, "b").after(received + i * MS / 5).emit();
+      tags.add(one.tag());
+    }
+    host.run(1500);
+    assertThat(host.lane.sources().get(1).records)
+        .hasSize(20)
+        .noneMatch(taken -> tags.contains(taken.timeNs()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOwnTimeThatASuspendedHostTookForTheFutureIsCoveredByAGap(boolean promises) {
+    Emitter emitter = host.connect(Holds.source().ownTimes());
+    emitter.promise(promises ? host.trueTimeNs() : 0);
+    host.suspend(5000);
+    long ownNs = host.trueTimeNs();
+    assertThat(hold(emitter, "a").at(ownNs).emit()).isEqualTo(EmitStatus.FUTURE);
+    host.run(2000);
+    assertThat(host.lane.only().records)
+        .anyMatch(taken -> taken.earliestNs() <= ownNs && taken.latestNs() >= ownNs);
+  }
+
+  @Test
+  void firstEventsAreNotBoundedByANodeThatIsBrieflyUnsureOfTheTime() {
+    host.lane.errorNs = 5000 * MS;
+    hold(host.start(Holds.source()), "a").emit();
+    host.run(500);
+    host.lane.errorNs = 0;
+    host.run(1500);
+    assertThat(host.lane.only().records.get(0).earlyNs()).isLessThan(5 * MS);
+  }
+
+  @Test
+  void nodesThatStayUnsureOfTheTimeAreBelieved() {
+    host.lane.errorNs = 400 * MS;
+    hold(host.start(Holds.source()), "a").emit();
+    host.run(5000);
+    assertThat(host.lane.only().texts()).containsExactly("a 1");
+  }
+
+  @Test
+  void aReadingThatWasSlowBothWaysIsRetriedBeforeItBoundsAnEvent() {
+    ClockReadings readings = new ClockReadings();
+    readings.add(0, MS, MS / 2, 0);
+    readings.add(100 * MS, 9000 * MS, 3000 * MS, 0);
+    assertThat(readings.confirms(50 * MS)).isFalse();
+    readings.add(9001 * MS, 9002 * MS, 9001 * MS, 0);
+    assertThat(readings.confirms(50 * MS)).isTrue();
+    assertThat(readings.find(50 * MS).latestNs()).isLessThan(70 * MS);
+  }
+
+  @Test
+  void everyTagOfASourceThatIsFarAheadProvesItsEvent() {
+    Emitter emitter = host.connect(Holds.source());
+    long received = emitter.clusterTimeNs() + 500 * MS;
+    List<Long> tags = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      hold(emitter, "a").after(received + i * MS).emit();
+      tags.add(emitter.tag());
+    }
+    List<Long> times = times();
+    for (int i = 0; i < tags.size(); i++) {
+      assertThat(tags.get(i))
+          .isIn(times.get(i), Tags.sign(times.get(i), host.lane.only().info.incarnation()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEventThatIsDroppedForItsTagKeepsItsOwnTime(boolean isConnected) {
+    EmitterBuilder source = Holds.source().ownTimes();
+    Emitter emitter = isConnected ? host.connect(source) : host.start(source);
+    long ownNs = host.trueTimeNs();
+    emitter.promise(ownNs - 200 * MS);
+    hold(emitter, "a").at(ownNs).after(ownNs + 5000 * MS).emit();
+    assertThat(times()).containsExactly(ownNs);
+    assertThat(host.lane.only().texts()).singleElement().asString().endsWith("FUTURE a");
+  }
+
+  @Test
+  void onePromptAnswerFromANodeThatIsFarOffDoesNotTimeTheFirstEvents() {
+    host.lane.errorNs = 10_000 * MS;
+    host.lane.aheadNs = 2000 * MS;
+    long emittedNs = host.trueTimeNs();
+    hold(host.start(Holds.source()), "a").emit();
+    host.run(1);
+    host.lane.errorNs = 0;
+    host.lane.aheadNs = 0;
+    assertThat(times().get(0)).isBetween(emittedNs - 5 * MS, emittedNs + 5 * MS);
   }
 }

@@ -2,9 +2,11 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -15,6 +17,7 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -132,6 +135,19 @@ class WrongClocksTest {
   }
 
   @Test
+  void aRuleThatNoLongerReadsDatesGivesViolationsThoughTheDateIsWrong() {
+    setWallClocks(600);
+    Application leases = connect("lease");
+    setWallClocks(0);
+    String edited = RULES.replace("at due fail", "after 1s fail");
+    var _ = new Operator(cluster).await(new Request.ApplyRules(Map.of("all", edited), true, false));
+    run(5);
+    leases.emit("lease", Map.of("id", "a", "ends_ms", 1L));
+    run(10);
+    assertThat(subscriber.violations()).hasSize(1);
+  }
+
+  @Test
   void anUntaggedEventFollowsTheCauseOfTheOneBeforeIt() {
     Application locks = connect("lock");
     Application opens = connect("open");
@@ -140,6 +156,41 @@ class WrongClocksTest {
     emit(opens, "open", "a");
     run(3);
     assertThat(subscriber.verdicts()).extracting(Verdict::isViolation).containsExactly(true, true);
+  }
+
+  @Test
+  void anOutageWhoseLengthNoClockCanTellIsAGap() {
+    Application locks = connect("lock");
+    emit(locks, "lock", "a");
+    locks.close();
+    run(5);
+    cluster.hosts().forEach(Host::losePower);
+    setWallClocks(-600);
+    run(60);
+    cluster.hosts().forEach(cluster::boot);
+    run(45);
+    assertThat(subscriber.verdicts())
+        .filteredOn(verdict -> verdict.rule().name().equals("settled"))
+        .flatMap(Verdict::gaps)
+        .map(Verdict.Gap::cause)
+        .containsExactly("clock");
+  }
+
+  @Test
+  void aSuspendedEmitterThatAnswersOftenCountsAsOneWitness() {
+    Application sleeper = connect("lock");
+    Application orders = connect("order");
+    connect("settle");
+    run(2);
+    cluster.hosts().forEach(Host::losePower);
+    setWallClocks(60);
+    sleeper.host().suspend();
+    // By then the others look for the cluster less often than one that has just woken.
+    run(20);
+    sleeper.host().resume();
+    cluster.hosts().forEach(cluster::boot);
+    run(15);
+    assertThat(orders.clusterTimeNs()).isCloseTo(world.trueTimeNs(), within(10_000_000L));
   }
 
   private Application connect(String type) {

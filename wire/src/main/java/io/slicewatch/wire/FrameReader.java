@@ -67,6 +67,10 @@ final class FrameReader {
     return List.copyOf(items);
   }
 
+  boolean hasMore() {
+    return offset < end;
+  }
+
   /** Returns the message that was read, once sure that nothing follows it. */
   <T> T finish(T message) {
     if (offset != end) {

@@ -37,14 +37,37 @@ public sealed interface Request {
     }
   }
 
-  /** Answers a {@link Reply.AskTime} with the time that the emitter has kept for a cluster. */
-  record Time(long stampNs, String clusterId, long nowNs, long errorNs) implements Request {
+  /**
+   * Answers a {@link Reply.AskTime} with the time that the emitter has kept for a cluster. Earlier
+   * releases leave out the last two fields.
+   *
+   * @param measuredErrorNs the part of {@code errorNs} that is not an allowance for drift
+   * @param process tells processes apart, so that one that answers often counts once. 0 if left out
+   */
+  record Time(
+      long stampNs, String clusterId, long nowNs, long errorNs, long measuredErrorNs, long process)
+      implements Request {
     private static final int TYPE = 8;
 
     @Override
     public byte[] encode() {
       FrameWriter out = new FrameWriter(TYPE).int64(stampNs).text(clusterId);
-      return out.varint(nowNs).varint(errorNs).finish();
+      out.varint(nowNs).varint(errorNs);
+      return (process == 0 ? out : out.varint(measuredErrorNs).int64(process)).finish();
+    }
+
+    private static Time read(long stampNs, FrameReader in) {
+      String clusterId = in.name();
+      long nowNs = in.count();
+      long errorNs = in.count();
+      if (!in.hasMore()) {
+        return new Time(stampNs, clusterId, nowNs, errorNs, errorNs, 0);
+      }
+      Time time = new Time(stampNs, clusterId, nowNs, errorNs, in.count(), in.int64());
+      if (time.process == 0) {
+        throw new WireException("a time names no process");
+      }
+      return time;
     }
   }
 
@@ -142,7 +165,7 @@ public sealed interface Request {
                   in.count(),
                   type == Hello.TYPE_V2);
           case AskTime.TYPE -> new AskTime(stampNs);
-          case Time.TYPE -> new Time(stampNs, in.name(), in.count(), in.count());
+          case Time.TYPE -> Time.read(stampNs, in);
           case Close.TYPE -> new Close(stampNs, in.index(), in.count(), in.choice(Ending.values()));
           default -> throw new WireException("no request has the type " + type);
         });

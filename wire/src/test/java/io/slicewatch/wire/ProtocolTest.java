@@ -30,7 +30,8 @@ class ProtocolTest {
       List.of(
           new Request.AskDirectory(-1),
           new Request.AskTime(-2),
-          new Request.Time(-3, "c", 4, 5),
+          new Request.Time(-3, "c", 4, 5, 2, 7),
+          new Request.Time(-3, "c", 4, 5, 5, 0),
           new Request.Hello(
               2, 3, new SourceInfo("né", -4, "h", 5, true, List.of(PAYMENT)), 8, 6, 7),
           new Request.Close(1, 2, 3, Request.Ending.UNKNOWN_TAIL));

@@ -3,7 +3,6 @@ package io.slicewatch.cluster.clock;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.ast.Dates;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.List;
 
@@ -13,17 +12,22 @@ import java.util.List;
  * spoiling every duration. So violations of the rules that compare it with dates are only suspects.
  */
 public final class CalendarSkew {
+  /** Dates come from applications' wall clocks, which are taken to be good to about this much. */
+  private static final long TOLERATED_NS = Duration.ofMillis(100).toNanos();
+
   private CalendarSkew() {}
 
   public static boolean matters(long skewNs) {
-    return Math.abs(skewNs) > Protocol.MAX_ERROR_NS;
+    return Math.abs(skewNs) > TOLERATED_NS;
   }
 
   /** Says what is wrong, for an operator. */
   public static String describe(long skewNs) {
-    return "cluster time is %d s %s the nodes' wall clocks, so rules that read dates can only suspect"
+    Duration skew = Duration.ofNanos(Math.abs(skewNs));
+    return "cluster time is %s %s the nodes' wall clocks, so rules that read dates can only suspect"
         .formatted(
-            Duration.ofNanos(Math.abs(skewNs)).toSeconds(), skewNs > 0 ? "ahead of" : "behind");
+            skew.toSeconds() > 0 ? skew.toSeconds() + " s" : skew.toMillis() + " ms",
+            skewNs > 0 ? "ahead of" : "behind");
   }
 
   /**
@@ -34,6 +38,7 @@ public final class CalendarSkew {
     if (!matters(skewNs)
         || !verdict.isViolation()
         || program.rulesNamed(verdict.rule().name()).stream()
+            .filter(version -> version.key() == verdict.rule().version())
             .noneMatch(version -> Dates.areReadBy(version.written()))) {
       return verdict;
     }

@@ -1,12 +1,15 @@
 package io.slicewatch.cluster.clock;
 
+import java.util.function.Predicate;
 import io.slicewatch.cluster.clock.ClockVote.Basis;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +17,16 @@ import org.jspecify.annotations.Nullable;
  * stronger {@link Basis} win, and among equals the median does.
  */
 final class ClockElection {
+  /** Every deadline is allowed an error of this much, so an election may have it too. */
+  static final long NEGLIGIBLE_NS = Duration.ofMillis(2).toNanos();
+
   private static final long VOTING_NS = Duration.ofSeconds(2).toNanos();
 
   /** Emitters look for the cluster a few times a second, and get this long to be heard. */
   private static final long WITNESS_WAIT_NS = Duration.ofMillis(1500).toNanos();
 
   private static final long SLOWEST_NS = Duration.ofSeconds(1).toNanos();
+  private static final long UNSURE_NS = Duration.ofMillis(250).toNanos();
   private static final long NEAR_NS = Duration.ofMinutes(1).toNanos();
   private static final long WALL_VOTE_LASTS_NS = Duration.ofSeconds(10).toNanos();
 
@@ -28,12 +35,20 @@ final class ClockElection {
 
   private static final int PATIENCE_DIVISOR = 25;
 
-  /** Cluster time, as an offset from this node's monotonic clock. */
-  record Result(long offsetNs, long errorNs) {}
+  /**
+   * Cluster time, as an offset from this node's monotonic clock.
+   *
+   * @param isGuess whether timers that span the outage may be too wrong to be trusted
+   */
+  record Result(long offsetNs, long errorNs, boolean isGuess) {}
 
   private record Counted(ClockVote vote, Result result, long wallOffsetNs, long atNs) {
     long offsetNs() {
       return result.offsetNs();
+    }
+
+    long halfTripNs() {
+      return result.errorNs() - vote.errorNs();
     }
   }
 
@@ -52,7 +67,8 @@ final class ClockElection {
     long patienceNs = Math.clamp((nowNs - startedNs) / PATIENCE_DIVISOR, PROMPT_NS, SLOWEST_NS);
     if (2 * halfTripNs <= patienceNs) {
       long castNs = nowNs - halfTripNs;
-      Result result = new Result(vote.nowNs() - castNs, vote.errorNs() + Math.abs(halfTripNs));
+      Result result =
+          new Result(vote.nowNs() - castNs, vote.errorNs() + Math.abs(halfTripNs), false);
       votes.put(node, new Counted(vote, result, vote.wallNs() - castNs, nowNs));
     }
   }
@@ -61,14 +77,26 @@ final class ClockElection {
    * Returns the median of the wall clocks heard lately, as an offset. Until every node has had time
    * to be heard, it takes three, so that one wrong clock cannot be the median. Otherwise it is
    * null.
+   *
+   * @param likelyNs each wall clock is taken to be as near to this offset as its vote's trip allows
    */
-  @Nullable Long wallOffsetNs(long nowNs) {
-    List<Long> offsets =
-        votes.values().stream()
-            .filter(counted -> nowNs - counted.atNs() < WALL_VOTE_LASTS_NS)
-            .map(Counted::wallOffsetNs)
-            .toList();
+  @Nullable Long wallOffsetNs(long likelyNs, long nowNs) {
+    List<Long> offsets = wallOffsets(likelyNs, c -> nowNs - c.atNs() < WALL_VOTE_LASTS_NS);
     return offsets.size() < (nowNs - startedNs > VOTING_NS ? 1 : 3) ? null : median(offsets);
+  }
+
+  /** The same of all the wall clocks that have been heard, however few. There must be one. */
+  long roughWallOffsetNs(long likelyNs) {
+    return median(wallOffsets(likelyNs, _ -> true));
+  }
+
+  private List<Long> wallOffsets(long likelyNs, Predicate<Counted> counts) {
+    return votes.values().stream()
+        .filter(counts)
+        .map(c ->
+            Math.clamp(
+                likelyNs, c.wallOffsetNs() - c.halfTripNs(), c.wallOffsetNs() + c.halfTripNs()))
+        .toList();
   }
 
   /**
@@ -83,19 +111,26 @@ final class ClockElection {
     }
     List<Counted> running = with(Basis.RUNNING, votes.values());
     if (!running.isEmpty()) {
-      return middleOf(running).result();
+      List<Counted> sure = running.stream().filter(c -> c.vote().errorNs() < UNSURE_NS).toList();
+      Counted chosen = sure.isEmpty() ? unlessStopped(middleOf(running)) : middleOf(sure);
+      // A node whose wall clock has just been set is unsure for a moment.
+      return chosen.vote().errorNs() >= UNSURE_NS && waitedNs < WITNESS_WAIT_NS
+          ? null
+          : chosen.result();
     }
     long floorNs = votes.values().stream().mapToLong(c -> c.vote().floorNs()).max().orElseThrow();
     List<Counted> possible =
         votes.values().stream().filter(c -> nowNs + c.offsetNs() >= floorNs).toList();
     List<Counted> confirmed = with(Basis.CONFIRMED, possible);
     List<Counted> corrected = with(Basis.CORRECTED, possible);
+    List<Counted> rough = with(Basis.ROUGH, possible);
+    List<Counted> contrary = Stream.concat(corrected.stream(), rough.stream()).toList();
     if (!confirmed.isEmpty()) {
-      return mostExactOf(middleOf(confirmed));
+      return resultOf(unlessBehind(middleOf(confirmed), contrary), corrected);
     } else if (floorNs != 0 && waitedNs < WITNESS_WAIT_NS) {
       return null;
-    } else if (!corrected.isEmpty()) {
-      return mostExactOf(middleOf(corrected));
+    } else if (!contrary.isEmpty()) {
+      return resultOf(latestOf(contrary), corrected);
     } else if (!possible.isEmpty()) {
       return mostExactOf(byWallClocks(possible));
     }
@@ -103,7 +138,60 @@ final class ClockElection {
     // and still not ahead of the truth.
     return waitedNs < ClockMemory.OLDEST_SAVE_NS
         ? null
-        : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS);
+        : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS, true);
+  }
+
+  /**
+   * Returns how far a slow network may have shifted a result, through the votes or the witnesses.
+   */
+  long shiftNs(Result result) {
+    Counted own = votes.get(self);
+    if (own != null && own.result().equals(result) && !contradictsWall(own.vote())) {
+      return 0;
+    }
+    return votes.values().stream().mapToLong(Counted::halfTripNs).max().orElse(0);
+  }
+
+  private static boolean contradictsWall(ClockVote vote) {
+    return vote.basis() == Basis.CORRECTED || vote.basis() == Basis.ROUGH;
+  }
+
+  /** A rough vote yields to a better one that agrees with it, and without one is a guess. */
+  private Result resultOf(Counted chosen, List<Counted> better) {
+    if (chosen.vote().basis() != Basis.ROUGH) {
+      return mostExactOf(chosen);
+    }
+    List<Counted> agreeing = better.stream().filter(other -> agree(chosen, other)).toList();
+    return agreeing.isEmpty()
+        ? new Result(chosen.offsetNs(), chosen.result().errorNs(), true)
+        : mostExactOf(latestOf(agreeing));
+  }
+
+  private static boolean agree(Counted one, Counted other) {
+    return Math.abs(one.offsetNs() - other.offsetNs())
+        <= one.result().errorNs() + other.result().errorNs();
+  }
+
+  /** A running clock whose error says that it may have stopped yields to a witnessed one. */
+  private Counted unlessStopped(Counted running) {
+    List<Counted> later =
+        with(Basis.CONFIRMED, votes.values()).stream()
+            .filter(other -> isBehind(running.offsetNs(), 0, other))
+            .filter(other -> !isBehind(running.offsetNs(), running.result().errorNs(), other))
+            .toList();
+    return later.isEmpty() ? running : middleOf(later);
+  }
+
+  /** A suspended witness may happen to bear out a wall clock that was set back. */
+  private static Counted unlessBehind(Counted confirmed, List<Counted> corrected) {
+    return !corrected.isEmpty()
+            && isBehind(confirmed.offsetNs(), confirmed.result().errorNs(), latestOf(corrected))
+        ? latestOf(corrected)
+        : confirmed;
+  }
+
+  private static boolean isBehind(long offsetNs, long errorNs, Counted other) {
+    return offsetNs + errorNs < other.offsetNs() - other.result().errorNs();
   }
 
   /**
@@ -124,14 +212,23 @@ final class ClockElection {
    */
   private Result mostExactOf(Counted chosen) {
     Counted own = votes.get(self);
-    long halfTripNs = chosen.result().errorNs() - chosen.vote().errorNs();
-    return own != null && Math.abs(own.offsetNs() - chosen.offsetNs()) < PROMPT_NS + halfTripNs
+    return own != null
+            && Math.abs(own.offsetNs() - chosen.offsetNs()) < NEGLIGIBLE_NS + chosen.halfTripNs()
         ? own.result()
         : chosen.result();
   }
 
   private static List<Counted> with(Basis basis, Collection<Counted> counted) {
     return counted.stream().filter(c -> c.vote().basis() == basis).toList();
+  }
+
+  /**
+   * A witness that is wrong has most likely been suspended, and several nodes may have heard only
+   * that one. So only the latest vote counts, and those that agree with it.
+   */
+  private static Counted latestOf(List<Counted> counted) {
+    Counted latest = Collections.max(counted, Comparator.comparingLong(Counted::offsetNs));
+    return middleOf(counted.stream().filter(other -> agree(latest, other)).toList());
   }
 
   private static Counted middleOf(List<Counted> counted) {

@@ -36,6 +36,7 @@ public final class ClockFollower {
       return;
     }
     clock.setCalendarSkew(reading.calendarSkewNs());
+    clock.noteGuess(reading.guessedAtNs());
     long tripNs = nowNs - reading.sentNs();
     long errorNs = reading.errorNs() + Protocol.driftNs(tripNs);
     long lowNs = reading.clusterNs() - errorNs - nowNs;

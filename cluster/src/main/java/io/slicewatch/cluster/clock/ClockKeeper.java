@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * follower runs on, and states the error that it had until the others have come over to its clock.
  * One that has only now started holds a {@link ClockElection}.
  *
- * <p>If the leader's clock stops, the others' probes show it to be behind, and it catches up. No
- * wall clock is believed: time leans towards their median so slowly that even a wrong majority does
- * no harm.
+ * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks. If the
+ * leader's clock stops, the others' probes show it to be behind, and it catches up. No wall clock
+ * is believed: time leans towards their median so slowly that even a wrong majority does no harm.
  */
 public final class ClockKeeper {
   /** Wall clocks that are nearer than this to cluster time are not worth leaning towards. */
@@ -40,40 +40,88 @@ public final class ClockKeeper {
 
   private static final int PROBES_THAT_A_CLAIM_LASTS = 5;
 
+  /** How long an election over a slow network stays open to correction. */
+  static final long LONGEST_REVIEW_NS = Duration.ofMinutes(1).toNanos();
+
   /** The least offset that a node's last probe allows. */
   private record Claim(long lowOffsetNs, long atNs) {}
 
   private final SlewedClock clock;
+  private final int self;
   private final ClockElection election;
   private final Map<Integer, Claim> claims = new TreeMap<>();
+  private final ClockRates rates = new ClockRates();
+
+  /** What cluster time gains on this node's clock, as a share of the time that passes. */
+  private double gain;
+
+  private long gainedAtNs;
   private long leanedNs;
   private long keptNs;
   private long probedNs;
   private long errorNs;
+  private long electedNs;
+
+  /** How far the network may have shifted the election, until a prompt vote has checked it. */
+  private long uncheckedShiftNs;
 
   public ClockKeeper(SlewedClock clock, int self, long nowNs) {
     this.clock = clock;
+    this.self = self;
     this.election = new ClockElection(self, nowNs);
     this.leanedNs = nowNs;
     this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
   }
 
-  /** Counts a vote that was cast between two monotonic times, and sets the clock once it can. */
-  public void count(
-      int node, ClockVote vote, long notBeforeNs, long nowNs, Collection<Integer> voters) {
+  /** Counts the vote in a heartbeat that has just arrived, and sets the clock once it can. */
+  public void count(int node, ClockVote vote, RoundTrip trip, Collection<Integer> voters) {
+    long notBeforeNs = trip.earliestAnswerNs();
+    long nowNs = trip.returnedNs();
+    if (node != self) {
+      rates.record(node, trip);
+    }
     election.count(node, vote, notBeforeNs, nowNs);
+    clock.noteGuess(vote.guessedAtNs());
     ClockElection.Result result = clock.isSet() ? null : election.result(voters, nowNs);
     if (result != null) {
+      clock.noteGuess(result.isGuess() ? nowNs + result.offsetNs() : 0);
       clock.aimAt(result.offsetNs());
+      // Its first answers replace the skew that the other nodes know.
+      clock.setCalendarSkew(result.offsetNs() - election.roughWallOffsetNs(result.offsetNs()));
       errorNs = result.errorNs();
       keptNs = nowNs;
+      electedNs = nowNs;
+      long shiftNs = election.shiftNs(result);
+      uncheckedShiftNs = shiftNs > ClockElection.NEGLIGIBLE_NS ? shiftNs : 0;
       keep(nowNs, 0);
+    } else if (uncheckedShiftNs > 0 && node != self) {
+      reviewElection(vote, (nowNs - notBeforeNs) / 2, nowNs);
     }
     if (clock.isSet()
-        && CalendarSkew.matters(vote.nowNs() - vote.wallNs() - clock.calendarSkewNs())) {
+        && Math.abs(vote.nowNs() - vote.wallNs() - clock.calendarSkewNs())
+            > Protocol.MAX_ERROR_NS) {
       measureSkew(nowNs);
     }
+  }
+
+  /**
+   * Timers that span an outage are wrong by as much as the election was. So its error is stated
+   * until a vote comes promptly, and the clock then moves to what that node had known all along.
+   */
+  private void reviewElection(ClockVote vote, long halfTripNs, long nowNs) {
+    boolean isPrompt =
+        halfTripNs <= uncheckedShiftNs / 4 && vote.basis() == ClockVote.Basis.RUNNING;
+    if (!isPrompt && nowNs - electedNs < LONGEST_REVIEW_NS) {
+      return;
+    }
+    long offsetNs = vote.witnessedNs() - (nowNs - halfTripNs);
+    long shiftNs = Math.abs(offsetNs - clock.targetOffsetNs());
+    if (shiftNs > ClockElection.NEGLIGIBLE_NS + halfTripNs && shiftNs <= 2 * uncheckedShiftNs) {
+      clock.aimAt(offsetNs);
+      errorNs = Math.max(errorNs, shiftNs);
+    }
+    uncheckedShiftNs = 0;
   }
 
   /** Answers another node's probe, or returns null while this one has no time. */
@@ -83,6 +131,7 @@ public final class ClockKeeper {
       return null;
     }
     probedNs = nowNs;
+    followMedianRate(nowNs);
     long periodNs = ClockMessage.probePeriodNs(members);
     if (probe.earliestNs() != 0) {
       claims.put(node, new Claim(probe.earliestNs() - nowNs, nowNs));
@@ -92,7 +141,20 @@ public final class ClockKeeper {
     }
     keep(nowNs, periodNs);
     return new ClockMessage.Reading(
-        probe.bootId(), probe.sentNs(), clock.nowNs(), clock.errorNs(), clock.calendarSkewNs());
+        probe.bootId(),
+        probe.sentNs(),
+        clock.nowNs(),
+        clock.errorNs(),
+        clock.calendarSkewNs(),
+        clock.guessedAtNs());
+  }
+
+  /** Probes come often, so these steps are small. None is made up after an absence. */
+  private void followMedianRate(long nowNs) {
+    if (gain != 0 && nowNs - gainedAtNs < ABSENCE_NS) {
+      clock.aimAt(clock.targetOffsetNs() + Math.round(gain * (double) (nowNs - gainedAtNs)));
+    }
+    gainedAtNs = nowNs;
   }
 
   /** It takes most of the nodes, so that one whose clock has jumped ahead moves nobody. */
@@ -117,6 +179,7 @@ public final class ClockKeeper {
     if (!clock.isSet()) {
       return;
     }
+    gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
     long skewNs = clock.calendarSkewNs();
     if (Math.abs(skewNs) > CLOSE_TO_WALL_NS) {
@@ -128,7 +191,7 @@ public final class ClockKeeper {
   }
 
   private void measureSkew(long nowNs) {
-    Long wallOffsetNs = election.wallOffsetNs(nowNs);
+    Long wallOffsetNs = election.wallOffsetNs(clock.targetOffsetNs(), nowNs);
     if (wallOffsetNs != null) {
       clock.setCalendarSkew(clock.targetOffsetNs() - wallOffsetNs);
     }
@@ -146,6 +209,7 @@ public final class ClockKeeper {
     } else {
       errorNs = (long) (errorNs * StrictMath.pow(0.5, (nowNs - keptNs) / ERROR_HALF_LIFE_NS));
     }
+    errorNs = Math.max(errorNs, uncheckedShiftNs);
     keptNs = nowNs;
     clock.bound(offsetNs - errorNs, offsetNs + errorNs, nowNs - 2 * periodNs);
   }

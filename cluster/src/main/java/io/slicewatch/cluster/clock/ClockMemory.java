@@ -7,6 +7,7 @@ import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +24,19 @@ public final class ClockMemory {
   /** How exactly a wall clock that nobody has set is taken to carry the time over a restart. */
   static final long ERROR_NS = Duration.ofMillis(20).toNanos();
 
+  /** A wall clock that misses a witness's interval by more than this is taken to have been set. */
+  private static final long AGREEMENT_NS = Duration.ofMillis(1).toNanos();
+
   private static final long SAVE_AFTER_NS = Duration.ofMillis(1500).toNanos();
   private static final String PATH = "clock";
 
-  /** Release 0.1.0 stored no uptime. */
-  record Saved(long clusterNs, long aheadOfWallNs, @Nullable Uptime uptime) {}
+  /** Release 0.1.0 stored only the first two. */
+  record Saved(
+      long clusterNs,
+      long aheadOfWallNs,
+      @Nullable Uptime uptime,
+      long monotonicNs,
+      long guessedAtNs) {}
 
   private final Context context;
   private final SlewedClock clock;
@@ -35,6 +44,10 @@ public final class ClockMemory {
   private @Nullable Saved saved;
   private boolean saving;
   private boolean remembers;
+
+  // The last vote before the clock was set, if witnesses stood behind it, and when it was cast.
+  private long witnessedNs;
+  private long witnessedAtNs;
 
   public ClockMemory(Context context, SlewedClock clock, EmitterWitnesses emitters) {
     this.context = context;
@@ -50,6 +63,7 @@ public final class ClockMemory {
             bytes -> {
               List<Saved> found = StoredRecords.read(bytes, Saved.class);
               saved = found.isEmpty() ? null : found.getFirst();
+              clock.noteGuess(saved == null ? 0 : saved.guessedAtNs);
               done.run();
             });
   }
@@ -72,7 +86,13 @@ public final class ClockMemory {
         || Math.abs(aheadOfWallNs - saved.aheadOfWallNs) > ERROR_NS) {
       Uptime uptime = context.uptime();
       long savedNs = clock.nowNs();
-      saved = new Saved(savedNs, savedNs - context.wallNs(), uptime);
+      saved =
+          new Saved(
+              savedNs,
+              savedNs - context.wallNs(),
+              uptime,
+              context.monotonicNs(),
+              clock.guessedAtNs());
       saving = true;
       context
           .disk()
@@ -90,8 +110,25 @@ public final class ClockMemory {
   public ClockVote vote() {
     if (clock.isSet()) {
       long nowNs = clock.nowNs();
-      return new ClockVote(Basis.RUNNING, nowNs, clock.errorNs(), nowNs, context.wallNs());
+      long sinceNs = context.monotonicNs() - witnessedAtNs;
+      boolean isRecent = witnessedNs != 0 && sinceNs < ClockKeeper.LONGEST_REVIEW_NS;
+      return new ClockVote(
+          Basis.RUNNING,
+          nowNs,
+          clock.errorNs(),
+          nowNs,
+          context.wallNs(),
+          clock.guessedAtNs(),
+          isRecent ? witnessedNs + sinceNs : 0);
     }
+    ClockVote vote = voteFromMemory();
+    witnessedAtNs = context.monotonicNs();
+    witnessedNs = vote.basis().compareTo(Basis.CORRECTED) >= 0 ? vote.nowNs() : 0;
+    return vote;
+  }
+
+  private ClockVote voteFromMemory() {
+    long guessedAtNs = clock.guessedAtNs();
     List<Witness> witnesses = witnesses();
     long wallNs = context.wallNs();
     long floorNs = saved == null ? 0 : saved.clusterNs;
@@ -99,17 +136,45 @@ public final class ClockMemory {
     witnesses.removeIf(witness -> witness.nowNs() + witness.errorNs() < floorNs);
     if (witnesses.isEmpty()) {
       return saved == null
-          ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs)
-          : new ClockVote(Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs);
-    } else if (witnesses.stream()
-        .anyMatch(
-            witness -> Math.abs(byWallNs - witness.nowNs()) <= witness.errorNs() + ERROR_NS)) {
-      return new ClockVote(Basis.CONFIRMED, byWallNs, ERROR_NS, floorNs, wallNs);
+          ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guessedAtNs)
+          : new ClockVote(Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs, guessedAtNs);
     }
-    // A witness that is wrong has most likely been suspended, so of two the later one counts.
-    Witness middle =
-        ClockElection.median(witnesses, Comparator.comparingLong(Witness::nowNs).reversed());
-    return new ClockVote(Basis.CORRECTED, middle.nowNs(), middle.errorNs(), floorNs, wallNs);
+    List<Witness> best = witnesses.stream().map(one -> mostExact(one, witnesses)).toList();
+    Witness middle = middleOfLargestGroup(best);
+    if (middle.nowNs() - byWallNs <= middle.errorNs() + AGREEMENT_NS
+        && best.stream().anyMatch(one -> bearsOut(one, byWallNs))) {
+      return new ClockVote(Basis.CONFIRMED, byWallNs, ERROR_NS, floorNs, wallNs, guessedAtNs);
+    }
+    Basis basis = middle.measuredErrorNs() <= ERROR_NS ? Basis.CORRECTED : Basis.ROUGH;
+    return new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guessedAtNs);
+  }
+
+  /**
+   * A witness that is wrong has most likely been suspended. It is then behind, by an amount that no
+   * other is. So the witnesses that agree with most others count, and among equals the later.
+   */
+  private static Witness middleOfLargestGroup(List<Witness> witnesses) {
+    Comparator<Witness> byTime = Comparator.comparingLong(Witness::nowNs);
+    Comparator<Witness> bySupport =
+        Comparator.comparingLong(one -> witnesses.stream().filter(one::agreesWith).count());
+    Witness best = Collections.max(witnesses, bySupport.thenComparing(byTime));
+    return ClockElection.median(
+        witnesses.stream().filter(best::agreesWith).toList(), byTime.reversed());
+  }
+
+  /** A wall clock gets no allowance for drift, or one that was set by less would be believed. */
+  private static boolean bearsOut(Witness witness, long byWallNs) {
+    return Math.abs(byWallNs - witness.nowNs()) <= witness.measuredErrorNs() + AGREEMENT_NS;
+  }
+
+  /** Returns a witness itself if it is exact, and otherwise the most exact that agrees with it. */
+  private static Witness mostExact(Witness witness, List<Witness> all) {
+    return witness.isExact()
+        ? witness
+        : all.stream()
+            .filter(witness::agreesWith)
+            .min(Comparator.comparingLong(Witness::measuredErrorNs))
+            .orElse(witness);
   }
 
   private List<Witness> witnesses() {
@@ -120,8 +185,14 @@ public final class ClockMemory {
         && now != null
         && now.boot().equals(saved.uptime.boot())) {
       long elapsedNs = now.elapsedNs() - saved.uptime.elapsedNs();
+      // The monotonic clock is more exact, unless the uptime shows that it has stopped.
+      long exactNs = context.monotonicNs() - saved.monotonicNs;
+      long driftNs = Protocol.driftNs(elapsedNs);
       witnesses.add(
-          new Witness(saved.clusterNs + elapsedNs, Uptime.GRAIN_NS + Protocol.driftNs(elapsedNs)));
+          Math.abs(exactNs - elapsedNs) < Uptime.GRAIN_NS
+              ? new Witness(saved.clusterNs + exactNs, driftNs, 0)
+              : new Witness(
+                  saved.clusterNs + elapsedNs, Uptime.GRAIN_NS + driftNs, Uptime.GRAIN_NS));
     }
     return witnesses;
   }

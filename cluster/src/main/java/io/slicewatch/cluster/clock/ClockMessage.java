@@ -22,7 +22,9 @@ public sealed interface ClockMessage extends Message {
    * Answers a probe, whose first two fields it repeats.
    *
    * @param calendarSkewNs as {@link ClusterClock#calendarSkewNs} gives it
+   * @param guessedAtNs as {@link ClusterClock#guessedAtNs} gives it
    */
-  record Reading(long bootId, long sentNs, long clusterNs, long errorNs, long calendarSkewNs)
+  record Reading(
+      long bootId, long sentNs, long clusterNs, long errorNs, long calendarSkewNs, long guessedAtNs)
       implements ClockMessage {}
 }

@@ -6,8 +6,23 @@ package io.slicewatch.cluster.clock;
  * @param errorNs the most that this is wrong by, if its basis is right
  * @param floorNs cluster time has certainly been this late
  * @param wallNs the node's wall clock at the same moment
+ * @param guessedAtNs as {@link ClusterClock#guessedAtNs} gives it
+ * @param witnessedNs for a clock that was set only lately, the time now by the witnessed vote that
+ *     the node cast before that. Otherwise 0
  */
-public record ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs) {
+public record ClockVote(
+    Basis basis,
+    long nowNs,
+    long errorNs,
+    long floorNs,
+    long wallNs,
+    long guessedAtNs,
+    long witnessedNs) {
+  /** Makes the vote of a node whose clock is not set. */
+  ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, long guessedAtNs) {
+    this(basis, nowNs, errorNs, floorNs, wallNs, guessedAtNs, 0);
+  }
+
   /**
    * What a vote rests on, weakest first. A <em>witness</em> is a clock that ran on while the node
    * was down: its machine's uptime, or an emitter's.
@@ -17,7 +32,9 @@ public record ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, lon
     WALL,
     /** The wall clock, and how far that was from cluster time before the node stopped. */
     REMEMBERED,
-    /** Witnesses, all of which contradict the wall clock. */
+    /** Witnesses that contradict the wall clock, none of which could be read within 20 ms. */
+    ROUGH,
+    /** A better witness that contradicts the wall clock. */
     CORRECTED,
     /** The wall clock, which a witness bears out. */
     CONFIRMED,

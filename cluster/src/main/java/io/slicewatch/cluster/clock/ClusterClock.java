@@ -23,6 +23,22 @@ public interface ClusterClock {
     return 0;
   }
 
+  /**
+   * The last time at which the cluster went on after an outage whose length no clock could tell
+   * exactly, or 0. Any duration that spans it may be wrong.
+   */
+  default long guessedAtNs() {
+    return 0;
+  }
+
+  /**
+   * How far this clock may have stepped forward since a recent moment on the monotonic clock, as it
+   * does after a suspension. That moment may have been so much longer ago than it seems.
+   */
+  default long steppedSinceNs(long monotonicNs) {
+    return 0;
+  }
+
   /** Answers an emitter's stamp, which arrived at {@code receivedNs} by this clock. */
   default ClockReading reading(long stampNs, long receivedNs) {
     return new ClockReading(stampNs, receivedNs, nowNs(), errorNs());

@@ -7,8 +7,9 @@ import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /**
  * Asks the emitters that find a node before it has the time. Those that ran on through an outage
@@ -17,13 +18,13 @@ import java.util.List;
 public final class EmitterWitnesses {
   private static final int MOST_KEPT = 64;
 
-  /** Cluster time as an offset from this node's monotonic clock. */
-  private record Answer(long offsetNs, long errorNs, long atNs) {}
+  /** What an emitter's clock said at a time on this node's monotonic clock. */
+  private record Answer(Witness witness, long atNs) {}
 
   private final Context context;
   private final SlewedClock clock;
   private final String clusterId;
-  private final ArrayDeque<Answer> answers = new ArrayDeque<>();
+  private final SequencedMap<Long, Answer> answersByProcess = new LinkedHashMap<>();
 
   public EmitterWitnesses(Context context, SlewedClock clock, long clusterId) {
     this.context = context;
@@ -38,8 +39,8 @@ public final class EmitterWitnesses {
 
   List<Witness> heard() {
     long nowNs = context.monotonicNs();
-    return answers.stream()
-        .map(a -> new Witness(nowNs + a.offsetNs, a.errorNs + Protocol.driftNs(nowNs - a.atNs)))
+    return answersByProcess.values().stream()
+        .map(answer -> answer.witness.after(nowNs - answer.atNs))
         .toList();
   }
 
@@ -77,10 +78,20 @@ public final class EmitterWitnesses {
       if (time.clusterId().equals(clusterId)
           && time.stampNs() == askedNs
           && time.errorNs() <= Protocol.MAX_ERROR_NS - halfTripNs) {
-        answers.add(
-            new Answer(time.nowNs() - (nowNs - halfTripNs), time.errorNs() + halfTripNs, nowNs));
-        if (answers.size() > MOST_KEPT) {
-          answers.remove();
+        Witness witness =
+            new Witness(
+                time.nowNs() + halfTripNs,
+                time.errorNs() + halfTripNs,
+                time.measuredErrorNs() + halfTripNs);
+        long process = time.process() == 0 ? askedNs : time.process();
+        Answer old = answersByProcess.get(process);
+        boolean isOldBetter =
+            old != null
+                && old.witness.measuredErrorNs() < witness.measuredErrorNs()
+                && old.witness.after(nowNs - old.atNs).agreesWith(witness);
+        answersByProcess.putLast(process, isOldBetter ? old : new Answer(witness, nowNs));
+        if (answersByProcess.size() > MOST_KEPT) {
+          answersByProcess.pollFirstEntry();
         }
       }
     }

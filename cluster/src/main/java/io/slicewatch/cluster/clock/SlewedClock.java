@@ -23,12 +23,17 @@ public final class SlewedClock implements ClusterClock {
   private static final long SHORTEST_STOP_NS = Duration.ofMillis(10).toNanos();
   private static final long LONGEST_STOP_NS = Duration.ofMinutes(1).toNanos();
 
+  /** Steps that are closer together than this may all be for one suspension. */
+  private static final long STEPS_APART_NS = Duration.ofSeconds(2).toNanos();
+
   private final LongSupplier monotonicNs;
   private final LongSupplier wallNs;
   private boolean set;
   private long sinceNs;
   private long offsetThenNs;
   private long targetOffsetNs;
+  private long steppedNs;
+  private long steppedAtNs;
 
   private boolean bounded;
   private long boundedAtNs;
@@ -37,9 +42,11 @@ public final class SlewedClock implements ClusterClock {
   private long disputeNs;
 
   private long wallAheadNs;
+  private long wallAheadWhenSetNs;
   private boolean mayHaveStopped;
   private long stopNoticedNs;
   private volatile long calendarSkewNs;
+  private long guessedAtNs;
 
   /** Takes clocks that every thread may read. */
   public SlewedClock(LongSupplier monotonicNs, LongSupplier wallNs) {
@@ -70,8 +77,22 @@ public final class SlewedClock implements ClusterClock {
     return calendarSkewNs;
   }
 
+  @Override
+  public synchronized long steppedSinceNs(long momentNs) {
+    return momentNs - steppedAtNs <= 0 ? steppedNs : 0;
+  }
+
   void setCalendarSkew(long skewNs) {
     calendarSkewNs = skewNs;
+  }
+
+  @Override
+  public synchronized long guessedAtNs() {
+    return guessedAtNs;
+  }
+
+  synchronized void noteGuess(long atNs) {
+    guessedAtNs = Math.max(guessedAtNs, atNs);
   }
 
   /** Cluster time less monotonic time, once the slewing is done. */
@@ -98,12 +119,31 @@ public final class SlewedClock implements ClusterClock {
     long atNs = monotonicNs.getAsLong();
     long presentNs = offsetAt(atNs);
     offsetThenNs = !set || offsetNs - presentNs > JUMP_NS ? offsetNs : presentNs;
+    if (set && offsetThenNs > presentNs) {
+      steppedNs = (atNs - steppedAtNs < STEPS_APART_NS ? steppedNs : 0) + offsetThenNs - presentNs;
+      steppedAtNs = atNs;
+    }
     sinceNs = atNs;
     targetOffsetNs = offsetNs;
     if (!set) {
       compareWithWall();
+      wallAheadWhenSetNs = wallAheadNs;
     }
     set = true;
+  }
+
+  synchronized long wallAheadWhenSetNs() {
+    return wallAheadWhenSetNs;
+  }
+
+  /** Steps over a suspension, unless other nodes have already put the clock right. */
+  synchronized void skipTo(long offsetNs) {
+    long behindNs = offsetNs - targetOffsetNs;
+    if (behindNs > JUMP_NS) {
+      // The low end stays, so that the error covers a time that another thread has just read.
+      highOffsetNs = Math.max(highOffsetNs, offsetNs + JUMP_NS);
+      aimAt(offsetNs);
+    }
   }
 
   /**
@@ -129,7 +169,8 @@ public final class SlewedClock implements ClusterClock {
 
   // These two read the clocks in opposite orders, so that a delay in between looks like no stop.
 
-  private void compareWithWall() {
+  /** Takes the wall clock's gain so far for no sign of a stop. */
+  synchronized void compareWithWall() {
     long clusterNs = monotonicNs.getAsLong() + targetOffsetNs;
     wallAheadNs = wallNs.getAsLong() - clusterNs;
     mayHaveStopped = false;

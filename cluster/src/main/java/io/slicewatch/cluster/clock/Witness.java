@@ -1,4 +1,26 @@
 package io.slicewatch.cluster.clock;
 
-/** The cluster's time now, by a clock that ran on while this node was down. */
-record Witness(long nowNs, long errorNs) {}
+import io.slicewatch.wire.Protocol;
+
+/**
+ * The cluster's time now, by a clock that ran on while this node was down.
+ *
+ * @param errorNs how far that may be from the truth, with an allowance for drift
+ * @param measuredErrorNs how exactly the clock was set and read. Drift is left out, since cluster
+ *     time has as much of it while the nodes run
+ */
+record Witness(long nowNs, long errorNs, long measuredErrorNs) {
+  /** Whether a timer that spans the outage is as exact by this clock as any other timer. */
+  boolean isExact() {
+    return measuredErrorNs <= ClockElection.NEGLIGIBLE_NS;
+  }
+
+  boolean agreesWith(Witness other) {
+    return Math.abs(nowNs - other.nowNs) <= errorNs + other.errorNs;
+  }
+
+  /** What the same clock says after some more time. */
+  Witness after(long elapsedNs) {
+    return new Witness(nowNs + elapsedNs, errorNs + Protocol.driftNs(elapsedNs), measuredErrorNs);
+  }
+}

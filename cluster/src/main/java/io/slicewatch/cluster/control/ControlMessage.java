@@ -56,10 +56,10 @@ public sealed interface ControlMessage extends Message {
   /**
    * Lets the leader tell how long a heartbeat was on its way.
    *
-   * @param notBeforeNs on that leader's monotonic clock, the earliest that the heartbeat can have
-   *     left
+   * @param leaderNs when that leader sent its last pulse, on its own monotonic clock
+   * @param receivedNs when the pulse arrived, and {@code sentNs} when this left, on the node's
    */
-  record Echo(long token, long notBeforeNs) {}
+  record Echo(long token, long leaderNs, long receivedNs, long sentNs) {}
 
   /**
    * The leader's answer to a heartbeat, with what the node lacks of the map.

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.clock.RoundTrip;
 import io.slicewatch.cluster.clock.ClockKeeper;
 import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.clock.SlewedClock;
@@ -147,8 +148,8 @@ final class Leader {
       liveness.heard(member.id(), nowNs);
       ControlMessage.Echo echo = heartbeat.echo();
       if (echo != null && echo.token() == token) {
-        keeper.count(
-            member.id(), heartbeat.clock(), echo.notBeforeNs(), nowNs, feed.map().voters());
+        RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);
+        keeper.count(member.id(), heartbeat.clock(), trip, feed.map().voters());
       }
       admit(member, heartbeat.node().withState(true, member.draining()));
       for (CopyCheckpointed report : heartbeat.checkpoints()) {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.feed;
 
+import java.util.stream.IntStream;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.wire.EventSchema;
@@ -53,6 +54,16 @@ public final class Conversion {
           case DECIMAL -> given == FieldType.INT;
           case INT, BOOL -> false;
         };
+  }
+
+  /** Whether a source's events have every field that the rules need, of a type that converts. */
+  public static boolean fits(EventSchema from, EventType type) {
+    Conversion to = new Conversion(from, type);
+    return IntStream.range(0, to.fromFields.length)
+        .allMatch(field ->
+            type.isOptional(field)
+                || (to.fromFields[field] >= 0
+                    && converts(to.fromTypes[to.fromFields[field]], type.fieldTypes()[field])));
   }
 
   /**

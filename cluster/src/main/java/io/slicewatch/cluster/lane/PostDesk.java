@@ -203,7 +203,7 @@ public final class PostDesk implements Actor {
     long offsetNs = clock.nowNs() - context.monotonicNs();
     Post.Arrival arrival =
         new Post.Arrival(
-            submit.earliestNs() + offsetNs, submit.readNs() + offsetNs, clock.errorNs());
+            earliestAt(submit.earliestNs()), submit.readNs() + offsetNs, clock.errorNs());
     List<Post.Part> parts = submit.post().parts();
     Post.Part first = parts.getFirst();
     Open before = submit.again() == null ? null : rereading.remove(submit.again().id());
@@ -369,8 +369,14 @@ public final class PostDesk implements Actor {
     }
   }
 
+  /** Returns how early a past moment may have been, apart from the clock's present error. */
+  private long earliestAt(long monotonicNs) {
+    long timeNs = clock.nowNs() - (context.monotonicNs() - monotonicNs);
+    return timeNs - clock.steppedSinceNs(monotonicNs);
+  }
+
   private Report report() {
-    long doneNs = clock.nowNs() - (swept == null ? 0 : context.monotonicNs() - swept.untilNs());
+    long doneNs = swept == null ? clock.nowNs() : earliestAt(swept.untilNs());
     long errorNs = clock.errorNs();
     doneNs -= errorNs;
     doneNs =

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.DropReason;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -62,6 +63,7 @@ final class Primary implements ClientListener {
   private final PostedSources postedSources;
   private final Posts posts;
   private final Admission admission;
+  private final Misfits misfits;
   private final Shedder shedder;
   private final ChangeMarks marks;
   private final Feed feed;
@@ -105,11 +107,15 @@ final class Primary implements ClientListener {
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
     rollback = new Rollback(services, draft, gaps);
+    if (!newLane) {
+      rollback.coverGuessedTime(map, lane);
+    }
     postWatch = new PostWatch(context, clock, draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
       postWatch.postsMayBeLost();
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
+    misfits = new Misfits(services.programs(), map);
     postedSources = new PostedSources(draft, watch, registry, gaps);
     posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
@@ -257,7 +263,12 @@ final class Primary implements ClientListener {
   }
 
   void take(Source source, DataFrame frame, byte[] bytes, long nowNs, Intake.Refusals refusals) {
+    long misfitsBefore = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs);
     intake.take(source, frame, bytes, nowNs, admission.horizonNs(), refusals);
+    long unfit = frame.count() == 0 ? 0 : misfits.taken(source.declarations, nowNs) - misfitsBefore;
+    if (unfit > 0) {
+      refusals.refused(frame.firstSequence(), (int) unfit, DropReason.MALFORMED);
+    }
     if (frame.isOutOfCredit() && source.nextSequence == frame.firstSequence() + frame.count()) {
       heldBackFrames++;
       watch.heldBack(source);
@@ -292,6 +303,7 @@ final class Primary implements ClientListener {
       committed.forget(draft.state().trim(trimOffset));
     }
     map = newer;
+    misfits.follow(newer);
     admission.follow(map, lane);
     nodes = Directory.endpoints(newer).equals(nodes) ? nodes : Directory.endpoints(newer);
     marks.report(map, committed);

@@ -13,7 +13,8 @@ import java.util.Map;
  *
  * <p>Those shards would skip every entry up to where they are. So the lane fills that stretch with
  * empty entries, and then logs a gap for all that the old disk lacked and the shards may have
- * skipped.
+ * skipped. It logs such a gap too when the cluster's clock may have lost or gained time in an
+ * outage.
  */
 final class Rollback {
   private static final int ENTRIES_A_TICK = 2000;
@@ -53,9 +54,21 @@ final class Rollback {
     }
     if (draft.offset() >= shardsOffset) {
       shardsOffset = 0;
-      List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
-      long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;
-      gaps.stretch(Gap.SEVERAL_SOURCES, types, termStartNs + 1, untilNs, Gap.Reason.VANISHED);
+      logGapOfAllTypes(map, Gap.Reason.VANISHED);
     }
+  }
+
+  /** Call this before the term's first frontier. Every shard reads every lane, so one is enough. */
+  void coverGuessedTime(ClusterMap map, int lane) {
+    if (lane == map.lanes().getFirst().id()
+        && draft.state().frontier().commonNs() < services.clock().guessedAtNs()) {
+      logGapOfAllTypes(map, Gap.Reason.CLOCK);
+    }
+  }
+
+  private void logGapOfAllTypes(ClusterMap map, Gap.Reason reason) {
+    List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
+    long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;
+    gaps.stretch(Gap.SEVERAL_SOURCES, types, termStartNs + 1, untilNs, reason);
   }
 }

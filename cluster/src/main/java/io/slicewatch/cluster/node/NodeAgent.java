@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.clock.SuspensionWatch;
 import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.ClockMessage;
@@ -61,6 +62,7 @@ public final class NodeAgent implements Actor {
   private final NodeConfig config;
   private final Member self;
   private final SlewedClock clock;
+  private final SuspensionWatch suspensions;
   private final ClockFollower follower;
   private final EmitterWitnesses witnesses;
   private final ClockMemory memory;
@@ -88,6 +90,7 @@ public final class NodeAgent implements Actor {
     this.config = config;
     this.self = config.self().withBoot(bootId);
     this.clock = new SlewedClock(context::monotonicNs, context::wallNs);
+    this.suspensions = new SuspensionWatch(context, clock);
     this.follower = new ClockFollower(clock, bootId);
     this.witnesses = new EmitterWitnesses(context, clock, config.clusterId());
     this.memory = new ClockMemory(context, clock, witnesses);
@@ -153,6 +156,7 @@ public final class NodeAgent implements Actor {
   }
 
   private void keepProbingClock() {
+    suspensions.check();
     probeClock();
     context.schedule(ClockMessage.probePeriodNs(peers.count()), this::keepProbingClock);
   }
@@ -188,7 +192,7 @@ public final class NodeAgent implements Actor {
     return pulse == null
         ? null
         : new Echo(
-            pulse.leadership().token(), pulse.leaderNs() + context.monotonicNs() - lastPulseNs);
+            pulse.leadership().token(), pulse.leaderNs(), lastPulseNs, context.monotonicNs());
   }
 
   private void takeCheckpoint(CopyCheckpointed report) {

@@ -21,6 +21,51 @@ class ClockElectionTest {
     assertThat(electedOffsetNs(500 * MS)).isEqualTo(OFFSET_NS + 13 * MS);
   }
 
+  @Test
+  void aWallClockThatOnlyASuspendedWitnessBearsOutYieldsToLaterWitnesses() {
+    assertThat(mistakeOf(vote(Basis.CONFIRMED, -5000, 20), vote(Basis.CORRECTED, 0, 13))).isZero();
+    assertThat(mistakeOf(vote(Basis.CONFIRMED, 0, 20), vote(Basis.CORRECTED, -5000, 13))).isZero();
+  }
+
+  @Test
+  void aRunningClockThatMayHaveStoppedYieldsToAWitnessWithinItsError() {
+    assertThat(mistakeOf(vote(Basis.RUNNING, -5000, 5010), vote(Basis.CONFIRMED, 0, 20))).isZero();
+    assertThat(mistakeOf(vote(Basis.RUNNING, 0, 1), vote(Basis.CONFIRMED, 5000, 20))).isZero();
+  }
+
+  @Test
+  void aRunningClockThatIsUnsureIsNotTakenAtOnce() {
+    ClockElection election = new ClockElection(0, 0);
+    election.count(0, vote(Basis.REMEMBERED, 0, 20), 0, 0);
+    election.count(1, vote(Basis.RUNNING, 0, 60_000), 0, 0);
+    assertThat(election.result(List.of(0, 1), 0)).isNull();
+    election.count(1, vote(Basis.RUNNING, 0, 1), 0, 0);
+    assertThat(election.result(List.of(0, 1), 0))
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, MS, false));
+  }
+
+  @Test
+  void ofTwoVotesThatRestOnWitnessesAloneTheLaterWins() {
+    assertThat(mistakeOf(vote(Basis.CORRECTED, -4400, 27), vote(Basis.CORRECTED, 0, 35))).isZero();
+  }
+
+  @Test
+  void nodesThatHeardOnlyASuspendedWitnessDoNotOutvoteOneThatHeardBetter() {
+    ClockElection election = new ClockElection(0, 0);
+    election.count(0, vote(Basis.CORRECTED, -1100, 11), 0, 0);
+    election.count(1, vote(Basis.CORRECTED, -1100, 11), 0, 0);
+    election.count(2, vote(Basis.CORRECTED, 0, 11), 0, 0);
+    assertThat(election.result(List.of(0, 1, 2), 0))
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, 11 * MS, false));
+  }
+
+  private static long mistakeOf(ClockVote own, ClockVote other) {
+    ClockElection election = new ClockElection(0, 0);
+    election.count(0, own, 0, 0);
+    election.count(1, other, 0, 0);
+    return Objects.requireNonNull(election.result(List.of(0, 1), 0)).offsetNs() - OFFSET_NS;
+  }
+
   /** The two other voters are right, but the leader's messages take 26 ms to reach them. */
   private static long electedOffsetNs(long ownMistakeNs) {
     long nowNs = 1500 * MS;
@@ -31,7 +76,12 @@ class ClockElectionTest {
     return Objects.requireNonNull(election.result(List.of(0, 1, 2), nowNs)).offsetNs();
   }
 
+  private static ClockVote vote(Basis basis, long mistakeMs, long errorMs) {
+    long nowNs = OFFSET_NS + mistakeMs * MS;
+    return new ClockVote(basis, nowNs, errorMs * MS, 0, nowNs, 0);
+  }
+
   private static ClockVote vote(long nowNs) {
-    return new ClockVote(Basis.CONFIRMED, nowNs, 20 * MS, 0, nowNs);
+    return new ClockVote(Basis.CONFIRMED, nowNs, 20 * MS, 0, nowNs, 0);
   }
 }

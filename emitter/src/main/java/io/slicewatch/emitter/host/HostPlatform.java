@@ -52,6 +52,16 @@ final class HostPlatform implements Platform {
   }
 
   @Override
+  public long uptimeNs() {
+    try {
+      String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
+      return (long) (Double.parseDouble(seconds) * 1e9);
+    } catch (IOException | NumberFormatException none) {
+      return wallNs();
+    }
+  }
+
+  @Override
   public long randomLong() {
     return RANDOM.nextLong();
   }

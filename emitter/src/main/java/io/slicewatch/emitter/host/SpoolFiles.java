@@ -58,7 +58,9 @@ final class SpoolFiles {
     if (directory != null) {
       roots.add(directory.toAbsolutePath().normalize());
     } else {
-      Stream.of(Path.of("/dev/shm"), Path.of(System.getProperty("java.io.tmpdir")))
+      // An application may have a temporary folder of its own, where no adopter would look.
+      Stream.of("/dev/shm", "/tmp", System.getProperty("java.io.tmpdir"))
+          .map(Path::of)
           .filter(Files::isDirectory)
           .distinct()
           .forEach(parent -> roots.add(parent.resolve("slicewatch-" + userId())));
@@ -71,6 +73,11 @@ final class SpoolFiles {
     } catch (IOException | UnsupportedOperationException e) {
       return System.getProperty("user.name");
     }
+  }
+
+  /** Returns where a spool may go, best first. */
+  List<Path> roots() {
+    return roots;
   }
 
   /** Returns the roots that exist, and that no other user could have planted spools in. */
@@ -97,7 +104,7 @@ final class SpoolFiles {
    */
   SpoolMemory create(int bytes, long likelyPeakBytes) {
     List<String> failures = new ArrayList<>();
-    for (Path root : roots) {
+    for (Path root : roots()) {
       try {
         return createUninterruptiblyIn(root, bytes, likelyPeakBytes);
       } catch (IOException e) {

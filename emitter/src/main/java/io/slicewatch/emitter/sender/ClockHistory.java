@@ -56,6 +56,9 @@ final class ClockHistory {
     /** The greatest offset at the question, whether or not anything stopped. */
     long highNs;
 
+    /** Whether the wall clock has shown a stop, perhaps a short one, since the reading before. */
+    boolean followsStop;
+
     Reading(long askedNs, long answeredNs, long lowNs, long likelyHighNs, long highNs) {
       this.askedNs = askedNs;
       this.answeredNs = answeredNs;
@@ -93,6 +96,8 @@ final class ClockHistory {
   private long stoppedNs;
   private long stoppedByNs = Long.MIN_VALUE;
 
+  private boolean mayHaveStopped;
+
   boolean isEmpty() {
     return readings.isEmpty();
   }
@@ -114,6 +119,11 @@ final class ClockHistory {
   void stoppedBefore(long monotonicNs, long lengthNs) {
     stoppedNs += lengthNs;
     stoppedByNs = monotonicNs;
+  }
+
+  /** Notes that the next reading may follow a stop, even if it leaves little room for one. */
+  void expectStop() {
+    mayHaveStopped = true;
   }
 
   boolean confirms(long monotonicNs) {
@@ -146,7 +156,7 @@ final class ClockHistory {
   void add(long askedNs, long answeredNs, long lowNs, long highNs) {
     boolean behind = !isEmpty() && highNs < lowAt(askedNs);
     boolean agrees = !isEmpty() && !behind && lowNs <= likelyHighAt(answeredNs);
-    boolean ranOn = agrees && highNs - lowAt(askedNs) < SHORTEST_STOP_NS;
+    boolean ranOn = agrees && !mayHaveStopped && highNs - lowAt(askedNs) < SHORTEST_STOP_NS;
     Reading reading =
         new Reading(
             askedNs,
@@ -154,8 +164,11 @@ final class ClockHistory {
             agrees ? Math.max(lowNs, lowAt(answeredNs)) : lowNs,
             agrees ? Math.min(highNs, likelyHighAt(askedNs)) : Math.max(lowNs, highNs),
             ranOn ? Math.min(highNs, last().highAt(askedNs)) : highNs);
+    reading.followsStop = mayHaveStopped;
+    mayHaveStopped = false;
     int count = readings.size();
     if (agrees
+        && !last().followsStop
         && count > 1
         && reading.retryNs() == 0
         && lastAskedNs() - readings.get(count - 2).askedNs < CLOSEST_READINGS_NS) {
@@ -226,13 +239,24 @@ final class ClockHistory {
         into.contradicted = true;
         lowNs = after.lowAt(monotonicNs);
         highNs = before.likelyHighAt(monotonicNs);
-      } else if (highNs - lowNs < SHORTEST_STOP_NS && narrowLowNs <= narrowHighNs) {
+      } else if (highNs - lowNs < SHORTEST_STOP_NS
+          && narrowLowNs <= narrowHighNs
+          && !hasStopBetween(beforeIndex, afterIndex)) {
         lowNs = narrowLowNs;
         highNs = narrowHighNs;
       }
     }
     into.earliestNs = monotonicNs + Math.min(lowNs, highNs);
     into.latestNs = monotonicNs + highNs;
+  }
+
+  private boolean hasStopBetween(int beforeIndex, int afterIndex) {
+    for (int i = beforeIndex + 1; i <= afterIndex; i++) {
+      if (readings.get(i).followsStop) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long lowBeforeAny(int index, long monotonicNs) {

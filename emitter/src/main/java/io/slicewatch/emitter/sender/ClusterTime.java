@@ -21,6 +21,9 @@ public final class ClusterTime {
   private static final long GOOD_ROUND_TRIP_NS = 1_000_000;
   private static final int MOST_FIRST_READINGS = 6;
 
+  /** Readings that leave a greater error do not take over from the wall clock as a lower bound. */
+  private static final long ROUGH_NS = 250_000_000;
+
   /** A reading that misses the expected interval by more than this makes a gap. */
   private static final long JUMP_NS = 100_000_000;
 
@@ -32,10 +35,12 @@ public final class ClusterTime {
   /** A lane is read about once a second. After longer, the clock may have jumped unnoticed. */
   private static final long FRESH_NS = 1_500_000_000;
 
+  private static final long LEAST_VISIBLE_STOP_NS = 500_000;
   private static final long STALE_NS = 10_000_000_000L;
 
   private final Platform platform;
   private final Jumps jumps;
+  private final Sleep sleep;
   private final ClockHistory history = new ClockHistory();
   private final long guessedOffsetNs;
   private volatile boolean known;
@@ -49,13 +54,19 @@ public final class ClusterTime {
   private volatile long readAtNs;
   private int firstReadings;
   private boolean measured;
+
+  /** Whether all readings so far were rough, so that the first good one replaces them. */
+  private boolean rough;
+
   private long wallOffsetNs;
+  private long wallLeadAtReadingNs;
   private boolean disputed;
   private long disputedSinceNs;
 
   ClusterTime(Platform platform, Jumps jumps) {
     this.platform = platform;
     this.jumps = jumps;
+    this.sleep = new Sleep(platform);
     this.wallOffsetNs = platform.wallNs() - platform.monotonicNs();
     this.guessedOffsetNs = wallOffsetNs;
   }
@@ -133,9 +144,9 @@ public final class ClusterTime {
     wallOffsetNs = platform.wallNs() - platform.monotonicNs();
   }
 
-  /** Before the first reading, only the wall clock can show that the host was suspended. */
+  /** Before the first good reading, only the wall clock can show that the host was suspended. */
   void watchWallClock() {
-    if (!measured) {
+    if (!measured || rough) {
       long wallNs = platform.wallNs();
       long monotonicNs = platform.monotonicNs();
       long gainedNs = wallNs - monotonicNs - wallOffsetNs;
@@ -144,6 +155,11 @@ public final class ClusterTime {
         history.stoppedBefore(monotonicNs, gainedNs);
       }
     }
+  }
+
+  /** Returns whether the host has been suspended since the last reading. */
+  boolean hasSlept() {
+    return sleep.hasSlept();
   }
 
   /** Takes a reading that has just arrived. */
@@ -158,14 +174,24 @@ public final class ClusterTime {
     if (measured && !believes(askedNs, answeredNs, lowNs, highNs)) {
       return;
     }
+    long wallLeadNs = platform.wallNs() - platform.monotonicNs();
+    if (measured && wallLeadNs - wallLeadAtReadingNs > LEAST_VISIBLE_STOP_NS) {
+      history.expectStop();
+    }
+    wallLeadAtReadingNs = wallLeadNs;
     history.add(askedNs, answeredNs, lowNs, highNs);
     readAtNs = answeredNs;
+    sleep.startAgain();
     steer(history.lowAt(answeredNs), history.likelyHighAt(answeredNs));
-    if (!measured) {
-      watchWallClock();
+    watchWallClock();
+    if (!measured || (rough && errorNs <= ROUGH_NS)) {
       history.forgetAllButLast();
+      rough = errorNs > ROUGH_NS;
+    }
+    if (!measured) {
       measured =
-          ++firstReadings >= MOST_FIRST_READINGS || answeredNs - askedNs <= GOOD_ROUND_TRIP_NS;
+          ++firstReadings >= MOST_FIRST_READINGS
+              || (!rough && answeredNs - askedNs <= GOOD_ROUND_TRIP_NS);
       known |= measured;
     }
   }

@@ -76,14 +76,16 @@ final class Sealer {
       stampNs = emittedNs;
     } else if (Math.max(ownNs, tag) - emittedNs > Protocol.MAX_AHEAD_NS) {
       record.markFuture();
-      stampNs = ownTimes ? clock.ownPromiseNs() + 1 : emittedNs;
+      boolean keepsOwnTime = ownNs - emittedNs <= Protocol.MAX_AHEAD_NS;
+      stampNs = !ownTimes ? emittedNs : keepsOwnTime ? ownNs : clock.ownPromiseNs() + 1;
     } else if (ownTimes) {
       stampNs = Math.max(ownNs, tag + 1);
     } else {
       long guessErrorNs = Math.abs(time.guessAt(0) - time.fromMonotonic(0));
       boolean keepsGuess =
           clock.gaveGuessedTag() && guessErrorNs <= GOOD_GUESS_NS && record.origin() > 0;
-      stampNs = Math.max(keepsGuess ? record.origin() : emittedNs, tag + 1);
+      long unliftedNs = keepsGuess ? record.origin() : emittedNs;
+      stampNs = tag < unliftedNs ? unliftedNs : clock.liftedBy(tag, unliftedNs);
     }
     clock.stayFrom(stampNs);
     record.restamp(stampNs, ownTimes ? ownNs : moment);

@@ -85,7 +85,7 @@ public final class Sender {
   }
 
   private Session newSession(Spool spool, boolean sharesConnection) {
-    SourceClock clock = new SourceClock(time, spool.source());
+    SourceClock clock = new SourceClock(time, spool.source(), spool.ownErrorNs());
     Ring ring = new Ring(spool, clock::latestStamp, clock::moment, hurry);
     return new Session(this, spool, clock, ring, sharesConnection);
   }
@@ -98,7 +98,7 @@ public final class Sender {
       warn("source \"" + spool.source().name() + "\" closes with a gap: " + e.getMessage());
       spool.discardRecords();
     }
-    SourceClock clock = new SourceClock(time, spool.source());
+    SourceClock clock = new SourceClock(time, spool.source(), spool.ownErrorNs());
     Session session = new Session(this, spool, clock, null, true);
     start(session);
     return session;
@@ -120,6 +120,11 @@ public final class Sender {
 
   private static List<String> normalized(List<String> addresses) {
     return addresses.stream().map(address -> address.replace("localhost:", "127.0.0.1:")).toList();
+  }
+
+  /** Returns whether it has tried for a while, and no node has taken a connection. Any thread. */
+  public boolean isOutOfReach() {
+    return directory.isOutOfReach();
   }
 
   /** Returns the cluster's ID as last heard, or an empty string. */
@@ -273,13 +278,15 @@ public final class Sender {
 
   /** Answers a node that has restarted. A process that cannot help names no cluster. */
   Request.Time tellTime(Reply.AskTime ask) {
-    if (!time.isMeasured()) {
-      return new Request.Time(ask.stampNs(), "", 0, 0);
+    if (!time.isMeasured() || time.hasSlept()) {
+      return new Request.Time(ask.stampNs(), "", 0, 0, 0, 0);
     }
     long nowNs = nowNs();
     long lowNs = time.history().lowAt(nowNs);
     long errorNs = Math.max(0, time.history().likelyHighAt(nowNs) - lowNs) / 2;
-    return new Request.Time(ask.stampNs(), clusterId(), nowNs + lowNs + errorNs, errorNs);
+    long process = (long) platform.hostName().hashCode() << Integer.SIZE ^ platform.pid();
+    return new Request.Time(
+        ask.stampNs(), clusterId(), nowNs + lowNs + errorNs, errorNs, time.errorNs(), process);
   }
 
   ReadingRequests readings() {

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
@@ -29,6 +30,9 @@ public final class Session extends Party {
   /** A tick makes do with a reading this old. The records since then go with the next tick. */
   private static final long RECENT_READING_NS = 25_000_000;
 
+  /** A record of a jump starts no longer before it than this, so that its bound can reach it. */
+  private static final long OLDEST_JUMP_NS = 60_000_000_000L;
+
   private final Sender sender;
   private final Spool spool;
   private final SourceClock clock;
@@ -40,16 +44,18 @@ public final class Session extends Party {
   private final AckRequests ackRequests;
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();
   private final CompletableFuture<Totals> ended = new CompletableFuture<>();
-  private volatile Totals totals = new Totals(0, 0, 0);
+  private volatile Totals totals = new Totals(0, 0, 0, 0);
   private volatile String problem = "";
   private volatile @Nullable List<?> complaint;
 
   private @Nullable OtherVisit other;
+  private long malformedNotices;
   private long refusedByEarlierLanes;
   private boolean wantsToClose;
   private long pausedUntilNs;
   private long answeredNs;
   private int rejectedBy;
+  private boolean hasUnreportedJump;
   private boolean owesFrame;
   private boolean awaitsReading;
   private long wantsConfirmedNs = Long.MIN_VALUE;
@@ -327,11 +333,22 @@ public final class Session extends Party {
 
   /** Reports a stretch in which its clock or the cluster's jumped, as a gap. */
   void clockJumped(long earliestNs, long latestNs) {
-    if (ring != null && outbox.needsReadings() && !clock.isProvisional()) {
-      warn("its clock or the cluster's has jumped, which makes a gap");
-      int shape = Records.shape(Records.KEYLESS, -1, DropReason.CLOCK);
-      ring.append(shape, clock.latestStamp(), Math.max(1, earliestNs), latestNs, new byte[0], 0, 0);
+    boolean ownTimes = spool.source().ownTimes();
+    if (ring == null
+        || clock.isProvisional()
+        || !(ownTimes ? clock.takeDroppedFuture() : outbox.needsReadings())) {
+      return;
     }
+    warn("its clock or the cluster's has jumped, which makes a gap");
+    int shape = Records.shape(Records.KEYLESS, -1, DropReason.CLOCK);
+    long untilNs = latestNs + (ownTimes ? Protocol.MAX_AHEAD_NS : 0);
+    long stamp = Math.max(clock.latestStamp(), clock.ownPromiseNs());
+    // A source that has named no time yet is placed where its lane began to wait for it.
+    stamp = stamp > 0 ? stamp : Math.max(welcomed.getNow(0L), earliestNs - OLDEST_JUMP_NS);
+    Ring.Outcome outcome =
+        ring.append(shape, stamp, Math.max(1, earliestNs), untilNs, new byte[0], 0, 0);
+    // Stamped events need no record of the jump, since their own bounds cover it.
+    hasUnreportedJump |= ownTimes && outcome == Ring.Outcome.CLOSED;
   }
 
   /** Returns whether the source has emitted nothing, and no lane can know of it. */
@@ -340,7 +357,7 @@ public final class Session extends Party {
   }
 
   private Request.Ending ending() {
-    if (lostUpToSequence >= 0 || outbox.isBlind()) {
+    if (lostUpToSequence >= 0 || outbox.isBlind() || hasUnreportedJump) {
       return Request.Ending.UNKNOWN_TAIL;
     }
     return ring == null ? Request.Ending.ADOPTED : Request.Ending.CLEAN;
@@ -407,6 +424,7 @@ public final class Session extends Party {
     } else if (reply instanceof Reply.Move move && state == State.OPEN) {
       onMove(move.lane());
     } else if (reply instanceof Reply.Refused refused) {
+      malformedNotices += refused.reason() == DropReason.MALFORMED ? 1 : 0;
       warn("the cluster refused events as " + refused.reason() + ", which makes a gap");
     } else if (reply instanceof Reply.Rejected rejected) {
       onRejected(rejected);
@@ -463,7 +481,7 @@ public final class Session extends Party {
     outbox.acknowledge(nextSequence, !flushes.isEmpty());
     long refused = Math.max(refusedByEarlierLanes + refusedCount, totals.refused());
     long accepted = Math.max(0, outbox.acknowledgedEvents() - refused);
-    totals = new Totals(accepted, outbox.drops(), refused);
+    totals = new Totals(accepted, outbox.drops(), refused, malformedNotices);
     flushes.completeAcknowledged(totals);
   }
 
@@ -492,7 +510,7 @@ public final class Session extends Party {
 
   private void end(@Nullable Exception failure) {
     state = State.CLOSED;
-    totals = new Totals(totals.accepted(), outbox.drops(), totals.refused());
+    totals = new Totals(totals.accepted(), outbox.drops(), totals.refused(), malformedNotices);
     if (ring != null) {
       ring.close();
     }

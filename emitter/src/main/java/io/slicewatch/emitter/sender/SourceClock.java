@@ -25,21 +25,28 @@ public final class SourceClock {
 
   /**
    * Signing a tag lifts the source's next events a little. One that is ahead by this much, beyond
-   * its clock's error, signs only once in {@link #SIGNING_PAUSE_NS}, so that it cannot run away.
+   * its clock's error, signs only once in {@link #SIGNING_PAUSE_NS} on average, so that it cannot
+   * run away.
    */
   private static final long MOST_SIGNING_LIFT_NS = 500_000;
 
   private static final long SIGNING_PAUSE_NS = 10_000_000;
 
+  /** How many pauses may be saved up for a burst of tags. */
+  private static final int SIGNING_BURST = 4;
+
+  /**
+   * A tag that is further ahead than any healthy clock lifts its event by exactly 1 ns. Other
+   * sources may get that time too, so this is done only while a tag after it can be signed.
+   */
+  private static final long FAR_AHEAD_NS = 10_000_000;
+
   private final ClusterTime time;
   private final boolean ownTimes;
   private final long incarnation;
 
-  /**
-   * How far past a tag a guess is lifted. A guessed tag is unsigned, so it passes for a proof about
-   * any event with exactly its time, and other sources put their events 1 ns after the same tags.
-   */
-  private final long guessLiftNs;
+  /** Whether own times have no bound, so that none races and a tag need prove nothing. */
+  private final boolean isExact;
 
   /** The greatest stamp that the clock alone does not account for. */
   private final AtomicLong aheadNs = new AtomicLong();
@@ -52,17 +59,23 @@ public final class SourceClock {
   private final AtomicLong ownPromiseNs = new AtomicLong();
   private volatile boolean provisional;
   private volatile boolean gaveGuessedTag;
-  private volatile long signedAheadAtNs;
+  private volatile long nextSigningNs;
+
+  /** The latest stamp that is 1 ns after a received tag, and so may be other sources' too. */
+  private volatile long sharedNs;
+
+  /** Whether it has dropped an event as too far ahead since it last reported a jump. */
+  private volatile boolean droppedFuture;
 
   // While the ring's activity is the one, the source's last event had the other as its time.
   private volatile long quietActivity = -1;
   private volatile long lastEventNs;
 
-  SourceClock(ClusterTime time, SourceInfo source) {
+  SourceClock(ClusterTime time, SourceInfo source, long ownErrorNs) {
+    this.isExact = ownErrorNs == 0;
     this.time = time;
     this.ownTimes = source.ownTimes();
     this.incarnation = source.incarnation();
-    this.guessLiftNs = 2 + (incarnation & 0xFF);
     this.provisional = !time.isKnown();
   }
 
@@ -78,12 +91,33 @@ public final class SourceClock {
     }
     long nowNs = time.atNs(Records.monotonicNs(moment));
     if (Math.max(ownNs, tag) - nowNs > Protocol.MAX_AHEAD_NS) {
+      droppedFuture = true;
       return FUTURE;
     } else if (ownTimes) {
-      return raise(aheadNs, Math.max(ownNs, tag + 1));
+      return raise(aheadNs, Math.max(ownNs, Math.max(tag, taggedNs.get()) + 1));
     }
     long afterNs = Math.max(tag, taggedNs.get());
-    return afterNs < nowNs ? Math.max(nowNs, aheadNs.get()) : raise(aheadNs, afterNs + 1);
+    if (afterNs < nowNs) {
+      return Math.max(nowNs, aheadNs.get());
+    }
+    return raise(aheadNs, afterNs == tag ? liftedBy(tag, nowNs) : ownTimeAfter(afterNs));
+  }
+
+  /** Returns the time of an event whose tag is not behind the time at which it happened. */
+  long liftedBy(long tag, long happenedNs) {
+    if (tag - happenedNs <= FAR_AHEAD_NS || !maySignAhead(tag - happenedNs, happenedNs)) {
+      return ownTimeAfter(tag);
+    }
+    sharedNs = Math.max(sharedNs, tag + 1);
+    return tag + 1;
+  }
+
+  /**
+   * Returns a time just after a tag that other sources are unlikely to pick. An unsigned tag proves
+   * the order of any event with exactly its time, so one tag must not lift two sources alike.
+   */
+  private long ownTimeAfter(long tag) {
+    return tag + 2 + (((tag ^ incarnation) * 0x9E3779B97F4A7C15L) >>> 56);
   }
 
   /** Returns the origin that goes with a stamp. */
@@ -97,7 +131,7 @@ public final class SourceClock {
       raise(guessedNs, Math.max(ownNs, causeNs + 1));
       return Math.min(ownNs, Records.MAX_ORIGIN_NS);
     }
-    long leastNs = Math.max(wallNs, Math.max(causeNs, guessedTagNs.get()) + guessLiftNs);
+    long leastNs = Math.max(wallNs, ownTimeAfter(Math.max(causeNs, guessedTagNs.get())));
     long seenNs = guessedNs.get();
     while (!guessedNs.compareAndSet(seenNs, Math.max(leastNs, seenNs + 1))) {
       seenNs = guessedNs.get();
@@ -105,9 +139,13 @@ public final class SourceClock {
     return Math.min(Math.max(leastNs, seenNs + 1), Records.MAX_ORIGIN_NS);
   }
 
-  /** Returns the stamp for a drop whose own time cannot be used. */
-  public long stampOfDrop(long moment) {
-    return ownTimes ? Math.max(ownPromiseNs.get() + 1, aheadNs.get()) : stamp(moment, NONE, NONE);
+  /** Returns the stamp for a drop whose tag cannot be used, nor perhaps its own time. */
+  public long stampOfDrop(long moment, long ownNs) {
+    if (!ownTimes) {
+      return stamp(moment, NONE, NONE);
+    }
+    long stamp = provisional || ownNs == NONE ? FUTURE : stamp(moment, ownNs, NONE);
+    return stamp != FUTURE ? stamp : Math.max(ownPromiseNs.get() + 1, aheadNs.get());
   }
 
   /** Returns a stamp that no event so far is later than. */
@@ -127,27 +165,40 @@ public final class SourceClock {
       gaveGuessedTag = true;
       long tag = guessedNs.get();
       raise(guessedTagNs, tag);
-      return tag;
+      return ownTimes && !isExact && tag != NONE ? ownTimeAfter(tag) : tag;
     } else if (ownTimes) {
-      return aheadNs.get();
+      return tagOfOwnTimes();
     }
     long nowNs = time.latestNs();
     long latestNs = Math.max(nowNs, aheadNs.get());
-    long signedNs = Tags.sign(latestNs, incarnation);
-    long tag = maySign(latestNs - nowNs, nowNs) ? signedNs : latestNs;
+    long liftNs = latestNs - nowNs;
+    boolean isNear = liftNs - MOST_SIGNING_LIFT_NS <= Math.min(time.errorNs(), SIGNING_PAUSE_NS);
+    boolean signs = isNear || latestNs == sharedNs || maySignAhead(liftNs, nowNs);
+    if (signs && !isNear) {
+      nextSigningNs =
+          Math.max(nextSigningNs, nowNs - SIGNING_BURST * SIGNING_PAUSE_NS) + SIGNING_PAUSE_NS;
+    }
+    long tag = signs ? Tags.sign(latestNs, incarnation) : latestNs;
     raise(taggedNs, tag);
     return tag;
   }
 
-  private boolean maySign(long liftNs, long nowNs) {
-    if (liftNs - MOST_SIGNING_LIFT_NS <= Math.min(time.errorNs(), SIGNING_PAUSE_NS)) {
-      return true;
-    } else if (nowNs - signedAheadAtNs < SIGNING_PAUSE_NS
-        || liftNs > Protocol.MAX_AHEAD_NS - SIGNING_PAUSE_NS) {
-      return false;
+  /**
+   * Coarse times repeat, here and in other sources, so the last one would prove too much. A source
+   * that signing has lifted far ahead gives a tag that proves nothing.
+   */
+  private long tagOfOwnTimes() {
+    long lastNs = aheadNs.get();
+    if (isExact || lastNs == NONE) {
+      return lastNs;
+    } else if (lastNs - time.nowNs() > Protocol.MAX_AHEAD_NS / 2) {
+      return ownTimeAfter(lastNs);
     }
-    signedAheadAtNs = nowNs;
-    return true;
+    return raise(taggedNs, Tags.sign(lastNs, incarnation));
+  }
+
+  private boolean maySignAhead(long liftNs, long nowNs) {
+    return nowNs >= nextSigningNs && liftNs <= Protocol.MAX_AHEAD_NS - SIGNING_PAUSE_NS;
   }
 
   /**
@@ -174,6 +225,13 @@ public final class SourceClock {
     return time.nowNs();
   }
 
+  /** Returns whether an event was dropped as too far ahead since the last call. */
+  boolean takeDroppedFuture() {
+    boolean dropped = droppedFuture;
+    droppedFuture = false;
+    return dropped;
+  }
+
   boolean isProvisional() {
     return provisional;
   }
@@ -185,7 +243,7 @@ public final class SourceClock {
 
   /** Ends provisional stamps, once those made so far have been converted. */
   void settle() {
-    if (gaveGuessedTag) {
+    if (gaveGuessedTag && !ownTimes) {
       raise(taggedNs, aheadNs.get());
     }
     provisional = false;

@@ -21,7 +21,7 @@ public final class Dates {
     dates.findInstants(lines);
     List<Expr> parts = new ArrayList<>();
     lines.forEach(line -> line.forEachExpr(parts::add));
-    return parts.stream().anyMatch(dates::comparesWithDate)
+    return parts.stream().anyMatch(part -> dates.comparesWithDate(part) || dates.scalesInstant(part))
         || rule.states().stream()
             .anyMatch(s -> s.deadline() instanceof Deadline.At at && dates.shift(at.timeNs()) != 1);
   }
@@ -42,6 +42,18 @@ public final class Dates {
         && shift(binary.left()) != shift(binary.right())
         && !isUnsetMark(binary.left())
         && !isUnsetMark(binary.right());
+  }
+
+  /** What {@code floor(time / 1d)} gives depends on where the days begin. */
+  private boolean scalesInstant(Expr expr) {
+    return switch (expr) {
+      case Expr.Round round -> shift(round.operand()) != 0;
+      case Expr.Binary binary
+          when binary.operator() == Expr.Operator.MULTIPLY
+              || binary.operator() == Expr.Operator.DIVIDE ->
+          shift(binary.left()) != 0 || shift(binary.right()) != 0;
+      default -> false;
+    };
   }
 
   /** A variable's first value, such as 0, stands for "never" and not for a date. */

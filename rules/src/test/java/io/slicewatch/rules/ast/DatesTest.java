@@ -14,6 +14,7 @@ class DatesTest {
       strings = {
         ENTERS + "n * 1ms -> s } state s { at v fail \"x\" -> done }",
         ENTERS + "n -> s } state s { on b if time > v fail \"x\" }",
+        "state start { on a if floor(time / 1s) > n fail \"x\" }",
         "state start { on a if time - n > 5s fail \"x\" }"
       })
   void aRuleThatComparesTheTimeWithAFieldReadsDates(String body) {
@@ -27,6 +28,7 @@ class DatesTest {
         "expect a at most 5 times in any 10s",
         "expect b only after a within 5m",
         ENTERS + "n -> s } state s { after v * 1s fail \"x\" -> done }",
+        ENTERS + "time -> s } state s { on b if floor((time - v) / 1s) > n fail \"x\" }",
         ENTERS + "time + 5s -> s } state s { at v fail \"x\" -> done }",
         ENTERS + "time -> s } state s { on b if v != 0 and time - v > n * 1s fail \"x\" }"
       })

@@ -92,7 +92,7 @@ public final class Application {
   }
 
   /** The cluster's time as the emitter knows it, which it does once it is watched. */
-  long clusterTimeNs() {
+  public long clusterTimeNs() {
     return emitter.clusterTimeNs();
   }
 

@@ -99,6 +99,11 @@ public final class EmitterHost implements Platform {
   }
 
   @Override
+  public long uptimeNs() {
+    return host.uptime().elapsedNs();
+  }
+
+  @Override
   public long randomLong() {
     return random.nextLong();
   }

@@ -6,6 +6,8 @@ import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -151,6 +153,113 @@ class ClusterTimeTest {
         }
         NODES.forEach(node -> assertThat(rig.clockBound(node)).isLessThan(Duration.ofMillis(1)));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void theOnlyRunningClockLosesNoTimeToASuspension(int afterLeader) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      int stopped = (rig.status(0).leader() + afterLeader) % 3;
+      List<Integer> others = NODES.stream().filter(node -> node != stopped).toList();
+      rig.host(stopped).suspend();
+      others.forEach(node -> rig.host(node).losePower());
+      rig.run(5);
+      rig.host(stopped).resume();
+      others.forEach(rig::boot);
+      rig.run(10);
+      assertClose(rig);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15", "-15", "60000"})
+  void machinesThatStayedUpCarryTheTimeOverAnOutageExactly(int wallErrorMs) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      NODES.forEach(node -> rig.host(node).kill());
+      NODES.forEach(node -> rig.host(node).setWallError(Duration.ofMillis(wallErrorMs)));
+      rig.run(3.007);
+      NODES.forEach(rig::boot);
+      rig.await("the cluster is back", 5, rig::allReady);
+      assertClose(rig);
+    }
+  }
+
+  @Test
+  void anElectionThatASlowNetworkShiftedStatesItsErrorAndIsThenPutRight() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      NODES.forEach(node -> rig.host(node).kill());
+      // After a restart with a wrong wall clock, the next leader has only the others' votes.
+      rig.host(0).losePower();
+      rig.host(0).setWallError(Duration.ofDays(1));
+      Runnable endDelay = rig.world.network().delayOneWay(0, true, Duration.ofMillis(26));
+      NODES.forEach(rig::boot);
+      rig.run(10);
+      assertThat(rig.status(0).leader()).isZero();
+      assertThat(rig.clockBound(0)).isGreaterThan(rig.clockError(0).abs());
+
+      endDelay.run();
+      rig.run(8);
+      assertClose(rig);
+    }
+  }
+
+  @Test
+  void aWallClockThatIsSetAheadWidensNoBoundForLongThoughNoLeaderIsHeard() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      rig.world.network().isolate(2);
+      rig.host(2).setWallError(Duration.ofSeconds(30));
+      rig.run(0.5);
+      assertThat(rig.clockBound(2)).isLessThan(CLOSE);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,500", "0,-500", "0,100", "1,500"})
+  void oneDriftingClockChangesNoDurationEvenIfItLeads(int afterLeader, int partsPerMillion) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      int leader = rig.status(0).leader();
+      rig.host((leader + afterLeader) % 3).setDrift(partsPerMillion);
+      rig.run(20);
+      Duration before = rig.clockError(leader);
+      rig.run(30);
+      assertThat(rig.clockError(leader).minus(before).abs()).isLessThan(Duration.ofMillis(1));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400,true", "-400,true", "40,false"})
+  void wallClocksThatDifferByLessThanASecondPutDatesInDoubt(int wallErrorMs, boolean isInDoubt) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(3);
+      NODES.forEach(node -> rig.host(node).setWallError(Duration.ofMillis(wallErrorMs)));
+      rig.run(3);
+      assertThat(rig.status(0).waits().toString().contains("rules that read dates"))
+          .isEqualTo(isInDoubt);
+    }
+  }
+
+  @Test
+  void aClockThatWasSetJustBeforeASuspensionLosesNoTimeToIt() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      NODES.forEach(node -> rig.host(node).losePower());
+      NODES.forEach(rig::boot);
+      rig.run(0.1);
+      IntPredicate hasTime = node -> rig.clockError(node).abs().toSeconds() == 0;
+      assertThat(
+              rig.world.runUntil(
+                  () -> IntStream.range(0, 3).anyMatch(hasTime), Duration.ofSeconds(10)))
+          .isTrue();
+      NODES.forEach(node -> rig.host(node).suspend());
+      rig.run(0.5);
+      NODES.forEach(node -> rig.host(node).resume());
+      rig.run(10);
+      assertClose(rig);
     }
   }
 

@@ -1,0 +1,12 @@
+package io.slicewatch.cluster.clock;
+
+/**
+ * A message from the leader and a node's next heartbeat. The first and last times are on the
+ * leader's monotonic clock, and the middle two on the node's.
+ */
+public record RoundTrip(long sentNs, long theirReceivedNs, long theirAnsweredNs, long returnedNs) {
+  /** About the earliest time on the leader's clock at which the heartbeat can have left. */
+  long earliestAnswerNs() {
+    return sentNs + theirAnsweredNs - theirReceivedNs;
+  }
+}

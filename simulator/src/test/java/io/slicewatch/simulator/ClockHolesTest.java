@@ -1,0 +1,269 @@
+package io.slicewatch.simulator;
+
+import io.slicewatch.testing.KnownBug;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In each story the application keeps its rule in true time, so no verdict may be a violation. */
+class ClockHolesTest {
+  private static final long MS = 1_000_000;
+  private static final String RULES =
+      """
+      event order(id: key) event settle(id: key)
+      rule settled per id { expect order followed by settle within 60s }
+
+      event lock(id: key) event open(id: key) event ping(id: key)
+      rule locked per id { expect no open after lock }
+
+      event lease(id: key, ends_ms: int) event give_back(id: key)
+      rule back_in_time per id {
+        var due: int = 0
+        state start { on lease set due = ends_ms * 1ms -> held }
+        state held  { on give_back -> done  at due fail "lapsed" -> done }
+      }
+
+      event use(id: key, ends_s: int)
+      rule unexpired per id { state start { on use if floor(time / 1s) > ends_s fail "expired" } }
+      """;
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
+  private final Subscriber subscriber = new Subscriber(cluster);
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  /** A time daemon that corrects an offset by slewing also speeds up CLOCK_MONOTONIC. */
+  @ParameterizedTest
+  @CsvSource({"400, 59000, 12", "5000, 59000, 200", "83333, 12000, 700"})
+  void theLeadersMonotonicClockRunsFast(int ppm, int forMs, int earlyMs) {
+    Application shop = connect("order", "settle");
+    long dueNs = order(shop);
+    Host leader = leader();
+    leader.setDrift(ppm);
+    run(forMs);
+    leader.setDrift(0);
+    settle(shop, dueNs - earlyMs * MS);
+    assertNoFalseViolation();
+  }
+
+  @Test
+  @KnownBug("V13")
+  void clusterTimeLeansTowardsWallClocksThatAreALittleAhead() {
+    Application shop = connect("order", "settle");
+    setWallClocks(500);
+    run(5000);
+    settle(shop, order(shop) - 3 * MS);
+    assertNoFalseViolation();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {900, 60_000})
+  @KnownBug("V13")
+  void wallClocksAreSetWhileEveryMachineRestartsAndNoEmitterRuns(int aheadMs) {
+    Application before = connect("order");
+    long dueNs = order(before);
+    before.close();
+    run(2000);
+    before.kill();
+    cluster.hosts().forEach(Host::losePower);
+    setWallClocks(aheadMs);
+    run(5000);
+    cluster.hosts().forEach(cluster::boot);
+    run(5000);
+    settle(connect("settle"), dueNs - 500 * MS);
+    assertNoFalseViolation();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 35})
+  void timeComesBackALittleAheadAfterAnOutageOfEveryNode(int aheadMs) {
+    Application shop = connect("order", "settle");
+    long dueNs = order(shop);
+    run(2000);
+    cluster.hosts().forEach(Host::losePower);
+    setWallClocks(aheadMs);
+    run(20_000);
+    cluster.hosts().forEach(cluster::boot);
+    settle(shop, dueNs - aheadMs * MS / 2);
+    assertNoFalseViolation();
+  }
+
+  /** Cluster time loses 5 s, so a wait that is truly over still runs. */
+  @Test
+  void aNodeIsSuspendedWhileEveryOtherRestarts() {
+    applyRule("rule waits per id { expect no ping after order for 60s }");
+    Application before = connect("order");
+    long dueNs = order(before);
+    before.close();
+    run(2000);
+    before.kill();
+    Host sleeper = leader();
+    sleeper.suspend();
+    cluster.hosts().stream().filter(host -> !host.equals(sleeper)).forEach(Host::kill);
+    run(5000);
+    sleeper.resume();
+    cluster.hosts().forEach(cluster::boot);
+    run(15_000);
+    Application after = connect("ping", "settle");
+    after.emit("settle", Map.of("id", "k"));
+    runUntil(dueNs + 2000 * MS);
+    after.emit("ping", Map.of("id", "k"));
+    assertNoFalseViolation();
+  }
+
+  @Test
+  void theMonotonicClockOfAnEmitter4MsAwayStopsFor8Ms() {
+    Application guard = connect("lock");
+    Application visitor = connect("open");
+    var _ = world.network().delayOneWay(guard.host().id(), true, Duration.ofMillis(4));
+    var _ = world.network().delayOneWay(guard.host().id(), false, Duration.ofMillis(4));
+    run(10_000);
+    for (int i = 0; i < 20; i++) {
+      run(5013);
+      guard.host().suspend();
+      run(7);
+      visitor.emit("open", Map.of("id", "k" + i));
+      run(1);
+      guard.host().resume();
+      guard.emit("lock", Map.of("id", "k" + i));
+    }
+    assertNoFalseViolation();
+  }
+
+  @Test
+  @KnownBug("V16")
+  void anEmittersMonotonicClockIsSlewedWhileItIsCutOff() {
+    Application guard = connect("lock");
+    Application visitor = connect("open");
+    world.network().isolate(visitor.host().id());
+    visitor.host().setDrift(83_333);
+    run(1000);
+    visitor.emit("open", Map.of("id", "k"));
+    run(30);
+    guard.emit("lock", Map.of("id", "k"));
+    visitor.host().setDrift(-83_333);
+    run(1030);
+    visitor.host().setDrift(0);
+    world.network().healAll();
+    assertNoFalseViolation();
+  }
+
+  @Test
+  void oneTagThatIsAheadLiftsTwoSourcesToTheSameNanosecond() {
+    Application web = connect("ping");
+    Application guard = connect("lock");
+    Application visitor = connect("open");
+    long ahead = world.trueTimeNs() + 500 * MS;
+    web.emit("ping", Map.of("id", "w"), ahead - MS);
+    var _ = web.tag(); // A source that is this far ahead signs only one tag in 10 ms.
+    web.emit("ping", Map.of("id", "x"), ahead);
+    visitor.emit("open", Map.of("id", "k"), web.tag());
+    run(100);
+    guard.emit("lock", Map.of("id", "k"), ahead);
+    assertNoFalseViolation();
+  }
+
+  @Test
+  void clusterTimeIsUnderASecondAheadOfTheCalendar() {
+    setWallClocks(900);
+    Application shop = connect("lease", "give_back");
+    setWallClocks(0);
+    run(15_000);
+    long endsMs = world.trueTimeNs() / MS + 10_000;
+    shop.emit("lease", Map.of("id", "k", "ends_ms", endsMs));
+    runUntil((endsMs - 700) * MS);
+    shop.emit("give_back", Map.of("id", "k"));
+    assertNoFalseViolation();
+  }
+
+  @Test
+  void aRuleReadsTheDateThroughARoundingFunction() {
+    setWallClocks(600_000);
+    Application shop = connect("use");
+    setWallClocks(0);
+    run(15_000);
+    shop.emit("use", Map.of("id", "k", "ends_s", world.trueTimeNs() / MS / 1000 + 300));
+    assertNoFalseViolation();
+  }
+
+  /** Orders, and returns the true time of the deadline. */
+  private long order(Application shop) {
+    shop.emit("order", Map.of("id", "k"));
+    return world.trueTimeNs() + 60_000 * MS;
+  }
+
+  private void settle(Application shop, long trueNs) {
+    runUntil(trueNs);
+    shop.emit("settle", Map.of("id", "k"));
+  }
+
+  /** Then breaks a rule in earnest, to show that the cluster still judges. */
+  private void assertNoFalseViolation() {
+    run(45_000);
+    Application control = connect("lock", "open");
+    control.emit("lock", Map.of("id", "control"));
+    control.emit("open", Map.of("id", "control"));
+    run(5000);
+    List<Verdict> all = subscriber.verdicts();
+    assertThat(subscriber.violations())
+        .filteredOn(one -> all.stream().noneMatch(other -> one.id().equals(other.withdraws())))
+        .extracting(one -> one.rule().name() + " " + one.binding().get("id"))
+        .containsExactly("locked control");
+  }
+
+  private void applyRule(String text) {
+    run(3000);
+    var _ = new Operator(cluster).await(new Request.ApplyRules(Map.of("more", text), true, false));
+  }
+
+  private Host leader() {
+    var status = new Operator(cluster).await(new Request.GetStatus()).orElseThrow();
+    return world.host(((ControllerStatus) status).leader());
+  }
+
+  private Application connect(String... types) {
+    RuleSet rules = RuleSet.compile(RULES);
+    String name = types[0] + world.elapsedNs();
+    Application application =
+        new Application(cluster, name, Stream.of(types).map(rules::event).toList(), 1 << 20, 100);
+    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(20))).isTrue();
+    run(1000);
+    return application;
+  }
+
+  private void setWallClocks(int aheadMs) {
+    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMillis(aheadMs)));
+  }
+
+  private void runUntil(long trueNs) {
+    world.runFor(Duration.ofNanos(trueNs - world.trueTimeNs()));
+  }
+
+  private void run(int ms) {
+    world.runFor(Duration.ofMillis(ms));
+  }
+}
