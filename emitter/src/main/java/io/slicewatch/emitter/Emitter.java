@@ -194,7 +194,8 @@ public final class Emitter implements AutoCloseable {
   private Function<Totals, Delivery> judge() {
     AtomicLong reported = reportedGaps.get();
     return totals -> {
-      long gaps = totals.dropped() + totals.refused() + totals.malformedNotices() + recorder.strayCount();
+      long gaps =
+          totals.dropped() + totals.refused() + totals.malformedNotices() + recorder.strayCount();
       boolean more = reported.getAndAccumulate(gaps, Math::max) < gaps;
       return more ? Delivery.WITH_GAPS : Delivery.ACCEPTED;
     };

@@ -1,6 +1,5 @@
 package io.slicewatch.emitter;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.emitter.SourcePlan.AtExit;
@@ -15,6 +14,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Describes an {@link Emitter}. A wrong setting throws {@link IllegalArgumentException}. */
@@ -133,7 +133,10 @@ public final class EmitterBuilder {
     return this;
   }
 
-  /** Limits how long {@link #connect} waits. By default that is 2 s, or 15 s while a node is reached. */
+  /**
+   * Limits how long {@link #connect} waits. By default that is 2 s, or 15 s while a node is
+   * reached.
+   */
   public EmitterBuilder connectWait(Duration limit) {
     connectWait = limit;
     return this;

@@ -1,12 +1,12 @@
 package io.slicewatch.emitter;
 
-import java.time.Duration;
 import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.wire.Tags;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

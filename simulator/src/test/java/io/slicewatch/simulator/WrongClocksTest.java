@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Request;
-import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -17,7 +16,6 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

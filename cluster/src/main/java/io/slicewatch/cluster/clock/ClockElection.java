@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.clock;
 
-import java.util.function.Predicate;
 import io.slicewatch.cluster.clock.ClockVote.Basis;
 import java.time.Duration;
 import java.util.Collection;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.clock.RoundTrip;
 import io.slicewatch.cluster.clock.ClockKeeper;
 import io.slicewatch.cluster.clock.ClockMessage;
+import io.slicewatch.cluster.clock.RoundTrip;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.feed;
 
-import java.util.stream.IntStream;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.wire.EventSchema;
@@ -11,6 +10,7 @@ import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Rewrites events from the fields that their source declared to those that the rules declare.

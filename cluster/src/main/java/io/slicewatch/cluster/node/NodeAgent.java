@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.clock.SuspensionWatch;
 import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.clock.EmitterWitnesses;
 import io.slicewatch.cluster.clock.SlewedClock;
+import io.slicewatch.cluster.clock.SuspensionWatch;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Echo;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;

@@ -48,7 +48,9 @@ public interface Platform extends Spool.Allocator {
   /** Reads the host's wall clock, in ns since 1970. It may be wrong, and may jump. Any thread. */
   long wallNs();
 
-  /** Reads a clock that runs on through a suspension, to 10 ms. Without one, the wall clock does. */
+  /**
+   * Reads a clock that runs on through a suspension, to 10 ms. Without one, the wall clock does.
+   */
   default long uptimeNs() {
     return wallNs();
   }

@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.sender;
 
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
@@ -8,6 +7,7 @@ import io.slicewatch.emitter.spool.Visits;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DataFrame.Asks;
 import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;

@@ -21,7 +21,8 @@ public final class Dates {
     dates.findInstants(lines);
     List<Expr> parts = new ArrayList<>();
     lines.forEach(line -> line.forEachExpr(parts::add));
-    return parts.stream().anyMatch(part -> dates.comparesWithDate(part) || dates.scalesInstant(part))
+    return parts.stream()
+            .anyMatch(part -> dates.comparesWithDate(part) || dates.scalesInstant(part))
         || rule.states().stream()
             .anyMatch(s -> s.deadline() instanceof Deadline.At at && dates.shift(at.timeNs()) != 1);
   }
