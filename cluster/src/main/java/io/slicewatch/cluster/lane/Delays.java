@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * The gaps of the present wait for retries, and the keys that were posted in it. Such a gap holds
@@ -38,23 +39,30 @@ final class Delays {
     return keys.size() > KeyHashes.MOST;
   }
 
-  /** The hashes of a post's keys that are not here yet, up to one too many. */
-  List<Integer> newKeysOf(Post post) {
-    Set<Integer> found = new TreeSet<>();
+  /** Those of some hashes that are not here yet, up to one too many. */
+  List<Integer> lacking(IntStream hashes) {
+    return hashes
+        .filter(hash -> !keys.contains(hash))
+        .distinct()
+        .limit(Math.max(0, KeyHashes.MOST + 1 - keys.size()))
+        .boxed()
+        .toList();
+  }
+
+  /** The hashes of a post's keys. */
+  static int[] keysOf(Post post) {
+    IntStream.Builder hashes = IntStream.builder();
     for (Post.Part part : post.parts()) {
       for (Post.Line line : part.lines()) {
-        if (keys.size() + found.size() > KeyHashes.MOST) {
-          return List.copyOf(found);
-        }
         int at = line.offset();
         for (FieldType type : post.schemas().get(line.schema()).types()) {
-          if (type == FieldType.KEY && !keys.contains(KeyHashes.hash(post.values(), at))) {
-            found.add(KeyHashes.hash(post.values(), at));
+          if (type == FieldType.KEY) {
+            hashes.add(KeyHashes.hash(post.values(), at));
           }
           at += line.lost() && type != FieldType.KEY ? 0 : Values.length(type, post.values(), at);
         }
       }
     }
-    return List.copyOf(found);
+    return hashes.build().toArray();
   }
 }

@@ -85,6 +85,7 @@ final class LaneState implements RecordSink {
       long sinceNs,
       long phaseOffset,
       long settledNs,
+      long silentNs,
       long listing,
       @Nullable Long bookmark,
       @Nullable List<EventSchema> logged) {}
@@ -397,6 +398,7 @@ final class LaneState implements RecordSink {
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
       case Note.Delay more -> delays.add(more);
       case Note.DelayOver _ -> delays.clear();
+      case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
       case Note.Reached reached -> lastTimes.put(reached.incarnation(), reached.lastNs());
       case Note.Skipped skipped -> {
         Source source = source(skipped.ref());
@@ -492,6 +494,7 @@ final class LaneState implements RecordSink {
               s.sinceNs,
               s.phaseOffset,
               s.settledNs,
+              s.silentNs,
               s.listing,
               s.bookmark,
               s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas()));
@@ -548,6 +551,7 @@ final class LaneState implements RecordSink {
         state.declare(source, schemas);
       }
       source.settledNs = s.settledNs();
+      source.silentNs = s.silentNs();
       source.listing = s.listing();
       source.bookmark = s.bookmark();
       source.firstSequence = s.first();

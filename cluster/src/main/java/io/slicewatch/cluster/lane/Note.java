@@ -29,7 +29,8 @@ sealed interface Note {
           Reached.class,
           Bookmarked.class,
           Delay.class,
-          DelayOver.class);
+          DelayOver.class,
+          Silent.class);
 
   /**
    * A source's first contact.
@@ -123,6 +124,9 @@ sealed interface Note {
 
   /** Those have been passed on, or were too many. */
   record DelayOver() implements Note {}
+
+  /** For how long, at least, a source that is awaited has not been heard. */
+  record Silent(int ref, long forNs) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -10,11 +10,14 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the frontier of the types that are posted without times behind every post on its way.
@@ -50,6 +53,8 @@ final class PostWatch {
   private static final long REMEMBERED_NS = Duration.ofDays(7).toNanos();
   private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
 
+  private record Keys(int[] hashes, long atNs) {}
+
   private record Heard(PostDesk.Report report, long atNs) {}
 
   /** The latest stretch that gaps cover without a break. */
@@ -63,6 +68,7 @@ final class PostWatch {
   private final SourceGaps gaps;
   private final Map<Integer, Heard> heardByNode = new TreeMap<>();
   private final Map<String, Span> gapByType = new HashMap<>();
+  private final Deque<Keys> recent = new ArrayDeque<>();
   private long troubleSinceNs;
 
   PostWatch(Context context, ClusterClock clock, Draft draft, SourceGaps gaps) {
@@ -107,11 +113,22 @@ final class PostWatch {
     return awaitsRetries();
   }
 
-  /** Counts a post's keys among those that may have been delayed. */
+  /**
+   * Counts a post's keys among those that may have been delayed. Trouble is noticed only after it
+   * has begun, so they are kept for as long as a gap that opens may reach back to them.
+   */
   void noteKeys(Post post) {
-    List<Integer> keys = draft.state().delays().newKeysOf(post);
-    if (!keys.isEmpty()) {
-      draft.note(new Note.Delay(List.of(), keys));
+    recent.add(new Keys(Delays.keysOf(post), clock.nowNs()));
+    if (awaitsRetries() || !draft.state().delays().isEmpty()) {
+      List<Integer> keys =
+          draft
+              .state()
+              .delays()
+              .lacking(recent.stream().flatMapToInt(each -> IntStream.of(each.hashes)));
+      recent.clear();
+      if (!keys.isEmpty()) {
+        draft.note(new Note.Delay(List.of(), keys));
+      }
     }
   }
 
@@ -121,6 +138,10 @@ final class PostWatch {
 
   /** Call this every tick. */
   void ask(ClusterMap map) {
+    long passedNs = Math.max(draft.state().frontier().leastNs(), clock.nowNs() - LONGEST_WAIT_NS);
+    while (!recent.isEmpty() && recent.element().atNs < passedNs) {
+      recent.remove();
+    }
     if (!draft.state().delays().isEmpty()
         && clock.nowNs() > draft.state().delayedUntilNs() + Protocol.MAX_AHEAD_NS) {
       gaps.narrowDelays();

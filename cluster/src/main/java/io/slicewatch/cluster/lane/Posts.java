@@ -284,8 +284,8 @@ final class Posts {
       if (postWatch.arrived(awaited(post, types), earliestNs)) {
         // The gap stands for the wait, so the bound need not.
         earliestNs = Math.max(earliestNs, Math.max(latestOpenNs, firstNs - arrival.errorNs()));
-        postWatch.noteKeys(post);
       }
+      postWatch.noteKeys(post);
     }
     return new Stamps(post, firstNs, earliestNs, arrival.readNs() + arrival.errorNs(), nowNs);
   }

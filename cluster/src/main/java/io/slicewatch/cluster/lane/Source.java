@@ -38,6 +38,7 @@ final class Source {
   long gapId;
   long sinceNs;
   long phaseOffset;
+  long silentNs;
 
   // Known only to the primary, in its term. Frames' promises are not logged: frontiers stand for
   // them.

@@ -44,6 +44,13 @@ final class SourceGaps {
     draft.state().sources().stream().filter(Source::hasOpenGap).forEach(this::join);
   }
 
+  /** Tells the next primary for how long a source has been awaited. */
+  void noteSilence(Source source, long forNs) {
+    if (forNs != source.silentNs) {
+      draft.note(new Note.Silent(source.ref(), forNs));
+    }
+  }
+
   /** Opens a gap after a silent source's last promise. */
   void open(Source source) {
     open(source, source.promiseNs + 1);

@@ -41,6 +41,9 @@ final class Watch {
   /** A source counts as held back, not as overdue, for this long after backpressure. */
   private static final long HELD_BACK_NS = 2_000_000_000;
 
+  /** Silence is logged in these steps, and a new primary gives every source one more to find it. */
+  private static final long SILENCE_STEP_NS = 5_000_000_000L;
+
   private final LaneState state;
   private final SourceGaps gaps;
   private final ClusterClock clock;
@@ -59,6 +62,7 @@ final class Watch {
     for (Source source : state.sources()) {
       source.holdsFrontier = source.phase == Note.Phase.WATCHED;
       source.awaitsReconnect = source.holdsFrontier;
+      source.heardAtNs = -source.silentNs;
       source.promiseNs = source.holdsFrontier ? state.floorNs(source) : source.sinceNs - 1;
       source.promiseNs =
           Math.max(source.promiseNs, Math.max(source.impliedPromiseNs(), source.postedPromiseNs));
@@ -161,7 +165,9 @@ final class Watch {
   }
 
   private boolean isStillAwaited(Source source, long sourceWaitNs) {
-    if (silentForNs(source) > sourceWaitNs) {
+    gaps.noteSilence(source, silentForNs(source) / SILENCE_STEP_NS * SILENCE_STEP_NS);
+    if (silentForNs(source) > sourceWaitNs
+        && listenedNs > Math.min(sourceWaitNs, SILENCE_STEP_NS)) {
       source.holdsFrontier = false;
       if (!source.hasOpenGap()) {
         gaps.open(source);

@@ -277,6 +277,18 @@ class OwnTimesTest {
     assertThat(((Post.Taken) rig.answers().getFirst()).refused()).isEmpty();
   }
 
+  @Test
+  void aFailoverDoesNotStartTheWaitForASilentSourceAgain() {
+    promise(rig.nowNs(), false);
+    rig.run(26_000);
+    rig.failOver(100);
+    rig.run(4000);
+    assertThat(rig.notices).isEmpty();
+
+    rig.run(3000);
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+  }
+
   private void promise(long promiseNs, boolean closes) {
     Post.Part part = part(new Post.OwnTimes(0, promiseNs, closes), 0);
     send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));
