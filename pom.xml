@@ -246,6 +246,8 @@
 
   <profiles>
     <profile>
+      <!-- Builds the Kafka and Flink job that Slicewatch is compared with. It is off because it
+           downloads Flink. Use it to repeat that comparison. See journal/switches.md. -->
       <id>peer</id>
       <modules>
         <module>peer</module>
@@ -253,6 +255,8 @@
     </profile>
     <!-- The formatter, the linters and the nullness checker. Maven itself must run on JDK 25. -->
     <profile>
+      <!-- It is off because it slows the build, and needs Maven on JDK 25. Use it before a commit.
+           See journal/switches.md. -->
       <id>checks</id>
       <build>
         <plugins>

@@ -86,6 +86,8 @@ final class DestinationsCommand {
         description = "violations (the default), inconclusive, or troubles of the cluster itself.")
     Destination.Topic topic = Destination.Topic.VIOLATIONS;
 
+    // Spares a receiver the suspects. It is off because a real failure in a gap would then reach
+    // nobody. Use it when another destination hears of suspects. See journal/notifications.md.
     @Option(
         names = "--violations-only",
         description = "Do not tell it of suspects and mass loss beside the violations.")

@@ -63,6 +63,9 @@ final class KafkaCommand implements Callable<Integer> {
       description = "A properties file for Kafka's client, as for TLS or SASL.")
   @Nullable Path config;
 
+  // Keeps other rules from waiting for Kafka, by --max-delay and through its outages. It is off
+  // because a type that is left out is not waited for, and gives false violations. Use it when the
+  // rules also have events from elsewhere. See journal/switches.md.
   @Option(
       names = "--types",
       paramLabel = "EVENT",
@@ -84,11 +87,17 @@ final class KafkaCommand implements Callable<Integer> {
           "How long after its time a record may reach Kafka. Alerts wait as long. Default: 1s.")
   Duration maxDelay = Duration.ofSeconds(1);
 
+  // Makes rules exact from the first start. It is off because an earlier record that does matter
+  // would then give a false violation. Use it for a topic whose keys so far are finished. See
+  // journal/relayed-logs.md.
   @Option(
       names = "--fresh",
       description = "Say that the records from before the first start do not matter: no gap.")
   boolean fresh;
 
+  // Keeps close records of a partition from racing. It is off because it gave 81 false violations
+  // in 200 cases when two producers shared a partition. Use it only if one producer writes each
+  // partition. See journal/switches.md.
   @Option(
       names = "--one-producer",
       description = "Say that a partition's records without a source happened in its order.")

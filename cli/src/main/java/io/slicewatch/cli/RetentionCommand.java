@@ -30,6 +30,9 @@ final class RetentionCommand implements Callable<Integer> {
       description = "Drop the verdicts that are older than this.")
   @Nullable Duration age;
 
+  // Bounds the verdict log below what the disk allows. It is off because no one size suits most
+  // disks, and verdicts already give way to a full one. Set it where the disk is shared. See
+  // journal/verdict-log.md, "Retention by size".
   @Option(
       names = "--max-size",
       paramLabel = "SIZE",

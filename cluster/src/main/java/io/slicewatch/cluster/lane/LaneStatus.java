@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.stream.IntStream;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -22,8 +25,8 @@ import tools.jackson.databind.util.StdConverter;
  * @param refused the events of its present sources that became gaps
  * @param heldBackFrames how many frames it has refused for now, or had from sources that were out
  *     of credit
- * @param sources the least promise first, and at most {@link #MAX_SOURCES} unless all were asked
- *     for
+ * @param sources the least promise first, and unless all were asked for, only {@link #MAX_SOURCES}
+ *     and those that show more types
  */
 public record LaneStatus(
     int lane,
@@ -151,7 +154,20 @@ public record LaneStatus(
       }
     }
     found.sort(Comparator.comparingLong(SourceStatus::promiseNs));
-    return all ? found : List.copyOf(found.subList(0, Math.min(found.size(), MAX_SOURCES)));
+    return all ? found : shorten(found);
+  }
+
+  /** Past the limit, a source is kept if it is the first with one of its types in its state. */
+  private static List<SourceStatus> shorten(List<SourceStatus> all) {
+    Map<State, Set<String>> typesByState = new EnumMap<>(State.class);
+    List<SourceStatus> kept = new ArrayList<>();
+    for (SourceStatus source : all) {
+      Set<String> types = typesByState.computeIfAbsent(source.state, _ -> new HashSet<>());
+      if (types.addAll(source.types) || kept.size() < MAX_SOURCES) {
+        kept.add(source);
+      }
+    }
+    return kept;
   }
 
   private static State stateOf(Source source, LaneFrontier frontier, Watch watch) {

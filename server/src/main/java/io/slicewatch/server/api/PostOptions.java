@@ -67,8 +67,17 @@ record PostOptions(
     long promiseNs = promiseNs(call.parameter("promise"));
     boolean closes = flag(call, "close");
     boolean ownTimes = closes || promiseNs != Post.ABSENT;
+    // With on_arrival nothing waits for the post, and no delay makes a gap. It is off because a
+    // delay could then make a false violation. Use it when the events really do happen as the
+    // cluster takes them, as in a test. See journal/http-events.md.
     boolean onArrival = flag(call, "on_arrival");
+    // With error_ms, a failure that hangs on a closer order is a suspect. It is 0 by default, as
+    // for a file, since only the client knows its clock. Give it whenever rules compare two
+    // sources' times. See journal/switches.md.
     long errorNs = MILLISECONDS.toNanos(call.number("error_ms", 0, MAX_ERROR_MS));
+    // A key or numbers make a retry count once. They are off because only the client can give them,
+    // and the lane must remember each. Use one of them in any client that retries. See
+    // journal/http-events.md.
     String key = call.headers().get("Idempotency-Key");
     require(numbered || !ownTimes, "promise and close go with source, incarnation and sequence");
     require(types == null || ownTimes, "types goes with promise or close");

@@ -70,6 +70,9 @@ final class VerdictRoutes {
     long untilNs = startNs + waitNs;
     boolean fromEnd = "end".equals(call.parameter("from"));
     long from = fromEnd ? 0 : call.number("from", 0, Long.MAX_VALUE);
+    // With `ahead`, other alerts pass a storm: to a slow reader, the latest came after 2.3 s
+    // instead of 5.1. It is off because the reader must keep a second number, and sees them again
+    // if it loses that. Use it in a follower that pages people. See journal/interrupting.md.
     boolean inOrder = call.parameter("ahead") == null;
     long ahead = call.number("ahead", 0, Long.MAX_VALUE);
     long end = fromEnd || waitNs == 0 ? log.end() : 0;
