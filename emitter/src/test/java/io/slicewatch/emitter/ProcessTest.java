@@ -1,6 +1,7 @@
 package io.slicewatch.emitter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.wire.Request.Ending;
 import java.io.BufferedReader;
@@ -15,7 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +100,20 @@ class ProcessTest {
     }
     adoptOne();
     assertThat(node.lane.only().texts()).containsExactly("last 1");
+  }
+
+  @Test
+  void connectOutwaitsANodeThatIsReachedButSlow() throws Exception {
+    FutureTask<Emitter> connecting =
+        new FutureTask<>(Holds.source().cluster(cluster).spoolDirectory(spools)::connect);
+    synchronized (node.lane) {
+      new Thread(connecting).start();
+      assertThatThrownBy(() -> connecting.get(3, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+    }
+    try (Emitter emitter = connecting.get()) {
+      assertThat(emitter.isWatched()).isTrue();
+    }
   }
 
   @Test

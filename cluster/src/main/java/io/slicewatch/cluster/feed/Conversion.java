@@ -10,6 +10,7 @@ import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Rewrites events from the fields that their source declared to those that the rules declare.
@@ -53,6 +54,16 @@ public final class Conversion {
           case DECIMAL -> given == FieldType.INT;
           case INT, BOOL -> false;
         };
+  }
+
+  /** Whether a source's events have every field that the rules need, of a type that converts. */
+  public static boolean fits(EventSchema from, EventType type) {
+    Conversion to = new Conversion(from, type);
+    return IntStream.range(0, to.fromFields.length)
+        .allMatch(field ->
+            type.isOptional(field)
+                || (to.fromFields[field] >= 0
+                    && converts(to.fromTypes[to.fromFields[field]], type.fieldTypes()[field])));
   }
 
   /**
