@@ -25,6 +25,9 @@ public interface Engine extends Instances, AutoCloseable {
   /** The cut of a rule that has never been advanced. */
   long BEGINNING = Long.MIN_VALUE;
 
+  /** The cut of a rule that has been {@linkplain #abandon abandoned}, and so wants no input. */
+  long ABANDONED = Long.MAX_VALUE;
+
   /** Makes an empty engine, which holds no memory off the heap until it has a row. */
   static Engine create(Program program, PositionRange range, Sources sources, VerdictSink sink) {
     return new RowEngine(program, range, sources, sink, RowEngine.FAMILY_SIZE);
@@ -43,6 +46,14 @@ public interface Engine extends Instances, AutoCloseable {
   void advance(BitSet rules, long timeNs);
 
   long cutNs(int rule);
+
+  /**
+   * Gives up for good a rule that is not interrupted. It forgets all that it holds, and reports a
+   * gap that never ends.
+   *
+   * @param checkedNs the time up to which its verdicts have been given
+   */
+  void abandon(int rule, long checkedNs);
 
   /**
    * Starts a turn, in which a rule that has a storm of work is <em>interrupted</em>. The engine

@@ -63,6 +63,9 @@ public interface GapHooks {
   /** The rule's cut has moved to this time. Its timers have fired. */
   void advanced(int rule, long timeNs);
 
+  /** The rule is checked no further than this time, and nothing that is held for it is needed. */
+  void abandoned(int rule, long checkedNs);
+
   /** Sets who hears of events in a stretch that was judged without them. At first nobody does. */
   void onLateNews(Consumer<LateNews> listener);
 

@@ -58,6 +58,11 @@ public final class MemoryBudget {
     return residentBytes.get() > bytes + bytes / 8 + TOLERATED_BYTES;
   }
 
+  /** Tells whether the reserve is gone too, in which engines may work on towards freeing memory. */
+  public boolean isOverrun() {
+    return residentBytes.get() > bytes + bytes / 4 + 3 * TOLERATED_BYTES;
+  }
+
   /**
    * Records a change in what is held for a while beside the rows, and returns how much more would
    * fit: in what the rows leave free, and an eighth of the budget more. If that is negative, the

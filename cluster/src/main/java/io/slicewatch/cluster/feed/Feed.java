@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.feed;
 
+import java.util.function.LongSupplier;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;
@@ -54,6 +55,7 @@ public final class Feed {
   private final int lane;
   private final Log log;
   private final LaneEntries entries;
+  private final LongSupplier reliefNs;
   private final RecentEntries recent;
   private final Subscribers subscribers = new Subscribers();
   private final EntryRouter.Shared shared;
@@ -77,7 +79,9 @@ public final class Feed {
       ClusterMap map,
       int lane,
       Log log,
-      LaneEntries entries) {
+      LaneEntries entries,
+      LongSupplier reliefNs) {
+    this.reliefNs = reliefNs;
     this.context = context;
     this.services = services;
     this.map = map;
@@ -309,6 +313,7 @@ public final class Feed {
             recent.endOffset(),
             span.entryBytes(),
             span.frontier(),
+            reliefNs.getAsLong(),
             shares));
   }
 

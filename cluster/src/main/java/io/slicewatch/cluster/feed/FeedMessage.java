@@ -44,6 +44,8 @@ public interface FeedMessage extends Message {
    * @param endOffset the end of the lane's log
    * @param entryBytes the size of the entries in the log
    * @param frontier that of the last entry, or null if there is none
+   * @param reliefNs the place of the lane's latest notice that may end doubt, or 0. It is told here
+   *     because a copy that is out of memory takes no entries
    */
   record Delivery(
       int lane,
@@ -52,12 +54,13 @@ public interface FeedMessage extends Message {
       long endOffset,
       long entryBytes,
       @Nullable LaneFrontier frontier,
+      long reliefNs,
       List<Share> shares)
       implements FeedMessage {
     /** The same delivery for one copy. */
     public Delivery only(Share share) {
       return new Delivery(
-          lane, fromOffset, toOffset, endOffset, entryBytes, frontier, List.of(share));
+          lane, fromOffset, toOffset, endOffset, entryBytes, frontier, reliefNs, List.of(share));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.stream.Stream;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -25,6 +28,11 @@ final class SourceGaps {
 
   private static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** With its frontier this far behind, a lane may be held by shards that are full of doubt. */
+  private static final long HELD_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final int MOST_ENDED_SILENCES = 1024;
+
   private final Draft draft;
   private final ClusterClock clock;
   private final RandomGenerator random;
@@ -32,6 +40,8 @@ final class SourceGaps {
   private final MassLoss massLoss = new MassLoss();
   private final Map<Long, Set<Source>> sourcesByOpenGap = new HashMap<>();
   private final Map<List<String>, Gap> sharedByTypes = new HashMap<>();
+  private final Queue<Long> endedSilences = new ArrayDeque<>();
+  private long reliefNs;
   private long periodEndNs;
   private int gapsInPeriod;
 
@@ -164,6 +174,10 @@ final class SourceGaps {
       stretch(source, types, source.promiseNs + 1, untilNs, Gap.Reason.DIED);
     } else if (leave(source)) {
       pool.forgetSilencesIn(source.gapId);
+      endedSilences.add(source.gapId);
+      if (endedSilences.size() > MOST_ENDED_SILENCES) {
+        endedSilences.remove();
+      }
       draft.gap(new GapNotice.Ended(untilNs + 1, source.gapId, untilNs, false));
     } else if (source.phase != Note.Phase.DISMISSED) {
       // The others may yet return and clear the shared gap, so this source's part must stay.
@@ -191,6 +205,14 @@ final class SourceGaps {
       ids.add(gapId);
     }
     ids.forEach(id -> draft.gap(new GapNotice.Dismissed(atNs, id)));
+    reliefNs = Math.max(reliefNs, atNs);
+    if (atNs - commonNs() > HELD_NS) {
+      // All that a silence held back is reported when it is dismissed, so sooner changes no more.
+      Stream.concat(sourcesByOpenGap.keySet().stream(), endedSilences.stream())
+          .filter(id -> gapId == Gap.ALL || id == gapId)
+          .sorted()
+          .forEach(id -> draft.gap(new GapNotice.Dismissed(commonNs() + 1, id)));
+    }
     for (Source source : draft.state().sources()) {
       if (source.phase == Note.Phase.SILENT && (gapId == Gap.ALL || gapId == source.gapId)) {
         draft.note(
@@ -199,11 +221,17 @@ final class SourceGaps {
     }
   }
 
+  /** The place of the latest notice of this term that may end doubt, or 0. */
+  long reliefNs() {
+    return reliefNs;
+  }
+
   private void endKnown(Source source) {
     long untilNs = Math.max(source.sinceNs, draft.state().floorNs(source));
     if (leave(source)) {
-      draft.gap(
-          new GapNotice.Ended(Math.max(untilNs, commonNs()) + 1, source.gapId, untilNs, true));
+      long atNs = Math.max(untilNs, commonNs()) + 1;
+      draft.gap(new GapNotice.Ended(atNs, source.gapId, untilNs, true));
+      reliefNs = Math.max(reliefNs, atNs);
     }
   }
 

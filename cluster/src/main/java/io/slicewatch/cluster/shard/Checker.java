@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
@@ -49,12 +50,16 @@ final class Checker {
   private final Scouting scouting;
   private final Pace pace;
   private final StormTurns stormTurns;
+  private final Runnable reload;
   private Context.@Nullable Timer turn;
+  private boolean hasWorkLeft;
   private long lagNs;
   private boolean turnedAtEnd;
   private boolean closed;
 
-  Checker(Home home, List<Part> state, TwinDigests digests, LoadSample sample) {
+  /** {@code reload} must close this, and get the state anew. */
+  Checker(Home home, List<Part> state, TwinDigests digests, LoadSample sample, Runnable reload) {
+    this.reload = reload;
     this.home = home;
     this.digests = digests;
     this.sample = sample;
@@ -70,8 +75,18 @@ final class Checker {
   }
 
   void take(List<Delivery> deliveries) {
-    deliveries.forEach(intake::take);
-    turnAfter(0);
+    Runnable taking =
+        () -> {
+          if (scouting.isOut()) {
+            home.mishaps.scoutAtWork();
+          }
+          deliveries.forEach(intake::take);
+        };
+    if (home.mishaps.finishes(taking)) {
+      turnAfter(0);
+    } else {
+      reload.run();
+    }
   }
 
   void twinProgressed(ShardMessage.Progress progress) {
@@ -98,27 +113,18 @@ final class Checker {
     Frontiers frontiers = intake.frontiers();
     long[] beforeNs = new long[home.program().rules().size()];
     Arrays.setAll(beforeNs, parts::cutNs);
-    boolean merging = false;
-    boolean scouts = false;
-    boolean storms = false;
-    boolean isCrowded = false;
     boolean full = home.isBackedUp();
+    boolean merging = false;
+    hasWorkLeft = false;
     if (home.storms.startTurn(full)) {
-      boolean few = parts.rows() < FEW_ROWS;
-      stormTurns.start();
-      for (Engine engine : parts.engines()) {
-        IntToLongFunction stopsNs = rule -> stopNs(engine, rule, frontiers, few);
-        isCrowded |=
-            intake.inbox().advance(new Watched(engine), stopsNs, frontiers::ofRule)
-                && parts.crowds(engine).isAnyInside();
+      if (!home.mishaps.finishes(() -> work(frontiers, full, startNs))) {
+        reload.run();
+        return;
       }
-      scouting.endIfOvertaken(parts);
       merging = parts.merge();
-      scouts = !full && scouting.turn(parts, intake.inbox(), frontiers);
-      storms = !full && stormTurns.resume(startNs);
       home.publisher.flush();
     }
-    boolean more = merging || scouts || storms || isCrowded;
+    boolean more = merging || hasWorkLeft;
     long progressNs = Long.MAX_VALUE;
     lagNs = 0;
     turnedAtEnd = intake.isAtEnd();
@@ -134,7 +140,7 @@ final class Checker {
       }
     }
     scouting.turned(leastCutNs(), frontiers.commonNs(), lagNs > STEP_NS && !full);
-    intake.worked(parts::cutNs, frontiers.commonNs(), isOutOfMemory() ? 0 : progressNs);
+    intake.worked(parts::cutNs, frontiers.commonNs(), isOutOfMemory() && !seeksRelief() ? 0 : progressNs);
     pace.turned(startNs, more ? lagNs : 0, Math.max(0, frontiers.commonNs()) - lagNs);
     if (more) {
       turnAfter(0);
@@ -145,6 +151,43 @@ final class Checker {
     } else if (full) {
       turnAfter(FULL_WAIT_NS);
     }
+  }
+
+  private void work(Frontiers frontiers, boolean full, long startNs) {
+    boolean few = parts.rows() < FEW_ROWS;
+    stormTurns.start();
+    for (Engine engine : parts.engines()) {
+      for (IntToLongFunction stopsNs :
+          home.mishaps.passes(engine, rule -> stopNs(engine, rule, frontiers, few))) {
+        hasWorkLeft |=
+            intake.inbox().advance(new Watched(engine), stopsNs, frontiers::ofRule)
+                && parts.crowds(engine).isAnyInside();
+      }
+    }
+    scouting.endIfOvertaken(parts);
+    hasWorkLeft |= !full && scouting.turn(parts, intake.inbox(), frontiers);
+    hasWorkLeft |= !full && stormTurns.resume(startNs);
+  }
+
+  /**
+   * Whether a copy that is out of memory should take more input all the same, since a dismissal,
+   * the end of a gap or the removal of a rule is ahead and may free some. When even the reserve for
+   * that is gone, a rule that is to be removed is given up at once.
+   */
+  private boolean seeksRelief() {
+    boolean isOverrun = home.services.rowBudget().isOverrun();
+    boolean isAhead = leastCutNs() < intake.reliefNs();
+    for (RuleVersion rule : home.program().rules()) {
+      int index = rule.index();
+      if (rule.untilNs() != Long.MAX_VALUE && parts.cutNs(index) < rule.untilNs()) {
+        isAhead = true;
+        if (isOverrun && !parts.isBeyondCut(index)) {
+          scouting.close();
+          parts.abandon(index);
+        }
+      }
+    }
+    return isAhead && !isOverrun;
   }
 
   /** How far a rule may go for now. */
@@ -210,6 +253,11 @@ final class Checker {
     @Override
     public Crowds crowds() {
       return parts.crowds(engine);
+    }
+
+    @Override
+    public void starting(BitSet rules, long stopNs) {
+      home.mishaps.atWork(rules, engine.cutNs(rules.nextSetBit(0)), stopNs);
     }
 
     @Override

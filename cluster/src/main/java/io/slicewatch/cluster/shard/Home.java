@@ -26,6 +26,7 @@ final class Home implements VerdictSink {
   final PositionRange range;
   final VerdictPublisher publisher;
   final Withdrawals withdrawals = new Withdrawals(this);
+  final Mishaps mishaps = new Mishaps(this);
   final Storms storms = new Storms();
   Sources sources;
   private InputSources inputSources;

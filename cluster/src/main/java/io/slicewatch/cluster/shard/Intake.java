@@ -45,6 +45,7 @@ final class Intake {
   private long shareBytes;
   private long crowdBytes;
   private double windowSeconds;
+  private long reliefNs;
   private long events;
   private long entryBytes;
   private long followedNs;
@@ -100,6 +101,7 @@ final class Intake {
     if (lane == null) {
       return;
     }
+    reliefNs = Math.max(reliefNs, delivery.reliefNs());
     long before = inbox.memoryBytes();
     int taken = lane.take(delivery, change, inbox);
     lane.recent.add(inbox.memoryBytes() - before, home.context.monotonicNs());
@@ -107,6 +109,11 @@ final class Intake {
       events += taken;
       entryBytes += delivery.entryBytes();
     }
+  }
+
+  /** See {@link Delivery#reliefNs}. */
+  long reliefNs() {
+    return reliefNs;
   }
 
   Inbox inbox() {

@@ -44,6 +44,22 @@ final class Parts {
     this.home = home;
     this.engines = engines;
     setProgram(home.program());
+    engines.forEach(home.mishaps::abandonCulprits);
+    for (int rule = 0; rule < home.program().rules().size(); rule++) {
+      if (limitNs(rule) == Engine.ABANDONED && !isWhole()) {
+        abandon(rule);
+      }
+    }
+  }
+
+  /** Gives up a rule in every part that has not yet. */
+  void abandon(int rule) {
+    stopPouring();
+    for (Engine engine : engines) {
+      if (engine.cutNs(rule) != Engine.ABANDONED) {
+        engine.abandon(rule, engine.cutNs(rule));
+      }
+    }
   }
 
   List<Engine> engines() {

@@ -81,9 +81,10 @@ final class Reports {
   private static List<Integer> drained(Engine engine) {
     return engine.program().rules().stream()
         .filter(rule -> rule.untilNs() == Long.MAX_VALUE)
+        .filter(rule -> rule.drainFromNs() != Long.MAX_VALUE)
         .filter(rule -> engine.cutNs(rule.index()) >= rule.drainFromNs())
         .map(RuleVersion::index)
-        .filter(engine::holdsNothing)
+        .filter(rule -> engine.cutNs(rule) == Engine.ABANDONED || engine.holdsNothing(rule))
         .toList();
   }
 
@@ -119,7 +120,14 @@ final class Reports {
 
   private String phase() {
     if (checker.isOutOfMemory()) {
-      return "out of memory: add a node, or give this one more memory or disk";
+      return "out of memory: add a node, or give this one more memory or disk. Or dismiss gaps, or remove a rule";
+    }
+    for (RuleVersion rule : home.program().rules()) {
+      if (rule.untilNs() == Long.MAX_VALUE
+          && checker.parts().cutNs(rule.index()) == Engine.ABANDONED) {
+        return "not checking rule %s, which met an error in Slicewatch: remove or change the rule"
+            .formatted(rule.name());
+      }
     }
     return checker.parts().isWhole() ? "running" : "merging";
   }

@@ -69,6 +69,7 @@ final class Scouting {
     boolean isWorthIt = frontiers.commonNs() > home.services.clock().nowNs() - MAX_INPUT_AGE_NS;
     boolean mayScout =
         isWorthIt
+            && home.mishaps.mayScout()
             && parts.isWhole()
             && (isOut()
                 || (!parts.crowds(parts.whole()).isAnyInside() && duty.maySetOut(isChosen, nowNs)));
@@ -82,6 +83,7 @@ final class Scouting {
       inbox = current;
       current.setLatecomers(scout);
     }
+    home.mishaps.scoutAtWork();
     return scout != null && scout.advance(current, frontiers.commonNs(), frontiers.overdue());
   }
 

@@ -54,7 +54,7 @@ public final class Shard implements Actor {
 
   private void run(List<Part> state) {
     LoadSample sample = new LoadSample(home);
-    Checker checker = new Checker(home, state, digests, sample);
+    Checker checker = new Checker(home, state, digests, sample, this::recover);
     running =
         new Running(
             checker,

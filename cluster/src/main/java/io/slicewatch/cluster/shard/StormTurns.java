@@ -66,7 +66,7 @@ final class StormTurns {
     Engine engine = parts.whole();
     BitSet rules = engine.interrupted();
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
-      engine.resume(rule);
+      resume(engine, rule);
       if (!engine.isInterrupted(rule)) {
         BitSet finished = new BitSet();
         finished.set(rule);
@@ -82,10 +82,17 @@ final class StormTurns {
     boolean any = false;
     for (Engine engine : parts.engines()) {
       BitSet rules = engine.interrupted();
-      rules.stream().forEach(engine::resume);
+      rules.stream().forEach(rule -> resume(engine, rule));
       any |= !rules.isEmpty();
     }
     return any;
+  }
+
+  private void resume(Engine engine, int rule) {
+    BitSet only = new BitSet();
+    only.set(rule);
+    home.mishaps.atWork(only, engine.cutNs(rule), engine.cutNs(rule) + 1);
+    engine.resume(rule);
   }
 
   /** Whether a rule should be given no more input for now. */

@@ -59,7 +59,10 @@ final class TwinDigests {
       if (rule.fromNs() <= cutNs) {
         running++;
         // A copy that has loaded its state again passes the same times again.
-        if (rules.get(rule.index()) && !sum.rules.get(rule.index())) {
+        if (engine.cutNs(rule.index()) == Engine.ABANDONED) {
+          sum.rules.set(rule.index());
+          sum.mayDiffer |= cutNs < rule.untilNs();
+        } else if (rules.get(rule.index()) && !sum.rules.get(rule.index())) {
           sum.rules.set(rule.index());
           sum.mayDiffer |= engine.gaps().hasLocalGap(rule.index());
           sum.digest += engine.digest(rule.index()) * (2L * rule.index() + 1);

@@ -271,8 +271,28 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
+  public void abandoned(int index, long checkedNs) {
+    RuleVersion rule = engine.program().rule(index);
+    tracker(rule).close();
+    trackers[index] = null;
+    started.set(index);
+    long fromNs = Math.max(Math.max(checkedNs + 1, rule.fromNs()), Presumption.BEGINNING_NS);
+    long id = (rule.key() - fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
+    List<String> types = List.copyOf(rule.eventNames());
+    Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, types, fromNs, Gap.Reason.ABANDONED);
+    Stretch endless = new Stretch(fromNs, gap, Timeline.OPEN);
+    Tracker tracker = tracker(rule);
+    tracker.cases.timeline.add(endless, Cause.ALL_TYPES);
+    tracker.judge.gap(endless, fromNs);
+  }
+
+  @Override
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
     Tracker tracker = find(rule);
+    if (tracker != null && engine.cutNs(rule) == Engine.ABANDONED) {
+      boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
+      return Explanations.describe(isInForce ? gapsOf(tracker) : List.of());
+    }
     return tracker == null
         ? List.of()
         : Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
@@ -395,11 +415,14 @@ public final class Doubts implements GapHooks {
   @Override
   public boolean hasLocalGap(int rule) {
     Tracker tracker = find(rule);
-    Cause ever = new Cause(Cause.ALL_TYPES, Long.MIN_VALUE, Long.MAX_VALUE);
     return tracker != null
         && !holdsNothing(rule)
-        && tracker.cases.timeline.blamedFor(ever, Integer.MAX_VALUE).stream()
-            .anyMatch(stretch -> stretch.gap().isLocal());
+        && gapsOf(tracker).stream().anyMatch(stretch -> stretch.gap().isLocal());
+  }
+
+  private static List<Stretch> gapsOf(Tracker tracker) {
+    Cause ever = new Cause(Cause.ALL_TYPES, Long.MIN_VALUE, Long.MAX_VALUE);
+    return tracker.cases.timeline.blamedFor(ever, Integer.MAX_VALUE);
   }
 
   @Override

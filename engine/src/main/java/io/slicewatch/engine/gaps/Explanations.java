@@ -53,6 +53,11 @@ final class Explanations {
       return "this version of the rule took effect at %s, and has not seen any %s before that"
           .formatted(time(stretch.untilNs() + 1), types);
     }
+    if (gap.reason() == Gap.Reason.ABANDONED) {
+      return ("a shard has not checked this version of the rule since %s, and has forgotten its"
+              + " instances: it met an error in Slicewatch, or was removed while the memory was full")
+          .formatted(time(gap.fromNs()));
+    }
     if (gap.reason() == Gap.Reason.CROWDED) {
       return "between %s and %s there were more events of %s than a node had the memory to check for races"
           .formatted(time(gap.fromNs()), time(stretch.untilNs()), types);
@@ -80,7 +85,9 @@ final class Explanations {
 
   private static String remedy(Stretch stretch) {
     String dismiss = "`slicewatch gaps dismiss " + Gap.formatId(stretch.gapId()) + "`";
-    if (stretch.untilNs() == Timeline.OPEN) {
+    if (stretch.gap().reason() == Gap.Reason.ABANDONED) {
+      return "Remove or change the rule, and report any error in the nodes' logs";
+    } else if (stretch.untilNs() == Timeline.OPEN) {
       return "This settles when the source returns. If it is gone for good, retire it with"
           + " `slicewatch sources retire`; if the gap held nothing that matters, run "
           + dismiss;

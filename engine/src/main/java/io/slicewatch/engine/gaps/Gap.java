@@ -43,7 +43,10 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     VANISHED("had events acknowledged that its lane no longer has"),
 
     /** One engine's own: it applied accepted events without working out their races. */
-    CROWDED("sent more events in one moment than a node had the memory to check for races");
+    CROWDED("sent more events in one moment than a node had the memory to check for races"),
+
+    /** One engine's own: it has given up a rule. */
+    ABANDONED("sent events that a shard no longer checks against this rule");
 
     private final String phrase;
 
@@ -59,7 +62,7 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
 
   /** Whether an engine made this gap itself, so that other engines may not have it. */
   public boolean isLocal() {
-    return reason == Reason.CROWDED;
+    return reason == Reason.CROWDED || reason == Reason.ABANDONED;
   }
 
   /** Stands in {@link #types} for the events that only one declaration of their name has missed. */

@@ -243,6 +243,7 @@ public final class Inbox {
   }
 
   private boolean advance(TraceSink sink, Cohort cohort, BitSet rules) {
+    sink.starting(rules, cohort.stopNs);
     Crowds crowds = sink.crowds();
     if (crowds != null && cohort.reached != null) {
       return advanceInInstant(sink, crowds, cohort, rules);

@@ -65,6 +65,9 @@ public interface TraceSink {
     return null;
   }
 
+  /** Hears that all work from here on is for some rules, which go no further than a time. */
+  default void starting(BitSet rules, long stopNs) {}
+
   /** Applies events that are later than the rules' cut. */
   void apply(EventBlock block, BitSet rules);
 

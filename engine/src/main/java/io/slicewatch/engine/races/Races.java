@@ -387,6 +387,12 @@ public final class Races implements Lookahead, VerdictSink {
     return room.usedBytes();
   }
 
+  /** Frees what is held for one rule. */
+  public void forget(int rule) {
+    followProgram();
+    ofRule(rule).clear();
+  }
+
   /** Frees what is held. */
   public void close() {
     Arrays.stream(byRule).filter(Objects::nonNull).forEach(RuleRaces::clear);

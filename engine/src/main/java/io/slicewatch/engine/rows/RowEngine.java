@@ -250,18 +250,35 @@ public final class RowEngine implements Engine {
     if (!timers.fire(run, Math.min(timeNs, removedNs - 1))) {
       return false;
     }
-    if (timeNs >= removedNs && removedNs != Timer.NEVER) {
-      if (!Arrays.stream(run.tables).allMatch(timers::releaseGuests)) {
-        return false;
-      }
-      for (Table table : run.tables) {
-        table.clear();
-      }
-      started.remove(run);
-      runs[rule] = null;
-      loop.forgetPlans();
+    return timeNs < removedNs || removedNs == Timer.NEVER || forgetRows(run);
+  }
+
+  /** Returns false if the rule is to stop first. */
+  private boolean forgetRows(RuleRun run) {
+    if (!Arrays.stream(run.tables).allMatch(timers::releaseGuests)) {
+      return false;
     }
+    for (Table table : run.tables) {
+      table.clear();
+    }
+    started.remove(run);
+    runs[run.index] = null;
+    loop.forgetPlans();
     return true;
+  }
+
+  @Override
+  public void abandon(int rule, long checkedNs) {
+    requireOpen();
+    RuleRun run = runs[rule];
+    interruptions.startTurn(Integer.MAX_VALUE, _ -> false);
+    if (interruptions.has(rule) || (run != null && !forgetRows(run))) {
+      throw new IllegalStateException("an interrupted rule cannot be abandoned");
+    }
+    cutsNs[rule] = ABANDONED;
+    races.forget(rule);
+    watchers.hooks.abandoned(rule, checkedNs);
+    spiller.relieveInPause(BEGINNING);
   }
 
   @Override

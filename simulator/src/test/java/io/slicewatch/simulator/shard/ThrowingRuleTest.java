@@ -1,0 +1,126 @@
+package io.slicewatch.simulator.shard;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.Request.Shuffle.Move;
+import io.slicewatch.cluster.shard.Inspection;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One rule among many meets a mistake in the engine. It is planted where the rule's storm hands
+ * over a full batch of verdicts, which happens in the middle of a step.
+ */
+class ThrowingRuleTest {
+  private static final int SOUND_RULES = 20;
+  private static final int HOLDS = 3000;
+  private static final String SOUND =
+      "event hold(account: key, hold: key) event close(account: key, why: text) event pay(id: key)"
+          + IntStream.range(0, SOUND_RULES)
+              .mapToObj(" rule once%d per id { expect pay at most once }"::formatted)
+              .collect(joining());
+  private static final String UNLUCKY =
+      """
+      rule unlucky per account, hold {
+        state start { on hold -> open }
+        state open  { on close fail f"{why}{why}" -> done  after 10m fail "never closed" -> done }
+      }
+      """;
+
+  private final ShardRig rig = new ShardRig(SOUND + UNLUCKY);
+  private final Application bank = rig.source("bank", "hold", "close", "pay");
+  private int throwsLeft;
+
+  @AfterEach
+  void shutDown() {
+    rig.close();
+  }
+
+  @Test
+  void theOtherRulesGoOnThroughRestartsAndMergesUntilItIsRemoved() {
+    throwsLeft = Integer.MAX_VALUE;
+    meetTheMistake();
+    assertThat(phases()).anyMatch(phase -> phase.startsWith("not checking rule unlucky"));
+    assertThat(rig.inconclusive())
+        .isNotEmpty()
+        .allMatch(verdict -> verdict.rule().name().equals("unlucky"))
+        .allMatch(verdict -> verdict.gaps().getFirst().cause().equals("abandoned"));
+    assertThat(gapsOfAHold()).isNotEmpty();
+
+    rig.shuffle(Move.MERGE_SHARDS, 0);
+    rig.await(rig::isSettled);
+    rig.run(150);
+    Host host = rig.world.host(rig.copies().getFirst().node());
+    host.kill();
+    rig.cluster.boot(host);
+    rig.run(600);
+    assertSoundRulesRemember("b");
+    assertThat(rig.violated("unlucky", "hold")).isEmpty();
+
+    rig.operator.await(new Request.ApplyRules(Map.of("all", SOUND), false, false));
+    rig.run(20);
+    assertThat(phases()).containsOnly("running");
+    assertThat(gapsOfAHold()).isEmpty();
+    assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+  }
+
+  @Test
+  void aMistakeThatDoesNotComeAgainCostsNothing() {
+    throwsLeft = 1;
+    meetTheMistake();
+
+    assertThat(throwsLeft).isZero();
+    assertThat(rig.violated("unlucky", "hold")).hasSize(HOLDS);
+    assertThat(rig.inconclusive()).isEmpty();
+    assertThat(phases()).containsOnly("running");
+  }
+
+  private void meetTheMistake() {
+    rig.world
+        .network()
+        .addObserver((_, _, message) -> {
+          if (message instanceof VerdictMessage.Relay relay
+              && relay.rule().equals("unlucky")
+              && StackWalker.getInstance()
+                  .walk(frames -> frames.anyMatch(f -> f.getClassName().endsWith(".Stepper")))
+              && throwsLeft > 0) {
+            throwsLeft--;
+            throw new IllegalStateException("a planted mistake");
+          }
+        });
+    List.of("a", "b").forEach(id -> bank.emit("pay", Map.of("id", id)));
+    rig.play(HOLDS, 10, i -> bank.emit("hold", Map.of("account", "x", "hold", "h" + i)));
+    bank.emit("close", Map.of("account", "x", "why", "w".repeat(800)));
+    rig.run(10);
+    assertSoundRulesRemember("a");
+  }
+
+  private void assertSoundRulesRemember(String id) {
+    bank.emit("pay", Map.of("id", id));
+    rig.run(5);
+    assertThat(rig.subscriber.violations())
+        .filteredOn(verdict -> id.equals(verdict.binding().get("id")))
+        .hasSize(SOUND_RULES);
+  }
+
+  private List<Verdict.Gap> gapsOfAHold() {
+    Inspection.Query query = new Inspection.Query("unlucky", Map.of("account", "x", "hold", "h1"), 1);
+    return rig.copies().stream()
+        .flatMap(copy -> rig.ask(ShardRig.address(copy), query, Inspection.class).gaps().stream())
+        .toList();
+  }
+
+  private List<String> phases() {
+    return rig.copies().stream().map(copy -> rig.status(copy).phase()).toList();
+  }
+}
