@@ -28,6 +28,9 @@ public interface Lookahead {
   /** Says that the events have been given to the engine, and that their block may be reused. */
   void applied();
 
+  /** Lets go of the working memory that an unusually long stretch has needed. */
+  void dropArrays();
+
   /** Notes that some rules can go no further until their frontier has passed this one. */
   void await(BitSet rules, long frontierNs);
 

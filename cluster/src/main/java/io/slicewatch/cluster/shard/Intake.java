@@ -19,10 +19,10 @@ final class Intake {
   /** A busy copy's inbox and its lanes' windows take up to 3 shares each, and its spills 1. */
   private static final int SHARES = 7;
 
-  /** A limit that is met gives a gap, so this is a last resort and far above a window's share. */
-  private static final int CROWD_MEMORY_PARTS = 8;
+  /** A crowd may give a gap, so its limit is a last resort, which borrows other shares' room. */
+  private static final int CROWD_SHARES = 4;
 
-  private static final long LEAST_CROWD_BYTES = 16 << 20;
+  private static final long LEAST_CROWD_BYTES = 32 << 20;
 
   private static final int BUSY_SHARES = 2;
 
@@ -43,7 +43,6 @@ final class Intake {
   private Program program;
   private int change;
   private long shareBytes;
-  private long crowdBytes;
   private double windowSeconds;
   private long reliefNs;
   private long events;
@@ -67,7 +66,13 @@ final class Intake {
   private Inbox newInbox() {
     Inbox empty = new Inbox(program, home.inputSources(), spill);
     empty.onNotice(notices);
+    limitCrowds(empty);
     return empty;
+  }
+
+  private void limitCrowds(Inbox of) {
+    long bytes = CROWD_SHARES * HeapShare.WINDOWS.bytes(home.services.memoryBytes(), 1);
+    of.limitCrowds(Math.max(LEAST_CROWD_BYTES, bytes), (int) Math.max(1, home.copiesHere()));
   }
 
   private void openLanes(Map<Integer, Long> offsets) {
@@ -77,9 +82,7 @@ final class Intake {
       lanes.computeIfAbsent(lane.id(), _ -> new LaneInput(lane, offset, home.context.random()));
     }
     shareBytes = home.shareOf(HeapShare.INPUT) / SHARES;
-    long crowdsBytes = home.services.memoryBytes() / CROWD_MEMORY_PARTS;
-    crowdBytes = Math.max(LEAST_CROWD_BYTES, crowdsBytes / Math.max(2, home.copiesHere()));
-    inbox.limitCrowds(crowdBytes);
+    limitCrowds(inbox);
     if (lanes.values().stream().anyMatch(LaneInput::isUrgent)) {
       follow();
     }
@@ -145,7 +148,6 @@ final class Intake {
       inbox = newInbox();
     }
     long maxBytes = shareBytes + busyBytes();
-    inbox.limitCrowds(crowdBytes);
     inbox.release(cutNs, maxBytes);
     boolean crowded = inbox.memoryBytes() + inbox.spilledBytes() > maxBytes / 2;
     long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeldView {
   /** What an event takes in the arrays of a window, of the engine and of the search for races. */
-  private static final int SORTED_EVENT_BYTES = 256;
+  private static final int SORTED_EVENT_BYTES = 512;
 
   private record Ending(long maxNs, int events) {}
 
@@ -65,33 +65,35 @@ final class HeldView {
   /**
    * Returns about how much memory it takes to load and sort a stretch. A page that reaches beyond
    * it counts only once it is loaded, so ask again after that.
+   *
+   * @param loaders how many times the events' own bytes count
    */
-  long weight(long afterNs, long untilNs) {
+  long weight(long afterNs, long untilNs, int loaders) {
     long bytes = 0;
     for (Batch batch : batches) {
-      bytes += weight(batch, afterNs, untilNs);
+      bytes += weight(batch, afterNs, untilNs, loaders);
     }
     for (Page page : pages(afterNs, untilNs)) {
       if (page.minNs > afterNs && page.maxNs <= untilNs) {
-        bytes += weight(page);
+        bytes += weight(page, loaders);
       } else if (page.loaded != null) {
-        bytes += weight(page.loaded, afterNs, untilNs);
+        bytes += weight(page.loaded, afterNs, untilNs, loaders);
       }
     }
     return bytes;
   }
 
-  private long weight(Batch batch, long afterNs, long untilNs) {
-    long eventBytes = (long) SORTED_EVENT_BYTES + batch.bytes.length / batch.count;
+  private long weight(Batch batch, long afterNs, long untilNs, int loaders) {
+    long eventBytes = SORTED_EVENT_BYTES + (long) loaders * batch.bytes.length / batch.count;
     return eventBytes * events(batch, afterNs, untilNs);
   }
 
-  private long weight(Page page) {
-    return page.length + (long) SORTED_EVENT_BYTES * page.tally.events(types);
+  private long weight(Page page, int loaders) {
+    return (long) loaders * page.length + (long) SORTED_EVENT_BYTES * page.tally.events(types);
   }
 
   boolean outweighs(long afterNs, long untilNs, long bytes) {
-    return bytes != Long.MAX_VALUE && weight(afterNs, untilNs) > bytes;
+    return bytes != Long.MAX_VALUE && weight(afterNs, untilNs, 1) > bytes;
   }
 
   /**
@@ -216,7 +218,7 @@ final class HeldView {
     left.sort(Comparator.comparing(page -> page.last, order));
     long counted = 0;
     for (Page page : left) {
-      counted += weight(page);
+      counted += weight(page, 1);
       if (counted >= bytes && page.maxNs == timeNs) {
         List<Page> needed =
             left.stream().filter(each -> order.compare(each.first, page.last) <= 0).toList();

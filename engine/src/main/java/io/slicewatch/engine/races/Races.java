@@ -72,8 +72,8 @@ public final class Races implements Lookahead, VerdictSink {
    */
   private @Nullable FailureJudge[] judges = {};
 
-  private final Overlaps overlaps = new Overlaps();
-  private final DueKeys dueKeys = new DueKeys();
+  private Overlaps overlaps = new Overlaps();
+  private DueKeys dueKeys = new DueKeys();
   private final BitSet judging = new BitSet();
   private @Nullable Program program;
   private @Nullable KeyChains chains;
@@ -215,6 +215,14 @@ public final class Races implements Lookahead, VerdictSink {
       chains = null;
       kinds = new ChainKinds(this::ofRule);
     }
+  }
+
+  @Override
+  public void dropArrays() {
+    chains = null;
+    kinds = new ChainKinds(this::ofRule);
+    overlaps = new Overlaps();
+    dueKeys = new DueKeys();
   }
 
   /** Forgets what the rule's rows have gone past. */

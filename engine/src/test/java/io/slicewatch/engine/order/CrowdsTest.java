@@ -136,7 +136,7 @@ class CrowdsTest {
 
   private List<String> run() {
     flush();
-    inbox.limitCrowds(2 << 20);
+    inbox.limitCrowds(2 << 20, 1);
     TraceSink sink = TraceSink.of(engine, new Crowds());
     for (int calls = 0; inbox.advance(sink, _ -> 2 * AT_NS); calls++) {
       assertThat(calls).isLessThan(1000);

@@ -271,7 +271,7 @@ class InboxTest {
       events.add(event(random, i % 100 == 0 ? 1 : 0, i % 50 == 1 ? random.nextInt(40) : 20, i));
     }
     Collections.shuffle(events, random);
-    inbox.limitCrowds(1 << 20);
+    inbox.limitCrowds(1 << 20, 1);
     for (int i = 0; i < events.size(); i += 500) {
       add(events.subList(i, i + 500));
       inbox.release(recorder::cutNs, 200_000);

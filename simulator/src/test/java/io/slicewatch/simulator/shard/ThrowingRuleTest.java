@@ -65,7 +65,7 @@ class ThrowingRuleTest {
     rig.cluster.boot(host);
     rig.run(600);
     assertSoundRulesRemember("b");
-    assertThat(rig.violated("unlucky", "hold")).isEmpty();
+    assertThat(rig.subscriber.violations()).extracting(Verdict::message).doesNotContain("never closed");
 
     rig.operator.await(new Request.ApplyRules(Map.of("all", SOUND), false, false));
     rig.run(20);

@@ -1,0 +1,413 @@
+package io.slicewatch.engine.order;
+
+import java.util.function.Supplier;
+import java.util.Optional;
+import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Lookahead;
+import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Route;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/** Takes a {@link Cohort} through an inbox's events and notices, a window that fits at a time. */
+final class Passes {
+  /** Bounds the time that one call takes, and keeps a sort inside the processor's cache. */
+  private static final int MOST_WINDOW_EVENTS = 32_768;
+
+  private static final int LEAST_WINDOW_EVENTS = 2048;
+
+  /** A window's arrays, here and in the engine, for each event that it is meant to hold. */
+  private static final int WINDOW_BYTES_PER_EVENT = 1024;
+
+  /** A window is one block if it can be, since the engine would push the rest out of the cache. */
+  private static final int MOST_BLOCK_EVENTS = 2 * MOST_WINDOW_EVENTS;
+
+  private static final int LEAST_BLOCK_EVENTS = 256;
+
+  /** The arrays that a backlog needed are let go of afterwards, unless they are this small. */
+  private static final int KEPT_WINDOW_EVENTS = 8192;
+
+  /** A lookahead sees at least this far past a window, and further if that gets it nowhere. */
+  private static final long LEAST_AHEAD_NS = 1_000_000;
+
+  private static final int AHEAD_GROWTH = 8;
+
+  /** A window of large events may always take this much. */
+  private static final long LEAST_WINDOW_BYTES = 2 << 20;
+
+  /** The types that each have less than this part of a crowd are tried without the others. */
+  private static final int LIGHT_TYPE_PARTS = 16;
+
+  /** After this long in a crowd a rule looks whether it is out, so that its gap ends soon after. */
+  private static final long CROWD_STEP_NS = 20_000_000;
+
+  /** What an attempt at a window came to. */
+  private sealed interface Outcome {}
+
+  private enum Went implements Outcome {
+    /** Another attempt would get further. */
+    ON,
+    TO_A_STOP
+  }
+
+  /** No step is possible without more of a stretch than fits in memory. */
+  private record Crowded(long afterNs, long untilNs) implements Outcome {}
+
+  private static final int LARGE_WINDOW_SHARES = 2;
+
+  /** Held while a large window is sorted and applied, so that a process has one at a time. */
+  private static final Object LARGE_WINDOW = new Object();
+
+  private final Sources sources;
+  private final HeldEvents held;
+  private final List<GapNotice> notices = new ArrayList<>();
+  private Program program;
+  private EventBlock block = new EventBlock(LEAST_BLOCK_EVENTS);
+  private EventBlock around = new EventBlock(0);
+  private Window window;
+  private int windowEvents = MOST_WINDOW_EVENTS;
+  private long windowBytes = Long.MAX_VALUE;
+  private long crowdBytes = Long.MAX_VALUE;
+  private int crowdSharers = 1;
+  private boolean noticesSorted = true;
+
+  Passes(Program program, Sources sources, HeldEvents held) {
+    this.program = program;
+    this.sources = sources;
+    this.held = held;
+    this.window = new Window(sources);
+  }
+
+  void setProgram(Program program) {
+    this.program = program;
+  }
+
+  /** See {@link Inbox#limitCrowds}. */
+  void limitCrowds(long bytes, int sharers) {
+    crowdBytes = bytes;
+    crowdSharers = sharers;
+    windowBytes = Math.min(windowBytes, bytes / sharers);
+  }
+
+  /** Sizes later windows to take no more than this much memory. */
+  void fit(long maxBytes) {
+    windowEvents =
+        Math.clamp(maxBytes / WINDOW_BYTES_PER_EVENT, LEAST_WINDOW_EVENTS, MOST_WINDOW_EVENTS);
+    windowBytes = Math.min(crowdBytes / crowdSharers, Math.max(LEAST_WINDOW_BYTES, maxBytes));
+    if (window.events.capacity() > Math.max(KEPT_WINDOW_EVENTS, 2 * held.events())) {
+      dropArrays();
+    }
+  }
+
+  private void dropArrays() {
+    window = new Window(sources);
+    block = new EventBlock(LEAST_BLOCK_EVENTS);
+    around = new EventBlock(0);
+  }
+
+  void add(GapNotice notice) {
+    notices.add(notice);
+    noticesSorted = false;
+  }
+
+  void release(long untilNs) {
+    notices.removeIf(notice -> notice.atNs() <= untilNs);
+  }
+
+  /** Shows a reader the events of a new batch that it has already read past. */
+  void show(Batch batch, Inbox.Latecomers reader) {
+    window.pick(batch, Long.MIN_VALUE, reader.passedNs());
+    for (int event = 0; event < window.events.size(); event++) {
+      window.events.addTo(block, event);
+      if (block.isFull() || event == window.events.size() - 1) {
+        reader.take(block);
+        block.clear();
+      }
+    }
+    window.clear();
+  }
+
+  /** Applies one window, and tells whether another call would get further. */
+  boolean advance(TraceSink sink, Cohort cohort, BitSet rules) {
+    sink.starting(rules, cohort.stopNs());
+    Crowds crowds = sink.crowds();
+    if (crowds != null && cohort.reached() != null) {
+      return advanceInInstant(sink, crowds, cohort, rules);
+    }
+    Outcome outcome = tryWindow(sink, cohort, rules, held.view(null));
+    if (crowds == null || !(outcome instanceof Crowded crowded)) {
+      return outcome == Went.ON;
+    }
+    boolean more = false;
+    for (BitSet some : lightAndHeavy(rules, crowded)) {
+      Outcome alone = tryWindow(sink, cohort, some, held.view(typesOf(some)));
+      more |=
+          alone instanceof Crowded ? advanceInCrowd(sink, crowds, cohort, some) : alone == Went.ON;
+    }
+    return more;
+  }
+
+  /** Parts the rules that use none of a crowd's main types from those that do. */
+  private List<BitSet> lightAndHeavy(BitSet rules, Crowded crowd) {
+    BitSet heavy = new BitSet();
+    for (int type : typesOf(rules).stream().toArray()) {
+      BitSet only = new BitSet();
+      only.set(type);
+      if (held.view(only).weight(crowd.afterNs, crowd.untilNs, crowdSharers) > crowdBytes / LIGHT_TYPE_PARTS) {
+        Arrays.stream(program.type(type).routes()).forEach(r -> heavy.set(r.rule().index()));
+      }
+    }
+    heavy.and(rules);
+    BitSet light = (BitSet) rules.clone();
+    light.andNot(heavy);
+    return Stream.of(light, heavy).filter(some -> !some.isEmpty()).toList();
+  }
+
+  private BitSet typesOf(BitSet rules) {
+    BitSet types = new BitSet();
+    rules.stream()
+        .forEach(rule -> program.rule(rule).routes().forEach(r -> types.set(r.type().index())));
+    return types;
+  }
+
+  private boolean isCrowd(HeldView view, long afterNs, long untilNs) {
+    return crowdBytes != Long.MAX_VALUE && view.weight(afterNs, untilNs, crowdSharers) > crowdBytes;
+  }
+
+  /** Whether a stretch is so far over a window's share that its arrays must not be kept. */
+  private boolean isLarge(HeldView view, long afterNs, long untilNs) {
+    return crowdBytes != Long.MAX_VALUE
+        && view.weight(afterNs, untilNs, 1) / LARGE_WINDOW_SHARES > windowBytes;
+  }
+
+  private <T> T inLargeWindow(TraceSink sink, Supplier<T> work) {
+    synchronized (LARGE_WINDOW) {
+      T result = work.get();
+      dropArrays();
+      Optional.ofNullable(sink.lookahead()).ifPresent(Lookahead::dropArrays);
+      return result;
+    }
+  }
+
+  private Outcome tryWindow(TraceSink sink, Cohort cohort, BitSet rules, HeldView view) {
+    long cutNs = cohort.cutNs();
+    long loadedNs = view.windowEndNs(cutNs, cohort.stopNs(), windowEvents, windowBytes);
+    if (isCrowd(view, cutNs, loadedNs)) {
+      return new Crowded(cutNs, loadedNs);
+    } else if (!view.load(cutNs, loadedNs)) {
+      return Went.TO_A_STOP;
+    }
+    long untilNs = view.narrowed(cutNs, loadedNs, windowEvents);
+    if (untilNs < cohort.stopNs()) {
+      long nextNs = view.windowEndNs(untilNs, cohort.stopNs(), windowEvents, windowBytes);
+      if (!view.outweighs(untilNs, nextNs, windowBytes)) {
+        view.load(untilNs, nextNs);
+      }
+    }
+    Lookahead lookahead = sink.lookahead();
+    if (lookahead != null
+        && !(lookahead.isIdle() && view.bounds(cutNs, untilNs).equals(Bounds.NONE))) {
+      return tryWithRaces(sink, lookahead, cohort, rules, view, untilNs);
+    }
+    Supplier<Outcome> work =
+        () -> {
+          applyWindow(sink, rules, view, cutNs, untilNs);
+          return untilNs < cohort.stopNs() ? Went.ON : Went.TO_A_STOP;
+        };
+    return isLarge(view, cutNs, untilNs) ? inLargeWindow(sink, work) : work.get();
+  }
+
+  private void applyWindow(TraceSink sink, BitSet rules, HeldView view, long cutNs, long untilNs) {
+    view.pick(window, cutNs, untilNs, _ -> untilNs);
+    sortWindow(rules, cutNs);
+    apply(sink, rules, cutNs, untilNs);
+    held.unload(cutNs, untilNs);
+  }
+
+  /** Shows a stretch and its surroundings to the lookahead, and applies as much as that allows. */
+  private Outcome tryWithRaces(
+      TraceSink sink,
+      Lookahead lookahead,
+      Cohort cohort,
+      BitSet rules,
+      HeldView view,
+      long stopNs) {
+    long cutNs = cohort.cutNs();
+    long afterNs = view.lookBackNs(cutNs);
+    long aheadNs = Math.max(LEAST_AHEAD_NS, view.bounds(stopNs, stopNs).spanNs());
+    while (true) {
+      long wantedNs = Math.min(cohort.frontierNs(), Times.plus(stopNs, aheadNs));
+      long horizonNs =
+          HeldView.lastTime(
+              cutNs, wantedNs, ns -> !isCrowd(view, afterNs, view.lookOnNs(ns)));
+      long lastNs = view.lookOnNs(horizonNs);
+      if (horizonNs == cutNs) {
+        return new Crowded(afterNs, view.lookOnNs(wantedNs));
+      } else if (!view.load(afterNs, lastNs)) {
+        return Went.TO_A_STOP;
+      }
+      // Surroundings that are many windows long are sorted once for as much as they settle.
+      boolean isLarge = isLarge(view, afterNs, lastNs);
+      long endNs = Math.min(horizonNs, isLarge ? cohort.stopNs() : stopNs);
+      Supplier<Long> work =
+          () -> {
+            view.pick(
+                window,
+                afterNs,
+                lastNs,
+                each -> Math.min(lastNs, Times.plus(horizonNs, each.mostEarlyNs)));
+            sortWindow(rules, afterNs);
+            return prepareAndApply(sink, lookahead, rules, cutNs, endNs, horizonNs);
+          };
+      long untilNs = isLarge ? inLargeWindow(sink, work) : work.get();
+      aheadNs *= isLarge ? 2 : AHEAD_GROWTH;
+      boolean awaitsInput = untilNs < stopNs && horizonNs == cohort.frontierNs();
+      if (awaitsInput) {
+        lookahead.await(rules, horizonNs);
+      }
+      if (awaitsInput || untilNs > cutNs) {
+        held.unload(Long.MIN_VALUE, view.lookBackNs(untilNs));
+        return !awaitsInput && untilNs < cohort.stopNs() ? Went.ON : Went.TO_A_STOP;
+      } else if (horizonNs < wantedNs) {
+        return new Crowded(afterNs, view.lookOnNs(wantedNs));
+      }
+    }
+  }
+
+  /** Returns how far the lookahead, which is shown the sorted window, let the rules go. */
+  private long prepareAndApply(
+      TraceSink sink, Lookahead lookahead, BitSet rules, long cutNs, long stopNs, long horizonNs) {
+    if (around.capacity() < window.size()) {
+      around = new EventBlock(window.size() + Math.min(window.size() / 2, MOST_WINDOW_EVENTS));
+    }
+    window.fill(around, 0, window.size());
+    long untilNs = lookahead.prepare(around, rules, cutNs, stopNs, horizonNs);
+    if (untilNs > cutNs) {
+      apply(sink, rules, cutNs, untilNs);
+    }
+    lookahead.applied();
+    around.clear();
+    window.clear();
+    return untilNs;
+  }
+
+  /** Applies a window, or starts an instant, that no lookahead can be shown. */
+  private boolean advanceInCrowd(TraceSink sink, Crowds crowds, Cohort cohort, BitSet rules) {
+    HeldView view = held.view(typesOf(rules));
+    long cutNs = cohort.cutNs();
+    long stopNs = Math.min(cohort.stopNs(), Times.plus(cutNs, CROWD_STEP_NS));
+    long untilNs = view.windowEndNs(cutNs, stopNs, windowEvents, windowBytes);
+    boolean isInstant = untilNs == cutNs + 1 && view.outweighs(cutNs, untilNs, windowBytes);
+    if (!isInstant && !view.load(cutNs, untilNs)) {
+      return false;
+    }
+    Lookahead lookahead = sink.lookahead();
+    BitSet unsure = new BitSet();
+    for (int rule : lookahead == null ? new int[0] : rules.stream().toArray()) {
+      BitSet only = new BitSet();
+      only.set(rule);
+      boolean isExact = held.view(typesOf(only)).bounds(cutNs, untilNs).equals(Bounds.NONE);
+      unsure.set(rule, !isExact || !Objects.requireNonNull(lookahead).isIdle(rule, untilNs));
+    }
+    long reachNs = view.bounds(cutNs, untilNs).spanNs();
+    crowds.doubt(sink, program, unsure, cutNs + 1, Times.plus(untilNs, reachNs));
+    if (isInstant) {
+      return advanceInInstant(sink, crowds, cohort, rules);
+    }
+    applyWindow(sink, rules, view, cutNs, untilNs);
+    return untilNs < cohort.stopNs();
+  }
+
+  /** Applies the next piece of the instant after the cut. */
+  private boolean advanceInInstant(TraceSink sink, Crowds crowds, Cohort cohort, BitSet rules) {
+    long timeNs = cohort.cutNs() + 1;
+    held.spillInstant(timeNs, windowBytes, new Window(sources));
+    HeldView.Piece piece =
+        held.view(typesOf(rules)).piece(timeNs, cohort.reached(), Place.order(sources), windowBytes);
+    if (!piece.pickIfLoaded(window)) {
+      return false;
+    }
+    window.sort(null);
+    List<GapNotice> due = sortedNotices().stream().filter(n -> n.atNs() == timeNs).toList();
+    due.stream()
+        .filter(notice -> cohort.reached() == null && notice.precedesEvents())
+        .forEach(notice -> sink.apply(notice, rules));
+    applyEvents(sink, rules, 0, timeNs);
+    window.clear();
+    crowds.setReached(rules, piece.last());
+    if (piece.last() == null) {
+      due.stream().filter(n -> !n.precedesEvents()).forEach(notice -> sink.apply(notice, rules));
+      sink.advance(rules, timeNs);
+    }
+    return piece.last() != null || timeNs < cohort.stopNs();
+  }
+
+  /** Sorts the picked events, less those that none of some rules uses. */
+  private void sortWindow(BitSet rules, long afterNs) {
+    window.sort(
+        rules.cardinality() == program.rules().size()
+            ? null
+            : afterNsByType(rule -> rules.get(rule) ? afterNs : Long.MAX_VALUE));
+  }
+
+  private List<GapNotice> sortedNotices() {
+    if (!noticesSorted) {
+      notices.sort(GapNotice.ORDER);
+      noticesSorted = true;
+    }
+    return notices;
+  }
+
+  /** Applies a stretch of the sorted window. */
+  private void apply(TraceSink sink, BitSet rules, long cutNs, long untilNs) {
+    int rank = window.firstAfter(cutNs, 0);
+    for (GapNotice notice : sortedNotices()) {
+      if (notice.atNs() > cutNs && notice.atNs() <= untilNs) {
+        rank = applyEvents(sink, rules, rank, notice.atNs() - (notice.precedesEvents() ? 1 : 0));
+        sink.apply(notice, rules);
+      }
+    }
+    applyEvents(sink, rules, rank, untilNs);
+    window.clear();
+    sink.advance(rules, untilNs);
+  }
+
+  /** Applies the window from a rank up to a time, and returns the rank after that. */
+  private int applyEvents(TraceSink sink, BitSet rules, int from, long untilNs) {
+    int end = window.firstAfter(untilNs, from);
+    if (block.capacity() < Math.min(MOST_BLOCK_EVENTS, end - from)) {
+      block = new EventBlock(Math.min(MOST_BLOCK_EVENTS, (end - from) * 3 / 2));
+    }
+    for (int rank = from; rank < end; rank += block.capacity()) {
+      int to = Math.min(end, rank + block.capacity());
+      if (around.size() > 0) {
+        block.addAll(around, rank, to);
+      } else {
+        window.fill(block, rank, to);
+      }
+      sink.apply(block, rules);
+      block.clear();
+    }
+    return end;
+  }
+
+  /** For each event type, the least cut of the rules that use it. */
+  long[] afterNsByType(IntToLongFunction cutNs) {
+    long[] afterNs = new long[program.types().size()];
+    Arrays.fill(afterNs, Long.MAX_VALUE);
+    for (int type = 0; type < afterNs.length; type++) {
+      for (Route route : program.type(type).routes()) {
+        afterNs[type] = Math.min(afterNs[type], cutNs.applyAsLong(route.rule().index()));
+      }
+    }
+    return afterNs;
+  }
+}
