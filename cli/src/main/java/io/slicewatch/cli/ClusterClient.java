@@ -168,8 +168,10 @@ final class ClusterClient {
     path += ahead == null ? "" : "&ahead=" + ahead;
     Answer answer = exchange("GET", path, null, waitMs + PROMPT_MS);
     String cluster = answer.headers().getHeaderField("Slicewatch-Cluster");
-    if (cluster == null || !CompactPage.MEDIA_TYPE.equals(answer.headers().getContentType())) {
+    if (cluster == null) {
       throw CommandFailure.unfinished("what answers at --cluster is not a Slicewatch node");
+    } else if (!CompactPage.MEDIA_TYPE.equals(answer.headers().getContentType())) {
+      throw CommandFailure.unfinished("the cluster is of an older release than this command");
     }
     return new VerdictPage(
         CompactPage.of(answer.body()),

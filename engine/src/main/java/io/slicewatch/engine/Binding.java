@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -78,10 +79,14 @@ public final class Binding implements Comparable<Binding> {
 
   /** Returns the hash by which rows are indexed. */
   public int hash(Program program) {
+    return hash(program.keyHasher());
+  }
+
+  public int hash(Hasher64 keyHasher) {
     long hash = 0;
     for (int offset = 0, length; offset < keys.length; offset += length) {
       length = Keys.length(keys, offset);
-      hash = combine(hash, program.hashKey(keys, offset, length));
+      hash = combine(hash, keyHasher.hashBytesToLong(keys, offset, length));
     }
     return (int) hash;
   }

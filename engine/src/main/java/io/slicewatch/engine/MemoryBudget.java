@@ -18,13 +18,26 @@ public final class MemoryBudget {
   private static final int MIN_FROZEN_BATCH = 2048;
 
   private final long bytes;
+  private final long mostHeapBytes;
+  private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong stateBytes = new AtomicLong();
   private final AtomicLong residentBytes = new AtomicLong();
   private final AtomicLong lentBytes = new AtomicLong();
   private final AtomicLong thaws = new AtomicLong();
 
   public MemoryBudget(long bytes) {
+    this(bytes, Long.MAX_VALUE / 2);
+  }
+
+  /** {@code mostHeapBytes} bounds the part that is objects, since the heap is smaller than rows'. */
+  public MemoryBudget(long bytes, long mostHeapBytes) {
     this.bytes = bytes;
+    this.mostHeapBytes = mostHeapBytes;
+  }
+
+  /** Records a change in the part of an engine's state that is on the heap. */
+  public void addHeap(long change) {
+    heapBytes.addAndGet(change);
   }
 
   /** Records a change in an engine's whole state, and in the part of it that is in memory. */
@@ -55,12 +68,12 @@ public final class MemoryBudget {
   }
 
   public boolean isExhausted() {
-    return residentBytes.get() > bytes + bytes / 8 + TOLERATED_BYTES;
+    return residentBytes.get() > bytes + bytes / 8 + TOLERATED_BYTES || heapBytes.get() > mostHeapBytes;
   }
 
   /** Tells whether the reserve is gone too, in which engines may work on towards freeing memory. */
   public boolean isOverrun() {
-    return residentBytes.get() > bytes + bytes / 4 + 3 * TOLERATED_BYTES;
+    return residentBytes.get() > bytes + bytes / 4 + 3 * TOLERATED_BYTES || heapBytes.get() > mostHeapBytes + mostHeapBytes / 4;
   }
 
   /**

@@ -21,4 +21,10 @@ public interface Restore {
    *     uncovered
    */
   void finish();
+
+  /**
+   * Whether a chunk so far is of release 0.1.0. What becomes of such a state depends on its cut,
+   * where doubt is blurred and some one-line forms change their meaning.
+   */
+  boolean isOfFirstRelease();
 }

@@ -52,6 +52,7 @@ final class Admission {
   private long halvedNs;
   private long updatedNs;
   private boolean hasStalled;
+  private boolean isCutOff;
   private boolean shardsHaveCaughtUp;
 
   /** The shards' progress is not known until they subscribe, so it starts at the old frontier. */
@@ -76,6 +77,11 @@ final class Admission {
       }
     }
     tailBytes = Math.max(LEAST_TAIL_BYTES, bytes);
+  }
+
+  /** Says whether the frontier stands still for want of voters, which no waiting would mend. */
+  void setCutOff(boolean cutOff) {
+    isCutOff = cutOff;
   }
 
   /** The latest time that is admitted. */
@@ -134,6 +140,7 @@ final class Admission {
     if (!shardsHaveCaughtUp && writtenBytes < STARTING_BYTES) {
       return nowNs + SHARD_WINDOW_NS;
     }
-    return Math.max(termStartNs, Math.min(takenNs.getAsLong(), commonNs)) + SHARD_WINDOW_NS;
+    long doneNs = Math.min(takenNs.getAsLong(), isCutOff ? nowNs : commonNs);
+    return Math.max(termStartNs, doneNs) + SHARD_WINDOW_NS;
   }
 }

@@ -319,6 +319,7 @@ final class Primary implements ClientListener {
     prompter.tick();
     rollback.tick(map);
     shedder.advise(this::move);
+    admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 
     boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;

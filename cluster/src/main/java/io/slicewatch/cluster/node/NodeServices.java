@@ -24,6 +24,9 @@ public record NodeServices(
   /** What a node needs whatever its size: the JVM itself, network buffers and the cold store. */
   private static final long FIXED_BYTES = 512 << 20;
 
+  /** The objects that stand for pages and groups of rows may take 2/5 of the heap. */
+  private static final int ROW_HEAP_PARTS = 10;
+
   public NodeServices(
       long bootId, ClusterClock clock, int cores, long memoryBytes, Programs programs) {
     this(
@@ -33,7 +36,7 @@ public record NodeServices(
         memoryBytes,
         programs,
         new SourceTables(memoryBytes),
-        new MemoryBudget(rowBytes(memoryBytes)),
+        new MemoryBudget(rowBytes(memoryBytes), Math.max(memoryBytes, FIXED_BYTES / 2) / ROW_HEAP_PARTS),
         new DiskBudget(),
         new RightOfWay());
   }

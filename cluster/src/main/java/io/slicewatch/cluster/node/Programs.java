@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
  * so that a large rule file stalls no lane.
  */
 public final class Programs {
-  private static final int CHANGES_KEPT = 4;
+  private static final int COMPILES_BETWEEN_SWEEPS = 4;
 
   private record Key(int change, long fromNs) {}
 
@@ -56,7 +56,7 @@ public final class Programs {
    * @throws io.slicewatch.rules.RuleException with every error found
    */
   public synchronized RuleSet compile(ClusterMap map, Map<String, String> files) {
-    if (!ruleSets.containsKey(files) && ++compiled % CHANGES_KEPT == 0) {
+    if (!ruleSets.containsKey(files) && ++compiled % COMPILES_BETWEEN_SWEEPS == 0) {
       ruleSets
           .keySet()
           .retainAll(map.changes().stream().map(Programs::textOf).collect(Collectors.toSet()));
@@ -72,7 +72,12 @@ public final class Programs {
         history.add(applied(map, change));
       }
       program = Program.of(history, map.settings().clusterId());
-      programs.keySet().removeIf(other -> Math.abs(other.change - key.change) > CHANGES_KEPT);
+      // Each has every version of every rule. An actor that is further behind keeps its own.
+      int newest = programs.keySet().stream().mapToInt(Key::change).reduce(key.change, Math::max);
+      boolean isInForce = key.fromNs != AppliedRules.PENDING;
+      programs
+          .keySet()
+          .removeIf(other -> other.change < newest - 1 || (isInForce && other.change == key.change));
       programs.put(key, program);
     }
     return program;

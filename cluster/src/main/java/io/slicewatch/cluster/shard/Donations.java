@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Donations {
   private static final int PAGE_BYTES = 1 << 20;
+
+  /** A chunk of a narrow range is nearly empty, and may still have read 256 pages from disk. */
+  private static final int PAGE_CHUNKS = 4;
+
   private static final int MAX_OPEN = 4;
   private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
 
@@ -71,7 +75,7 @@ final class Donations {
 
   private static StatePage nextPage(FetchState request, StateWriter state) {
     List<byte[]> chunks = new ArrayList<>();
-    for (long bytes = 0; bytes < PAGE_BYTES; bytes += chunks.getLast().length) {
+    for (long bytes = 0; bytes < PAGE_BYTES && chunks.size() < PAGE_CHUNKS; bytes += chunks.getLast().length) {
       byte[] chunk = state.next();
       if (chunk == null) {
         return new StatePage(request.transfer(), request.page(), chunks, true);

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Recovery {
   private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long UPGRADE_PATIENCE_NS = TimeUnit.MINUTES.toNanos(2);
   private static final int TRIES_PER_PAGE = 8;
 
   /** Reading the whole log is slow, so a copy that is not a founder first fails this often. */
@@ -64,6 +65,7 @@ final class Recovery {
   private final Consumer<List<Part>> done;
   private final List<Part> parts = new ArrayList<>();
   private final Map<Long, Integer> failuresByDonor = new HashMap<>();
+  private final long startedNs;
   private int failures;
   private boolean triedTwin;
 
@@ -79,6 +81,7 @@ final class Recovery {
   Recovery(Home home, Consumer<List<Part>> done) {
     this.home = home;
     this.done = done;
+    this.startedNs = home.context.monotonicNs();
   }
 
   void start() {
@@ -131,19 +134,12 @@ final class Recovery {
     });
   }
 
-  /**
-   * Replaying an event costs about twice what copying a row does, and makes every lane work too.
-   */
   private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long> numbers) {
-    if (triedTwin) {
-      return false;
-    }
-    triedTwin = true;
-    long shortBytes = home.services.memoryBytes() / SHORT_REPLAY_MEMORY_PARTS;
     ShardCopy twin =
         home.twins().stream().filter(each -> each.live() && isUp(each)).findFirst().orElse(null);
-    if (twin == null
-        || reader.bytesToReplay() < (double) Math.max(shortBytes, file.totalBytes() / 2)) {
+    boolean isCheaper = !triedTwin && isTwinCheaper(file, reader);
+    triedTwin = true;
+    if (twin == null || !(isCheaper || awaitsUpgradeOf(twin, reader))) {
       return false;
     }
     reader.close();
@@ -152,6 +148,21 @@ final class Recovery {
     fallback = numbers;
     fetch(twin, home.range);
     return true;
+  }
+
+  /**
+   * Replaying an event costs about twice what copying a row does, and makes every lane work too.
+   */
+  private boolean isTwinCheaper(CheckpointFile file, StateReader reader) {
+    long shortBytes = home.services.memoryBytes() / SHORT_REPLAY_MEMORY_PARTS;
+    return reader.bytesToReplay() >= (double) Math.max(shortBytes, file.totalBytes() / 2);
+  }
+
+  /** Twins' checkpoints have different cuts, so only one of them upgrades its own. */
+  private boolean awaitsUpgradeOf(ShardCopy twin, StateReader reader) {
+    return reader.isOfFirstRelease()
+        && twin.id() < home.copy.id()
+        && home.context.monotonicNs() - startedNs < UPGRADE_PATIENCE_NS;
   }
 
   private void fetch() {

@@ -78,6 +78,11 @@ final class StateReader {
             * header.inputBytesPerSecond();
   }
 
+  /** See {@link Restore#isOfFirstRelease}. */
+  boolean isOfFirstRelease() {
+    return restore.isOfFirstRelease();
+  }
+
   Part finish() {
     if (header == null) {
       throw new IllegalArgumentException("it is empty");

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.rules.program.Program;
@@ -32,8 +33,7 @@ public final class BindingMap {
   private final Room room;
   private final Fingerprint fingerprint;
 
-  /** For its hashes, which stay the same when rules change. */
-  private final Program program;
+  private final Hasher64 keyHasher;
 
   /** Index 0 is by the whole binding, and index i + 1 by the part of it in the i-th of these. */
   private final int[] partMasks;
@@ -50,7 +50,7 @@ public final class BindingMap {
   BindingMap(Room room, Program program, int[] partMasks, Fingerprint fingerprint) {
     this.fingerprint = fingerprint;
     this.room = room;
-    this.program = program;
+    this.keyHasher = program.keyHasher();
     this.partMasks = partMasks;
     this.countByPartMask = new int[partMasks.length];
   }
@@ -271,7 +271,7 @@ public final class BindingMap {
   }
 
   private int hash(Binding binding) {
-    return hash(binding.mask(), binding.hash(program));
+    return hash(binding.mask(), binding.hash(keyHasher));
   }
 
   /** Is never 0. */

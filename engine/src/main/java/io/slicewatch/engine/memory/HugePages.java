@@ -1,10 +1,10 @@
 package io.slicewatch.engine.memory;
 
+import static io.slicewatch.engine.memory.Libc.link;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -100,10 +100,5 @@ public final class HugePages {
     } catch (Throwable e) {
       throw new IllegalStateException("cannot unmap memory", e);
     }
-  }
-
-  private static MethodHandle link(String name, FunctionDescriptor signature) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
   }
 }

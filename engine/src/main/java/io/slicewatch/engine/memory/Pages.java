@@ -1,5 +1,7 @@
 package io.slicewatch.engine.memory;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.ColdStore;
@@ -27,6 +29,8 @@ public final class Pages implements AutoCloseable {
   public static final int MAX_PAGES = 1 << 22;
 
   private static final int NO_BLOCK = -1;
+  private static final int JUST_FREED_PAGES = 16;
+  private static final int LARGE_HEAP_BYTES = 128;
   private static final long COUNT = 0xFF;
   private static final long TOUCHED = 0x100;
   private static final int LABEL_SHIFT = 48;
@@ -35,7 +39,11 @@ public final class Pages implements AutoCloseable {
   private final Slabs slabs;
   private final BitSet used = new BitSet();
   private final BitSet resident = new BitSet();
-  private final Map<Integer, MemorySegment> large = new HashMap<>();
+  private final Map<Integer, LargePage> large = new HashMap<>();
+
+  /** A step may still read a row whose page it has just freed, as it can in a block. */
+  private final Deque<LargePage> justFreed = new ArrayDeque<>();
+
   private final Map<Integer, Integer> coldLargeBytes = new HashMap<>();
 
   /** For each page: its address, or 0 if it is cold, plus its label, flags and count. */
@@ -209,13 +217,21 @@ public final class Pages implements AutoCloseable {
     return largeBytes + (long) table.length * (Long.BYTES + Integer.BYTES);
   }
 
+  /** Returns about what the bookkeeping takes on the heap, for pages on disk too. */
+  public long heapBytes() {
+    return (long) table.length * (Long.BYTES + Integer.BYTES)
+        + (long) (large.size() + coldLargeBytes.size()) * LARGE_HEAP_BYTES;
+  }
+
   public long coldBytes() {
     return coldBytes;
   }
 
   @Override
   public void close() {
+    large.values().forEach(LargePage::free);
     large.clear();
+    justFreed.forEach(LargePage::free);
     if (store != null) {
       store.close();
     }
@@ -226,7 +242,7 @@ public final class Pages implements AutoCloseable {
       return coldLargeBytes.getOrDefault(page, Slabs.BLOCK_BYTES);
     }
     return blocks[page] == NO_BLOCK
-        ? (int) requireNonNull(large.get(page)).byteSize()
+        ? requireNonNull(large.get(page)).bytes
         : Slabs.BLOCK_BYTES;
   }
 
@@ -259,11 +275,11 @@ public final class Pages implements AutoCloseable {
       blocks[page] = slabs.allocate();
       table[page] |= slabs.address(blocks[page]);
     } else {
-      MemorySegment memory = Arena.ofAuto().allocate(bytes, Slabs.BLOCK_BYTES);
+      LargePage memory = new LargePage(bytes);
       blocks[page] = NO_BLOCK;
-      table[page] |= memory.address();
+      table[page] |= memory.address;
       large.put(page, memory);
-      largeBytes += bytes;
+      largeBytes += memory.heldBytes();
     }
   }
 
@@ -271,7 +287,11 @@ public final class Pages implements AutoCloseable {
     resident.clear(page);
     residentPages--;
     if (blocks[page] == NO_BLOCK) {
-      largeBytes -= requireNonNull(large.remove(page)).byteSize();
+      justFreed.add(requireNonNull(large.remove(page)));
+      largeBytes -= justFreed.getLast().heldBytes();
+      if (justFreed.size() > JUST_FREED_PAGES) {
+        justFreed.removeFirst().free();
+      }
     } else {
       slabs.free(blocks[page]);
     }

@@ -36,6 +36,8 @@ final class Kin {
   /** A list is measured when its bound is this many times what would make it a family. */
   private static final int MEASURE_FACTOR = 8;
 
+  private static final int KIN_BYTES_PER_STEP = 256 << 10;
+
   final Table table;
   final int mask;
   final HashIndex index;
@@ -82,6 +84,14 @@ final class Kin {
 
   Family family(int tagged) {
     return families.get(RowStore.untag(tagged));
+  }
+
+  /**
+   * The fewest rows that are worth moving as a group, which stays on the heap for as long as they
+   * live. It rises with what groups take there, so that this grows only as the root of the rows.
+   */
+  long leastMovedRows() {
+    return familySize * (1 + store.kinBytes / KIN_BYTES_PER_STEP);
   }
 
   /** Visits the rows that {@link #find} found. The visitor must change nothing. */

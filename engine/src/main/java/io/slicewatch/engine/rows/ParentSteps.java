@@ -1,5 +1,8 @@
 package io.slicewatch.engine.rows;
 
+import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
 import io.slicewatch.rules.program.Frame;
@@ -17,8 +20,15 @@ import org.jspecify.annotations.Nullable;
  * line treats all members alike, and has the {@link Stepper} step the others one by one.
  */
 final class ParentSteps {
-  /** Where a parent's event was interrupted: at a place in the listed members of a kin. */
-  record Unfinished(int kin, IntStack members, int next) {}
+  /**
+   * Where a parent's event was interrupted: at a place in the listed members of a kin.
+   *
+   * @param unlisted the first rows of the lists that are still to be added to those
+   */
+  record Unfinished(int kin, IntStack members, int next, Deque<Integer> unlisted) {}
+
+  /** What reading a page from disk costs, in steps. */
+  private static final int STEPS_PER_READ = 128;
 
   private final Stepper stepper;
   private final Interruptions interruptions;
@@ -35,6 +45,7 @@ final class ParentSteps {
   private final IntStack targets = new IntStack();
 
   private IntStack members = new IntStack();
+  private Deque<Integer> unlisted = new ArrayDeque<>();
   private long timeNs;
   private long cause;
 
@@ -57,12 +68,13 @@ final class ParentSteps {
     if (before != null) {
       run.unfinished = null;
       members = before.members;
+      unlisted = before.unlisted;
       stepChildren(kins, before.kin, before.next, route);
       first = before.kin + 1;
     }
     for (int kin = first; kin < kins.length && run.unfinished == null; kin++) {
       stepKin(kins[kin], keys, route);
-      if (members.size() > 0) {
+      if (!unlisted.isEmpty()) {
         stepChildren(kins, kin, 0, route);
       }
     }
@@ -71,16 +83,44 @@ final class ParentSteps {
   private void stepChildren(Kin[] kins, int kin, int from, Route route) {
     Table table = kins[kin].table;
     IntConsumer step = ref -> stepMember(table, ref, route);
-    for (int next = from; next < members.size(); ) {
+    for (int next = from; next < members.size() || !unlisted.isEmpty(); ) {
       if (interruptions.isDue(table.run)) {
-        table.run.unfinished = new Unfinished(kin, members, next);
+        table.run.unfinished = new Unfinished(kin, members, next, unlisted);
         members = new IntStack();
+        unlisted = new ArrayDeque<>();
         return;
+      } else if (!unlisted.isEmpty()) {
+        listSome(kins[kin]);
+        continue;
       }
       int end = Math.min(members.size(), next + interruptions.sliceRows());
       next = visitMembers(table, next, end, step, () -> table.run.hasMetOverflow);
     }
     members.clear();
+  }
+
+  /** Lists a slice of members. All are listed before any is stepped, which changes the lists. */
+  private void listSome(Kin kin) {
+    int ref = unlisted.removeFirst();
+    for (int left = interruptions.sliceRows(); left > 0 && ref != NONE; left--) {
+      countRead(kin.table, ref);
+      addMember(ref);
+      ref = kin.next(store.address(ref));
+    }
+    if (ref != NONE) {
+      unlisted.addFirst(ref);
+    }
+  }
+
+  private void countRead(Table table, int ref) {
+    table.run.stepsInTurn += store.pages.isCold(RowStore.pageOf(ref)) ? STEPS_PER_READ : 0;
+  }
+
+  /** Has the groups of one of a family's slots listed. */
+  private void listLater(@Nullable Group first) {
+    for (Group group = first; group != null; group = group.next) {
+      unlisted.add(group.head);
+    }
   }
 
   /**
@@ -134,7 +174,7 @@ final class ParentSteps {
     if (kin.groups.areCurrent()) {
       moveGroups(kin.family(found), route);
     } else {
-      kin.forEachRow(found, addMember);
+      Arrays.stream(kin.family(found).groups).forEach(this::listLater);
     }
   }
 
@@ -149,11 +189,12 @@ final class ParentSteps {
       Line[] lines = route.lines(state);
       boolean alike = treatAllAlike(lines);
       Line line = alike ? frame.step(lines) : null;
-      if (!alike || (line == null ? frame.overflowed() : line.fails())) {
-        for (Group group = first; group != null; group = group.next) {
-          kin.forEachFrom(group.head, addMember);
-        }
-      } else if (line != null && line.target() != Line.STAY) {
+      boolean moves = line != null && line.target() != Line.STAY;
+      if (!alike
+          || (line == null ? frame.overflowed() : line.fails())
+          || (moves && !isWorthMoving(first, kin.leastMovedRows()))) {
+        listLater(first);
+      } else if (line != null && moves) {
         moving.add(kin.groups.gather(first));
         targets.push(line.target());
       }
@@ -165,6 +206,15 @@ final class ParentSteps {
           target == Line.DONE ? Timer.NEVER : route.rule().timer(target).fixedDeadlineNs(timeNs);
       kin.groups.move(moving.removeLast(), target, deadlineNs, timeNs, cause);
     }
+  }
+
+  /** Groups that have moved before take no more of the heap by moving again. */
+  private static boolean isWorthMoving(Group first, long rows) {
+    long counted = 0;
+    for (Group group = first; group != null && counted < rows; group = group.next) {
+      counted += group.moved ? rows : group.size;
+    }
+    return counted >= rows;
   }
 
   /** Gives every row of a moved group its true state, so that no group overrules it. */
@@ -193,6 +243,7 @@ final class ParentSteps {
 
   private void stepMember(Table table, int ref, @Nullable Route route) {
     table.run.stepsInTurn++;
+    countRead(table, ref);
     stepper.stepRow(table, ref, route);
   }
 

@@ -193,6 +193,11 @@ final class RowStore implements AutoCloseable {
         + doubtBytes.getAsLong();
   }
 
+  /** Returns the part of that which is on the heap, and cannot go to disk. */
+  long heapBytes() {
+    return pages.heapBytes() + (long) pageObjects * RowPage.HEAP_BYTES + kinBytes;
+  }
+
   @Override
   public void close() {
     slabs.close();

@@ -36,6 +36,7 @@ final class SnapshotReader implements Restore {
   private @Nullable RowCodec codec;
 
   private boolean overlapping;
+  private boolean isOfFirstRelease;
   private int chunks;
   private long rows;
 
@@ -104,6 +105,11 @@ final class SnapshotReader implements Restore {
     throw new IllegalArgumentException("snapshots of " + ranges + " do not cover " + wanted);
   }
 
+  @Override
+  public boolean isOfFirstRelease() {
+    return isOfFirstRelease;
+  }
+
   private void readHead(ByteReader in, int version) {
     if (in.readLong() != engine.program().seed()) {
       throw new IllegalArgumentException("a snapshot is from another cluster");
@@ -113,6 +119,7 @@ final class SnapshotReader implements Restore {
     ranges.add(range);
     engine.readHead(in, ranges.size() == 1);
     codec = new RowCodec(engine.sources(), version);
+    isOfFirstRelease |= version == Chunks.WITHOUT_RACES;
     rows = 0;
   }
 

@@ -36,6 +36,7 @@ final class Spiller {
   private @Nullable MemoryBudget budget;
   private long reportedStateBytes;
   private long reportedResidentBytes;
+  private long reportedHeapBytes;
   private long periodEndNs = Long.MIN_VALUE;
   private int pagesSeen;
   private int hand;
@@ -75,6 +76,7 @@ final class Spiller {
   void leave() {
     if (budget != null) {
       budget.add(-reportedStateBytes, -reportedResidentBytes);
+      budget.addHeap(-reportedHeapBytes);
     }
   }
 
@@ -119,6 +121,11 @@ final class Spiller {
     long residentBytes = residentBytes();
     long stateBytes = residentBytes + store.pages.coldBytes();
     shared.add(stateBytes - reportedStateBytes, residentBytes - reportedResidentBytes);
+    long heapBytes = store.heapBytes();
+    if (heapBytes != reportedHeapBytes) {
+      shared.addHeap(heapBytes - reportedHeapBytes);
+      reportedHeapBytes = heapBytes;
+    }
     reportedStateBytes = stateBytes;
     reportedResidentBytes = residentBytes;
     if (store.thaws > 0) {

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.BufferPoolMXBean;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +90,89 @@ class MemoryUseTest {
       assertThat(rig.engine.rows()).isEqualTo(4000);
       assertThat(peakBytes).isGreaterThan(16 * MIB);
       assertThat(rig.engine.bytes()).isLessThan(6 * MIB);
+    }
+  }
+
+  @Test
+  void aParentThatMovesAFewChildrenAtATimeLeavesNothingOnTheHeapForThem() {
+    String rules =
+        """
+        event write(db: key, txn: key) event flush(db: key)
+        rule flushed per db, txn {
+          state start   { on write -> open }
+          state open    { on flush -> flushed }
+          state flushed { after 1d -> done }
+        }
+        """;
+    MemoryBudget budget = new MemoryBudget(1024 * MIB, MIB);
+    try (Rig rig = new Rig(rules).limitMemory(budget)) {
+      for (int i = 0; i < 50_000; i++) {
+        rig.emit(i, "write", "db", "d" + i % 10, "txn", uuid(i));
+        rig.emit(i, "flush", "db", "d" + i % 10);
+      }
+      rig.advance(SECOND);
+
+      assertThat(rig.engine.rows()).isEqualTo(50_000);
+      assertThat(rig.engine.bytes() / 50_000).isLessThan(200);
+      assertThat(budget.isExhausted()).isFalse();
+    }
+  }
+
+  @Test
+  void theObjectsOfPagesExhaustTheBudgetBeforeTheyFillTheHeap() {
+    MemoryBudget budget = new MemoryBudget(1024 * MIB, MIB / 16);
+    try (Rig rig = new Rig(REMEMBERED).limitMemory(budget)) {
+      see(rig, 0, 100_000);
+      assertThat(budget.isExhausted()).isTrue();
+    }
+    assertThat(budget.isExhausted()).isFalse();
+  }
+
+  @Test
+  void largeRowsThatHaveEndedGiveTheirMemoryBackWithNoCollection() {
+    String rules =
+        """
+        event put(id: key, text: text)
+        rule kept per id {
+          var last: text = ""
+          state start { on put set last = text -> open }
+          state open  { after 1ms -> done }
+        }
+        """;
+    BufferPoolMXBean leftToTheCollector =
+        ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+            .filter(pool -> pool.getName().equals("direct"))
+            .findFirst()
+            .orElseThrow();
+    try (Rig rig = new Rig(rules)) {
+      long beforeBytes = leftToTheCollector.getMemoryUsed();
+      long mostBytes = beforeBytes;
+      for (int i = 0; i < 5000; i++) {
+        rig.emit(i * SECOND, "put", "id", uuid(i), "text", "x".repeat(5000));
+        rig.advance(i * SECOND);
+        mostBytes = Math.max(mostBytes, leftToTheCollector.getMemoryUsed());
+      }
+
+      assertThat(mostBytes - beforeBytes).isLessThan(4 * MIB);
+    }
+  }
+
+  @Test
+  void aParentsEventReadsOnlySomeChildrenFromDiskInATurn() {
+    try (Rig rig = counted(CHILDREN.replace("on flip -> frozen", "on flip fail \"f\""), Rig.exhaustedBudget())) {
+      for (int i = 0; i < 100_000; i++) {
+        rig.emit(0, "hold", "account", "a", "hold", uuid(i));
+      }
+      rig.advance(0);
+      reads = 0;
+
+      rig.engine.startTurn(8192, _ -> true);
+      rig.emit(1, "flip", "account", "a");
+      rig.advance(1);
+
+      assertThat(reads).isBetween(1, 200);
+      rig.engine.setProgram(rig.engine.program());
+      assertThat(rig.verdicts).hasSize(100_000);
     }
   }
 

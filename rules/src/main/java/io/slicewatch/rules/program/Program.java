@@ -117,4 +117,9 @@ public final class Program {
   public long hashKey(byte[] packed, int offset, int length) {
     return hasher.hashBytesToLong(packed, offset, length);
   }
+
+  /** The same function, for whatever outlives this program and must not keep it in memory. */
+  public Hasher64 keyHasher() {
+    return hasher;
+  }
 }

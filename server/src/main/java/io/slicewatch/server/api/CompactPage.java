@@ -15,7 +15,10 @@ import java.util.stream.Stream;
  * @param batches each to be read with {@link VerdictBatch}. Each is sent behind its length
  */
 public record CompactPage(List<byte[]> batches) {
-  public static final String MEDIA_TYPE = "application/vnd.slicewatch.verdicts.v1";
+  public static final String MEDIA_TYPE = "application/vnd.slicewatch.verdicts.v2";
+
+  /** What the commands of earlier releases ask for, which cannot read today's verdicts. */
+  static final String OLD_MEDIA_TYPE = "application/vnd.slicewatch.verdicts.v1";
 
   /** About how much larger a verdict is in JSON than stored whole. */
   static final int JSON_BYTES_A_WHOLE_BYTE = 2;

@@ -69,6 +69,10 @@ final class VerdictRoutes {
     long startNs = System.nanoTime();
     long untilNs = startNs + waitNs;
     boolean fromEnd = "end".equals(call.parameter("from"));
+    if (CompactPage.OLD_MEDIA_TYPE.equals(call.headers().get("Accept"))) {
+      throw HttpFailure.badRequest(
+          "this command is of an older release than the cluster. Upgrade it, and go on with --from");
+    }
     long from = fromEnd ? 0 : call.number("from", 0, Long.MAX_VALUE);
     // With `ahead`, other alerts pass a storm: to a slow reader, the latest came after 2.3 s
     // instead of 5.1. It is off because the reader must keep a second number, and sees them again

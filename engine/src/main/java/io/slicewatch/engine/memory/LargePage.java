@@ -1,0 +1,61 @@
+package io.slicewatch.engine.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.invoke.MethodHandle;
+import java.lang.ref.Cleaner;
+
+/**
+ * The memory of a page that is larger than a block. It comes from the C library, since closing an
+ * arena stops every thread, and the collector would free one only after the memory has run out.
+ */
+final class LargePage {
+  private static final Cleaner CLEANER = Cleaner.create();
+  private static final MethodHandle CALLOC =
+      Libc.link("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle FREE = Libc.link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+
+  final int bytes;
+
+  /** Aligned like a block. */
+  final long address;
+
+  private final Cleaner.Cleanable cleanable;
+
+  LargePage(int bytes) {
+    long start = allocate((long) bytes + Slabs.BLOCK_BYTES);
+    this.bytes = bytes;
+    this.address = (start + Slabs.BLOCK_BYTES - 1) & -Slabs.BLOCK_BYTES;
+    this.cleanable = CLEANER.register(this, () -> free(start));
+  }
+
+  /** What it takes from the system. */
+  long heldBytes() {
+    return (long) bytes + Slabs.BLOCK_BYTES;
+  }
+
+  void free() {
+    cleanable.clean();
+  }
+
+  private static long allocate(long bytes) {
+    try {
+      long start = (long) CALLOC.invokeExact(1L, bytes);
+      if (start != 0) {
+        return start;
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot allocate memory", e);
+    }
+    throw new OutOfMemoryError("the system has no memory for more rows");
+  }
+
+  private static void free(long start) {
+    try {
+      FREE.invokeExact(start);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot free memory", e);
+    }
+  }
+}
