@@ -103,17 +103,24 @@ final class ParentSteps {
   private void listSome(Kin kin) {
     int ref = unlisted.removeFirst();
     for (int left = interruptions.sliceRows(); left > 0 && ref != NONE; left--) {
-      countRead(kin.table, ref);
-      addMember(ref);
+      boolean reads = countRead(kin.table, ref);
+      int listed = ref;
       ref = kin.next(store.address(ref));
+      addMember(listed);
+      if (reads && interruptions.isDue(kin.table.run)) {
+        break;
+      }
     }
     if (ref != NONE) {
       unlisted.addFirst(ref);
     }
   }
 
-  private void countRead(Table table, int ref) {
-    table.run.stepsInTurn += store.pages.isCold(RowStore.pageOf(ref)) ? STEPS_PER_READ : 0;
+  /** Tells whether a row is on disk, and counts that against the rule's turn. */
+  private boolean countRead(Table table, int ref) {
+    boolean isCold = store.pages.isCold(RowStore.pageOf(ref));
+    table.run.stepsInTurn += isCold ? STEPS_PER_READ : 0;
+    return isCold;
   }
 
   /** Has the groups of one of a family's slots listed. */

@@ -1,0 +1,28 @@
+# H2: once doubt had filled the memory, dismissing and removing did nothing
+
+State: fixed
+
+**Found by** a model that stress-tested real processes, and one that reviewed what the docs admit.
+
+**How it showed.** A source went silent, and the violations that its gap held back filled the memory. `gaps dismiss` and `rules apply` reported
+success, and no rule was ever checked again.
+
+**Cause.** A copy that is out of memory reports no progress, so it takes no more of the log and the lanes hold their frontiers. A dismissal or a
+removal is placed at the present, which is beyond that frontier.
+
+**Fix.**
+
+- Every delivery, also an empty one, tells the place of the lane's latest dismissal or end of a gap. A full copy reads on until it has passed that, or a rule's
+  removal. It has a reserve for this of an eighth of the budget and 128 MiB.
+- A lane that is held also places the dismissal of a silent source's gap at its frontier, so that the sources' backlog need not fit first. Only those gaps: dismissing
+  an overflow or a rule's past any sooner than the operator said could give a false violation.
+- If the reserve is gone and a rule is to be removed, the copy abandons it at once, and reports a gap.
+
+**Test.** `FullOfDoubtTest`.
+
+**Cost.** A delivery has one more field. A node may go over its budget by the reserve.
+
+**Rejected.** Dropping the oldest held-back violations loses verdicts. Mapping doubt to files would hold eight times as much and then stop in the same way.
+
+**Left.** Doubt still does not go to disk, so it can stop the cluster until an operator acts. Retiring a source frees nothing, since its violations wait for a
+dismissal. The place of a dismissal is in the primary's memory, so after a failover the operator must dismiss again.
