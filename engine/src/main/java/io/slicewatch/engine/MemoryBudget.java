@@ -29,7 +29,9 @@ public final class MemoryBudget {
     this(bytes, Long.MAX_VALUE / 2);
   }
 
-  /** {@code mostHeapBytes} bounds the part that is objects, since the heap is smaller than rows'. */
+  /**
+   * {@code mostHeapBytes} bounds the part that is objects, since the heap is smaller than rows'.
+   */
   public MemoryBudget(long bytes, long mostHeapBytes) {
     this.bytes = bytes;
     this.mostHeapBytes = mostHeapBytes;
@@ -68,12 +70,14 @@ public final class MemoryBudget {
   }
 
   public boolean isExhausted() {
-    return residentBytes.get() > bytes + bytes / 8 + TOLERATED_BYTES || heapBytes.get() > mostHeapBytes;
+    return residentBytes.get() > bytes + bytes / 8 + TOLERATED_BYTES
+        || heapBytes.get() > mostHeapBytes;
   }
 
   /** Tells whether the reserve is gone too, in which engines may work on towards freeing memory. */
   public boolean isOverrun() {
-    return residentBytes.get() > bytes + bytes / 4 + 3 * TOLERATED_BYTES || heapBytes.get() > mostHeapBytes + mostHeapBytes / 4;
+    return residentBytes.get() > bytes + bytes / 4 + 3 * TOLERATED_BYTES
+        || heapBytes.get() > mostHeapBytes + mostHeapBytes / 4;
   }
 
   /**

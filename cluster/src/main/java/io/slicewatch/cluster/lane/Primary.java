@@ -120,7 +120,9 @@ final class Primary implements ClientListener {
     posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
     marks = new ChangeMarks(context, services, lane);
-    feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed), gaps::reliefNs);
+    feed =
+        new Feed(
+            context, services, map, lane, log, new CommittedEntries(committed), gaps::reliefNs);
     admission =
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());

@@ -1,19 +1,19 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.stream.Stream;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Writes the gaps of a lane's sources into its log, each at the earliest place still open.

@@ -36,7 +36,8 @@ public record NodeServices(
         memoryBytes,
         programs,
         new SourceTables(memoryBytes),
-        new MemoryBudget(rowBytes(memoryBytes), Math.max(memoryBytes, FIXED_BYTES / 2) / ROW_HEAP_PARTS),
+        new MemoryBudget(
+            rowBytes(memoryBytes), Math.max(memoryBytes, FIXED_BYTES / 2) / ROW_HEAP_PARTS),
         new DiskBudget(),
         new RightOfWay());
   }

@@ -77,7 +77,8 @@ public final class Programs {
       boolean isInForce = key.fromNs != AppliedRules.PENDING;
       programs
           .keySet()
-          .removeIf(other -> other.change < newest - 1 || (isInForce && other.change == key.change));
+          .removeIf(
+              other -> other.change < newest - 1 || (isInForce && other.change == key.change));
       programs.put(key, program);
     }
     return program;

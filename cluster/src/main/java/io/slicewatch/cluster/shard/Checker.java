@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
@@ -11,6 +10,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -140,7 +140,8 @@ final class Checker {
       }
     }
     scouting.turned(leastCutNs(), frontiers.commonNs(), lagNs > STEP_NS && !full);
-    intake.worked(parts::cutNs, frontiers.commonNs(), isOutOfMemory() && !seeksRelief() ? 0 : progressNs);
+    intake.worked(
+        parts::cutNs, frontiers.commonNs(), isOutOfMemory() && !seeksRelief() ? 0 : progressNs);
     pace.turned(startNs, more ? lagNs : 0, Math.max(0, frontiers.commonNs()) - lagNs);
     if (more) {
       turnAfter(0);

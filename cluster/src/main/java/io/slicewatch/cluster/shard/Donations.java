@@ -75,7 +75,9 @@ final class Donations {
 
   private static StatePage nextPage(FetchState request, StateWriter state) {
     List<byte[]> chunks = new ArrayList<>();
-    for (long bytes = 0; bytes < PAGE_BYTES && chunks.size() < PAGE_CHUNKS; bytes += chunks.getLast().length) {
+    for (long bytes = 0;
+        bytes < PAGE_BYTES && chunks.size() < PAGE_CHUNKS;
+        bytes += chunks.getLast().length) {
       byte[] chunk = state.next();
       if (chunk == null) {
         return new StatePage(request.transfer(), request.page(), chunks, true);

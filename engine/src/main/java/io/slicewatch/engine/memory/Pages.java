@@ -1,14 +1,14 @@
 package io.slicewatch.engine.memory;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.ColdStore;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -241,9 +241,7 @@ public final class Pages implements AutoCloseable {
     if (isCold(page)) {
       return coldLargeBytes.getOrDefault(page, Slabs.BLOCK_BYTES);
     }
-    return blocks[page] == NO_BLOCK
-        ? requireNonNull(large.get(page)).bytes
-        : Slabs.BLOCK_BYTES;
+    return blocks[page] == NO_BLOCK ? requireNonNull(large.get(page)).bytes : Slabs.BLOCK_BYTES;
   }
 
   private long touch(int page) {

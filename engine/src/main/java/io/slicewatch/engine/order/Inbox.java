@@ -3,23 +3,16 @@ package io.slicewatch.engine.order;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.Route;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -228,7 +221,8 @@ public final class Inbox {
   /** For each event type, the time after which some rule has yet to see or look back at events. */
   private long[] neededAfterNs(IntToLongFunction cutNs) {
     Map<Long, Long> byCut = new HashMap<>();
-    return passes.afterNsByType(rule -> byCut.computeIfAbsent(cutNs.applyAsLong(rule), this::lookBackNs));
+    return passes.afterNsByType(
+        rule -> byCut.computeIfAbsent(cutNs.applyAsLong(rule), this::lookBackNs));
   }
 
   private void release(long untilNs) {

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.order;
 
-import java.util.function.Supplier;
-import java.util.Optional;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
@@ -14,7 +12,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Takes a {@link Cohort} through an inbox's events and notices, a window that fits at a time. */
@@ -161,7 +161,8 @@ final class Passes {
     for (int type : typesOf(rules).stream().toArray()) {
       BitSet only = new BitSet();
       only.set(type);
-      if (held.view(only).weight(crowd.afterNs, crowd.untilNs, crowdSharers) > crowdBytes / LIGHT_TYPE_PARTS) {
+      if (held.view(only).weight(crowd.afterNs, crowd.untilNs, crowdSharers)
+          > crowdBytes / LIGHT_TYPE_PARTS) {
         Arrays.stream(program.type(type).routes()).forEach(r -> heavy.set(r.rule().index()));
       }
     }
@@ -246,8 +247,7 @@ final class Passes {
     while (true) {
       long wantedNs = Math.min(cohort.frontierNs(), Times.plus(stopNs, aheadNs));
       long horizonNs =
-          HeldView.lastTime(
-              cutNs, wantedNs, ns -> !isCrowd(view, afterNs, view.lookOnNs(ns)));
+          HeldView.lastTime(cutNs, wantedNs, ns -> !isCrowd(view, afterNs, view.lookOnNs(ns)));
       long lastNs = view.lookOnNs(horizonNs);
       if (horizonNs == cutNs) {
         return new Crowded(afterNs, view.lookOnNs(wantedNs));
@@ -331,7 +331,8 @@ final class Passes {
     long timeNs = cohort.cutNs() + 1;
     held.spillInstant(timeNs, windowBytes, new Window(sources));
     HeldView.Piece piece =
-        held.view(typesOf(rules)).piece(timeNs, cohort.reached(), Place.order(sources), windowBytes);
+        held.view(typesOf(rules))
+            .piece(timeNs, cohort.reached(), Place.order(sources), windowBytes);
     if (!piece.pickIfLoaded(window)) {
       return false;
     }

@@ -1,15 +1,15 @@
 package io.slicewatch.engine.rows;
 
-import java.util.Arrays;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.Timer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.BufferPoolMXBean;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,8 @@ import io.slicewatch.engine.ColdStore;
 import io.slicewatch.engine.HeapColdStore;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.RuleStats;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -159,7 +159,9 @@ class MemoryUseTest {
 
   @Test
   void aParentsEventReadsOnlySomeChildrenFromDiskInATurn() {
-    try (Rig rig = counted(CHILDREN.replace("on flip -> frozen", "on flip fail \"f\""), Rig.exhaustedBudget())) {
+    try (Rig rig =
+        counted(
+            CHILDREN.replace("on flip -> frozen", "on flip fail \"f\""), Rig.exhaustedBudget())) {
       for (int i = 0; i < 100_000; i++) {
         rig.emit(0, "hold", "account", "a", "hold", uuid(i));
       }

@@ -65,7 +65,9 @@ class ThrowingRuleTest {
     rig.cluster.boot(host);
     rig.run(600);
     assertSoundRulesRemember("b");
-    assertThat(rig.subscriber.violations()).extracting(Verdict::message).doesNotContain("never closed");
+    assertThat(rig.subscriber.violations())
+        .extracting(Verdict::message)
+        .doesNotContain("never closed");
 
     rig.operator.await(new Request.ApplyRules(Map.of("all", SOUND), false, false));
     rig.run(20);
@@ -114,7 +116,8 @@ class ThrowingRuleTest {
   }
 
   private List<Verdict.Gap> gapsOfAHold() {
-    Inspection.Query query = new Inspection.Query("unlucky", Map.of("account", "x", "hold", "h1"), 1);
+    Inspection.Query query =
+        new Inspection.Query("unlucky", Map.of("account", "x", "hold", "h1"), 1);
     return rig.copies().stream()
         .flatMap(copy -> rig.ask(ShardRig.address(copy), query, Inspection.class).gaps().stream())
         .toList();
