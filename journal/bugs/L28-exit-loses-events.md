@@ -37,4 +37,4 @@ in the first test. It is now taken back as soon as the caller has it.
 adopter, as a kill does, and so may one whose very last act is `deleteOnExit`.
 
 **Left.** A bridge that is behind, and relays a type that it never declared, still gets a violation that is then withdrawn. The gap is now at the right time, but no lane has
-held that type's frontier, so the drop is late, and the engine takes a late drop at the frontier even if the rule has not got that far.
+held that type's frontier, so the drop is late, and the engine takes a late drop at the frontier even if the rule has not got that far. `LaggingBridgeTest` has a case for it that is expected to fail.

@@ -14,6 +14,8 @@ State: fixed
 Turning a stale claim into a drop after some seconds was rejected: its writer may only be slow, and its length is not known. Polling for the
 directory would cost a TLS handshake for each process every few seconds. `RingReader` could also be left with half a chain by a lack of memory, and now extends it at once.
 
+The first test of the overflow ran the interpreter, and passed without the fix: there the deepest call comes before the claim. It now compiles all but the copying.
+
 **Cost.** No format changes. One frame for each connection when a node joins or leaves.
 
 **Left.** A stack that overflows just as a writer takes a new chunk leaks that chunk of the buffer. That is one overflow in some hundreds, and thousands of them would turn events into drops.

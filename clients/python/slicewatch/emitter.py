@@ -55,7 +55,8 @@ def _describe(event: str, fields: Mapping[str, object], trace: str | None) -> tu
     except Exception:
         return b'{"@event":%b}' % _or_null(event).encode(), False
     if trace:
-        members["trace"] = trace
+        # A field of that name goes first.
+        members.setdefault("trace", trace)
     try:
         body = _encode(members)
     except Exception:

@@ -105,6 +105,12 @@ def too_large():
     assert events(spool) == [{"@event": "unlisted", "hold": "large", "@after": tag, "@lost": True}]
 
 
+def a_field_named_trace():
+    assert emitter.emit("hold", {"trace": "mine"}, trace="4bf92f3577b34da6a3ce929d0e0e4736")
+    (spool,) = clients.iterdir()
+    assert events(spool) == [{"@event": "hold", "trace": "mine"}]
+
+
 def one_tag_lifts_several_sources():
     ahead = datetime.now(timezone.utc) + timedelta(seconds=0.9)
     others = [Emitter("other", events=["hold"], spool_dir="s") for _ in range(3)]

@@ -246,7 +246,8 @@ final class NodeCommand implements Callable<Integer> {
             place.clusterId(),
             place.node(),
             place.endpoints(),
-            stored == null ? Set.of() : stored.revokedTokens());
+            stored == null ? Set.of() : stored.revokedTokens(),
+            stored == null ? Map.of() : stored.toldOfTroubles());
     return new Node.Entry(
         membership, init ? foundingOptions.founding(place.clusterId(), members) : null, true);
   }

@@ -21,6 +21,7 @@ class ClientFilesTest {
         "signal_at_a_new_file",
         "fork_on_a_full_file_system",
         "values_that_json_lacks",
+        "a_field_named_trace",
         "one_tag_lifts_several_sources",
         "too_large"
       })

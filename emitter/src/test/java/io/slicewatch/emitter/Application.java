@@ -36,7 +36,12 @@ final class Application {
       case "exit" -> hold(emitter, "last").emit();
       case "hook" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> emitLate(emitter)));
       case "busy" -> exitWhileBusy(emitter);
-      case "overflow" -> survive(emitter, () -> overflowTheStack(emitter));
+      case "overflow" -> {
+        for (int i = 0; i < 10_000; i++) {
+          hold(emitter, "before").emit();
+        }
+        survive(emitter, () -> overflowTheStack(emitter));
+      }
       case "memory" -> survive(emitter, Application::fillTheHeap);
       case "interrupted" -> {
         emitter.close();

@@ -81,7 +81,9 @@ class ProcessTest {
 
   @Test
   void aStackThatOverflowsInsideEmitHoldsUpNoLaterEvent() throws Exception {
-    assertThat(start("overflow", "-Xint").waitFor()).isZero();
+    // With all but the copying compiled, that is the deepest call, and it comes after the claim.
+    String exclude = "-XX:CompileCommand=exclude,io.slicewatch.emitter.spool.Words::copy";
+    assertThat(start("overflow", "-Xbatch", "-XX:TieredStopAtLevel=1", exclude).waitFor()).isZero();
     assertThat(node.lane.only().texts()).startsWith("before 1").endsWith("deep 1", "after 1");
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.server;
 
+import io.slicewatch.server.delivery.Destination;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.server.api.TokenRoutes;
@@ -42,7 +43,10 @@ final class MembershipKeeper {
     }
     Set<String> revoked = new TreeSet<>(membership.revokedTokens());
     revoked.addAll(TokenRoutes.revokedIn(map.settings()));
-    Membership newer = new Membership(membership.clusterId(), membership.node(), seeds, revoked);
+    Map<String, String> told =
+        map.voters().contains(membership.node()) ? Destination.forTroubles(map.settings()) : Map.of();
+    Membership newer =
+        new Membership(membership.clusterId(), membership.node(), seeds, revoked, told);
     if (!newer.equals(membership)) {
       membership = newer;
       if (unwritten.getAndSet(newer) == null) {

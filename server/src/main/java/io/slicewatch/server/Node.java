@@ -118,6 +118,7 @@ public final class Node {
     ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
     Couriers couriers =
         new Couriers(cluster, (guard == null ? "http://" : "https://") + self.endpoint());
+    couriers.resume(membership.clusterId(), membership.toldOfTroubles().values());
     Revocations revocations =
         guard == null ? null : new Revocations(guard, runtime.listeners(), cluster);
     Consumer<ClusterMap> follow =

@@ -1,5 +1,8 @@
 package io.slicewatch.server;
 
+import io.slicewatch.cluster.map.Seat;
+import io.slicewatch.server.delivery.Destination;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.ClusterMap;
@@ -41,6 +44,35 @@ class MembershipKeeperTest {
       }
       synchronized (folder) {
         assertThat(stored.revokedTokens()).containsExactlyInAnyOrder("a", "b");
+      }
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aVoterKeepsTheDestinationsOfTroublesForAStartWithoutALeader(@TempDir Path path)
+      throws IOException, InterruptedException {
+    String json =
+        """
+        {"name":"%s","kind":"webhook","topic":"%1$s","urls":["http://h/?a=b"],"owners":[],
+         "severities":[],"secret":"c2VjcmV0=","from":0}
+        """;
+    Map<String, String> values =
+        Map.of(
+            "destination/troubles", json.formatted("troubles"),
+            "destination/violations", json.formatted("violations"));
+    ClusterMap map = ClusterMap.empty(Settings.defaults(1).withValues(values)).withSeats(List.of(new Seat(0, 1)));
+    try (DataFolder folder = DataFolder.open(path)) {
+      new MembershipKeeper(folder, new Membership(1, 0, Map.of(), Set.of())).follow(map);
+
+      Membership stored;
+      while ((stored = Membership.read(path)) == null) {
+        Thread.sleep(10);
+      }
+      synchronized (folder) {
+        assertThat(stored.toldOfTroubles())
+            .containsOnlyKeys("destination/troubles")
+            .isEqualTo(Destination.forTroubles(map.settings()));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import java.util.Collection;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.server.api.ClusterAccess;
@@ -26,6 +27,11 @@ public final class Couriers {
     this.cluster = cluster;
   }
 
+  /** Serves stored destinations until the first map, which a node gets only from a leader. */
+  public synchronized void resume(long clusterId, Collection<String> stored) {
+    serve(stored.stream().map(Destination::parse).toList(), clusterId);
+  }
+
   /** Starts and stops couriers. It does not block. */
   public synchronized void follow(ClusterMap map) {
     if (map.logs().isEmpty()) {
@@ -39,13 +45,17 @@ public final class Couriers {
                 .filter(destination ->
                     destination.topic() == Destination.Topic.TROUBLES ? voter : primary)
                 .toList();
+    serve(wanted, map.settings().clusterId());
+  }
+
+  private void serve(List<Destination> wanted, long id) {
     running.forEach((destination, thread) -> {
       if (!wanted.contains(destination)) {
         thread.interrupt();
       }
     });
     running.keySet().retainAll(wanted);
-    String clusterId = HexFormat.of().toHexDigits(map.settings().clusterId());
+    String clusterId = HexFormat.of().toHexDigits(id);
     for (Destination destination : wanted) {
       running.computeIfAbsent(
           destination,

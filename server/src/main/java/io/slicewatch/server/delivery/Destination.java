@@ -1,5 +1,7 @@
 package io.slicewatch.server.delivery;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.engine.Verdict;
@@ -63,9 +65,20 @@ public record Destination(
   public static List<Destination> allIn(Settings settings) {
     return settings.values().entrySet().stream()
         .filter(value -> value.getKey().startsWith(PREFIX))
-        .map(value -> Answer.JSON.readValue(value.getValue(), Destination.class))
+        .map(value -> parse(value.getValue()))
         .sorted(Comparator.comparing(Destination::name))
         .toList();
+  }
+
+  /** The settings' values for the topic of troubles, by their keys. */
+  public static Map<String, String> forTroubles(Settings settings) {
+    return allIn(settings).stream()
+        .filter(destination -> destination.topic == Topic.TROUBLES)
+        .collect(Collectors.toMap(one -> key(one.name), Answer.JSON::writeValueAsString));
+  }
+
+  static Destination parse(String stored) {
+    return Answer.JSON.readValue(stored, Destination.class);
   }
 
   /** The subject that it was added for. */
