@@ -60,7 +60,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--join",
       paramLabel = "HOST:PORT,...",
       description =
-          "On an empty folder, join this cluster, in place of any member that had this address.")
+          "On an empty folder, join this cluster, in place of any member that had this address. On any other, look there for the node's own cluster.")
   @Nullable String join;
 
   @Option(
@@ -140,7 +140,7 @@ final class NodeCommand implements Callable<Integer> {
       } catch (IllegalArgumentException e) {
         throw CommandFailure.badInput(String.valueOf(e.getMessage()));
       }
-      node.start(entry(Membership.read(path), StoredState.of(folder), settings, key));
+      node.start(entry(Membership.read(path), StoredState.of(folder), settings, key), join == null ? List.of() : ClusterOption.parse(join));
       SpoolAgent.startInNode(
           settings.endpoint(),
           key == null ? null : Credentials.parse(key.clientFile(ClusterKey.newToken(Role.EMIT))));

@@ -97,8 +97,12 @@ public final class Node {
         .toList();
   }
 
-  /** Records the settings and membership in the folder, and starts the agent and the services. */
-  public void start(Entry entry) throws IOException {
+  /**
+   * Records the settings and membership in the folder, and starts the agent and the services.
+   *
+   * @param contacts where else to look for the cluster, should the members that it knows be gone
+   */
+  public void start(Entry entry, List<String> contacts) throws IOException {
     Membership membership = entry.membership();
     StoredState.of(folder).requireNoOtherThan(membership.clusterId());
     settings.write(folder);
@@ -113,7 +117,7 @@ public final class Node {
       runtime.peers().pinEndpoints(membership.seeds());
     }
     NodeConfig config =
-        new NodeConfig(membership.clusterId(), self, membership.seeds(), entry.founding());
+        new NodeConfig(membership.clusterId(), self, membership.seeds(), contacts, entry.founding());
     runtime.spawn(Address.agent(self.id()), context -> new NodeAgent(context, config));
     ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
     Couriers couriers =

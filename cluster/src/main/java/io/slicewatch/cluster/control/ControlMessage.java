@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.clock.ClockVote;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
@@ -37,13 +38,14 @@ public sealed interface ControlMessage extends Message {
   /**
    * A node is alive, with what its actors have reported since the last one.
    *
-   * @param sentNs on the sender's monotonic clock
+   * @param ancestry that of the newest map that it has, on disk or not
+ * @param sentNs on the sender's monotonic clock
    * @param roomBytes what its logs may still write
    * @param echo null if the node has had no pulse yet
    */
   record Heartbeat(
       Member node,
-      long mapVersion,
+      long mapVersion, Ancestry ancestry,
       long sentNs,
       ClockVote clock,
       @Nullable Echo echo,
@@ -69,7 +71,7 @@ public sealed interface ControlMessage extends Message {
    * @param clusterNs 0 if the leader does not know the time yet
    */
   record Pulse(
-      Leadership leadership,
+      Leadership leadership, Ancestry ancestry,
       long bootId,
       long sentNs,
       long leaderNs,
@@ -83,11 +85,11 @@ public sealed interface ControlMessage extends Message {
   record Redirect(int leader, Map<Integer, String> voters) implements ControlMessage {}
 
   /**
-   * The map has a new version, or the controller a new leader.
+   * The map has a new version, the controller has a new leader, or that leader misses the receiver.
    *
    * @param relayTo the nodes to which the receiver passes this on
    */
-  record Push(Leadership leadership, long version, @Nullable MapDelta delta, List<Integer> relayTo)
+  record Push(Leadership leadership, Ancestry ancestry, @Nullable MapDelta delta, List<Integer> relayTo)
       implements ControlMessage {}
 
   /** A request that an agent passes to the leader, perhaps more than once. */
@@ -116,6 +118,9 @@ public sealed interface ControlMessage extends Message {
   /** From a controller to its own agent: a map from its disk, good only for finding other nodes. */
   record Stored(ClusterMap map) implements ControlMessage {}
 
-  /** From an agent to its own controller: the newest committed map that it has. */
+  /** From a controller to its own agent: any map that was on its disk has been sent. */
+ record Loaded() implements ControlMessage {}
+
+ /** From an agent to its own controller: the newest committed map that it has. */
   record Learned(ClusterMap map) implements ControlMessage {}
 }

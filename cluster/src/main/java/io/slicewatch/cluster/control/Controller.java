@@ -79,6 +79,11 @@ public final class Controller implements Actor, Consensus.Listener {
   }
 
   @Override
+  public void loaded() {
+    context.send(Address.agent(context.self().node()), new ControlMessage.Loaded());
+  }
+
+  @Override
   public void committed(ClusterMap map, MapDelta delta) {
     if (leader != null) {
       leader.committed(map, delta);
@@ -118,9 +123,7 @@ public final class Controller implements Actor, Consensus.Listener {
   }
 
   private ControllerStatus status(Impasse impasse) {
-    List<ControllerStatus.Wait> waits = List.of(Waits.of(impasse));
-    return new ControllerStatus(
-        ControllerStatus.NO_LEADER, consensus.term(), waits, List.of(), List.of(), 0);
+    return ControllerStatus.leaderless(consensus.term(), List.of(Waits.of(impasse)));
   }
 
   private static Reply overridden(@Nullable Impasse impasse, List<Integer> gone) {

@@ -43,6 +43,17 @@ public record ControllerStatus(
     }
   }
 
+  public static ControllerStatus leaderless(long term, List<Wait> waits) {
+    return new ControllerStatus(NO_LEADER, term, waits, List.of(), List.of(), 0);
+  }
+
+  /** Adds that there is a second controller. Advice on how to get a leader is then left out. */
+  public ControllerStatus withRival(Wait rival) {
+    List<Wait> all = new ArrayList<>(leader == NO_LEADER ? List.of() : waits);
+    all.addFirst(rival);
+    return new ControllerStatus(leader, term, all, nodes, moves, clockErrorNs);
+  }
+
   /** Adds what the answering node knows of its clock. */
   public ControllerStatus withClock(ClusterClock clock) {
     List<Wait> all = new ArrayList<>(waits);

@@ -25,7 +25,7 @@ final class Draft {
   private List<Runnable> afterNext = new ArrayList<>();
   private List<Runnable> afterProposed = List.of();
   private Context.@Nullable Timer pause;
-  private boolean busy;
+  private boolean busy; private boolean forked;
 
   Draft(Context context, Consensus consensus, ClusterMap committed) {
     this.context = context;
@@ -61,6 +61,10 @@ final class Draft {
         && afterNext.isEmpty()
         && map.withVersion(0).equals(committed.withVersion(0))) {
       return;
+    }
+    if (committed.voters().size() == 1 && !forked && (newGeneration || !afterNext.isEmpty())) {
+      forked = true;
+      map = map.with(map.control().lineage().with(consensus.newLoneFork()));
     }
     long version =
         newGeneration ? consensus.firstVersionOfNextGeneration() : committed.version() + 1;

@@ -100,7 +100,8 @@ final class Leader {
   void receive(Address from, Message message) {
     ClusterMap map = draft.map();
     switch (message) {
-      case Heartbeat heartbeat -> hear(from, heartbeat);
+      case Heartbeat heartbeat when !heartbeat.ancestry().agreesWith(feed.map().ancestry()) -> feed.call(from.node(), leadership());
+ case Heartbeat heartbeat -> hear(from, heartbeat);
       case Forward forward when forward.token() == token ->
           requests.take(from, forward, consensus.term());
       case Command.LaneMarked mark -> draft.set(changes.record(map, mark));
@@ -185,10 +186,9 @@ final class Leader {
     if (now.equals(known)) {
       return;
     }
-    draft.set(draft.map().with(now));
+    draft.set(draft.map().with(now)); followReboot(known.machine(), now);
     if (now.bootId() != known.bootId()) {
       checkpoints.forget(draft.map(), now.id());
-      followReboot(known.machine(), now);
       if (draft.map().voters().contains(now.id())) {
         draft.set(upkeep.seatVoters(draft.map()));
       }
@@ -213,7 +213,7 @@ final class Leader {
 
   private void tick() {
     long nowNs = context.monotonicNs();
-    keeper.tick(nowNs);
+    keeper.tick(nowNs); feed.callMissing(leadership());
     draft.set(upkeep.run(liveness.review(draft.map(), nowNs, TICK_NS)));
     for (LaneLeveller.Order order : lanes.advance(feed.map())) {
       context.send(feed.map().log(order.lane()).primary(), order.shed());

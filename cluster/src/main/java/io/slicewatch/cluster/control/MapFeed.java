@@ -65,22 +65,32 @@ final class MapFeed {
     for (List<Integer> group : groups.values()) {
       int relays = Math.min(RELAYS, group.size());
       List<Integer> rest = List.copyOf(group.subList(relays, group.size()));
-      Push push = new Push(leadership, map.version(), delta, rest);
+      Push push = new Push(leadership, map.ancestry(), delta, rest);
       group.subList(0, relays).forEach(relay -> context.send(Address.agent(relay), push));
     }
+  }
+
+  /** A node that was long away, or is on an old disk, may know no member that still runs. */
+  void callMissing(Leadership leadership) {
+    map.members().stream().filter(member -> !member.up()).forEach(member -> call(member.id(), leadership));
+  }
+
+  void call(int node, Leadership leadership) {
+    context.send(Address.agent(node), new Push(leadership, map.ancestry(), null, List.of()));
   }
 
   Pulse pulse(Leadership leadership, Heartbeat heartbeat, long clusterNs, boolean disksAreLow) {
     long theirVersion = heartbeat.mapVersion();
     long bootId = heartbeat.node().bootId();
     List<MapDelta> missed =
-        recent.stream().dropWhile(d -> d.fromVersion() != theirVersion).toList();
+        heartbeat.ancestry().lineage().branch() == map.control().lineage().branch()
+ ? recent.stream().dropWhile(d -> d.fromVersion() != theirVersion).toList() : List.of();
     boolean needsWholeMap = theirVersion < map.version() && missed.isEmpty();
     if (needsWholeMap && packed == null) {
       packed = PackedMap.of(map);
     }
     return new Pulse(
-        leadership,
+        leadership, map.ancestry(),
         bootId,
         heartbeat.sentNs(),
         context.monotonicNs(),

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.map;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import static io.slicewatch.cluster.map.SortedById.CHANGES;
 import static io.slicewatch.cluster.map.SortedById.LOGS;
 import static io.slicewatch.cluster.map.SortedById.MEMBERS;
@@ -35,13 +37,28 @@ public record ClusterMap(
    * The part that only the controller needs.
    *
    * @param seats the voters of this generation; the first stands for election first
+   * @param standby while there are only two seats, the process that had the third. With either of
+   *     the two it can start the controller again
    * @param newLanes how many lanes the pending change adds
    */
-  public record Control(List<Seat> seats, int nextNode, long nextCopy, int newLanes) {}
+  public record Control(List<Seat> seats, @Nullable Seat standby, Lineage lineage, int nextNode, long nextCopy, int newLanes) {
+    /** Earlier releases stored no lineage. */
+    public Control {
+      lineage = Objects.requireNonNullElse(lineage, Lineage.FIRST);
+    }
+
+    Control seating(List<Seat> newSeats, @Nullable Seat newStandby) {
+      return new Control(newSeats, newStandby, lineage, nextNode, nextCopy, newLanes);
+    }
+
+    Control counting(int nodes, long copies, int lanes) {
+      return new Control(seats, standby, lineage, nodes, copies, lanes);
+    }
+  }
 
   /** A map with nothing in it. */
   public static ClusterMap empty(Settings settings) {
-    Control control = new Control(List.of(), 0, 0, 0);
+    Control control = new Control(List.of(), null, Lineage.FIRST, 0, 0, 0);
     return new ClusterMap(0, settings, control, List.of(), List.of(), List.of(), List.of());
   }
 
@@ -50,7 +67,9 @@ public record ClusterMap(
     return version / VERSIONS_PER_GENERATION;
   }
 
-  public long sourceWaitNs() {
+  public Ancestry ancestry() { return new Ancestry(control.lineage, version); }
+
+ public long sourceWaitNs() {
     return settings.sourceWaitNs();
   }
 
@@ -107,17 +126,31 @@ public record ClusterMap(
   }
 
   public ClusterMap withSeats(List<Seat> seats) {
-    return with(new Control(seats, control.nextNode, control.nextCopy, control.newLanes));
+    Seat standby =
+        Stream.concat(control.seats.stream(), Stream.ofNullable(control.standby))
+            .filter(old -> seats.size() == 2 && seats.stream().noneMatch(seat -> seat.node() == old.node()))
+            .filter(old -> member(old.node()) instanceof Member member && !member.draining())
+            .findFirst()
+            .orElse(null);
+    return with(control.seating(seats, standby));
+  }
+
+  public ClusterMap withoutStandby() {
+    return with(control.seating(control.seats, null));
+  }
+
+  public ClusterMap with(Lineage lineage) {
+    return with(new Control(control.seats, control.standby, lineage, control.nextNode, control.nextCopy, control.newLanes));
   }
 
   public ClusterMap withNewLanes(int count) {
-    return with(new Control(control.seats, control.nextNode, control.nextCopy, count));
+    return with(control.counting(control.nextNode, control.nextCopy, count));
   }
 
   /** Adds or replaces a member. */
   public ClusterMap with(Member member) {
     int nextNode = Math.max(control.nextNode, member.id() + 1);
-    Control counted = new Control(control.seats, nextNode, control.nextCopy, control.newLanes);
+    Control counted = control.counting(nextNode, control.nextCopy, control.newLanes);
     List<Member> edited = MEMBERS.edit(members, List.of(member), List.of());
     return new ClusterMap(version, settings, counted, edited, logs, changes, shards);
   }
@@ -137,7 +170,7 @@ public record ClusterMap(
   /** Adds or replaces a shard copy. */
   public ClusterMap with(ShardCopy copy) {
     long nextCopy = Math.max(control.nextCopy, copy.id() + 1);
-    Control counted = new Control(control.seats, control.nextNode, nextCopy, control.newLanes);
+    Control counted = control.counting(control.nextNode, nextCopy, control.newLanes);
     List<ShardCopy> edited = SHARDS.edit(shards, List.of(copy), List.of());
     return new ClusterMap(version, settings, counted, members, logs, changes, edited);
   }
@@ -148,7 +181,8 @@ public record ClusterMap(
 
   public ClusterMap withoutMember(int id) {
     List<Member> edited = MEMBERS.edit(members, List.of(), List.of((long) id));
-    return new ClusterMap(version, settings, control, edited, logs, changes, shards);
+    ClusterMap map = new ClusterMap(version, settings, control, edited, logs, changes, shards);
+    return control.standby != null && control.standby.node() == id ? map.withoutStandby() : map;
   }
 
   public ClusterMap withoutShard(long id) {

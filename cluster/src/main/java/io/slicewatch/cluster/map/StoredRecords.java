@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * for the format, and CBOR.
  */
 public final class StoredRecords {
-  /** Format 1 differs only in lacking components, such as {@link Change#adjusts}. */
-  private static final byte FORMAT = 2;
+  /** Older formats differ only in lacking components, such as {@link Change#adjusts}. */
+  private static final byte FORMAT = 3;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 

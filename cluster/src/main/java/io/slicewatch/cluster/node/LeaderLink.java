@@ -34,7 +34,7 @@ final class LeaderLink {
   private Context.@Nullable Timer timer;
   private long dueNs;
   private int misses;
-  private int searches;
+  private int searches; private int calls;
   private int hint = Consensus.NOBODY;
 
   LeaderLink(Context context, Peers peers, Supplier<Heartbeat> heartbeats) {
@@ -117,7 +117,13 @@ final class LeaderLink {
   private void beat() {
     misses = Math.min(misses + 1, MISSES_BEFORE_SEARCH + 1);
     int target = leadership != null && hasLeader() ? leadership.node() : nextCandidate();
-    context.send(Consensus.address(target), heartbeats.get());
+    Heartbeat heartbeat = heartbeats.get();
+    context.send(Consensus.address(target), heartbeat);
+    List<Integer> contacts = peers.contacts();
+    boolean mayBeLost = leadership == null || peers.voters().equals(List.of(context.self().node()));
+    if (mayBeLost && !contacts.isEmpty()) {
+      context.send(Consensus.address(contacts.get(Math.floorMod(calls++, contacts.size()))), heartbeat);
+    }
     beatIn(periodNs() / 2);
   }
 

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.control.ControlMessage;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.ClockMessage;
@@ -53,7 +56,8 @@ import org.jspecify.annotations.Nullable;
  * and events keep flowing.
  */
 public final class NodeAgent implements Actor {
-  private static final long STATUS_PATIENCE_NS = Duration.ofMillis(500).toNanos();
+  private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
+ private static final long STATUS_PATIENCE_NS = Duration.ofMillis(500).toNanos();
   private static final long FIRST_MAP_RETRY_NS = Duration.ofMillis(100).toNanos();
   private static final int MOST_STATUS_CALLERS = 1_024;
 
@@ -68,7 +72,7 @@ public final class NodeAgent implements Actor {
   private final Peers peers;
   private final LeaderLink link;
   private final Errands errands;
-  private final Supervisor supervisor;
+  private final Supervisor supervisor; private final Rivalry rivalry;
   private final Map<Long, CopyCheckpointed> checkpoints = new TreeMap<>();
   private final Map<Long, ShardLoad> shardLoads = new TreeMap<>();
   private final Map<Integer, LaneLoad> laneLoads = new TreeMap<>();
@@ -80,7 +84,8 @@ public final class NodeAgent implements Actor {
   private long lastPulseNs;
   private boolean preparing;
   private boolean admitted;
-  private boolean clockLoaded;
+  /** Until the clock and the controller's map have been read, no leader is listened to. */
+  private int filesToLoad = 2;
 
   public NodeAgent(Context context, NodeConfig config) {
     long bootId = context.random().nextLong(1, Long.MAX_VALUE);
@@ -96,7 +101,7 @@ public final class NodeAgent implements Actor {
     this.peers = new Peers(context, config);
     this.link = new LeaderLink(context, peers, this::heartbeat);
     this.errands = new Errands(context, link);
-    this.supervisor = new Supervisor(context, services);
+    this.supervisor = new Supervisor(context, services); this.rivalry = new Rivalry(context);
   }
 
   @Override
@@ -109,10 +114,13 @@ public final class NodeAgent implements Actor {
     NodeConfig.Founding founding = config.founding();
     ClusterMap first = founding == null ? null : founding.firstMapFor(self.id());
     context.spawn(controller(), own -> new Controller(own, self.bootId(), clock, first));
-    memory.load(() -> {
-      clockLoaded = true;
+    memory.load(this::loaded);
+  }
+
+  private void loaded() {
+    if (--filesToLoad == 0) {
       link.hurry();
-    });
+    }
   }
 
   /** The map that this node's actors have, or null if they have none yet. */
@@ -126,13 +134,16 @@ public final class NodeAgent implements Actor {
 
   @Override
   public void receive(Address from, Message message) {
+    if (rivalry.hasStoodDown() && !(message instanceof Request)) {
+      return;
+    }
     switch (message) {
       case Pulse pulse -> takePulse(pulse);
       case ClockMessage.Reading reading -> follower.read(reading, context.monotonicNs());
       case Push push -> takePush(push);
       case Redirect redirect -> link.redirected(from.node(), redirect);
       case Answer answer -> errands.answered(answer);
-      case Stored stored -> peers.learn(stored.map());
+      case Stored stored -> peers.learn(stored.map()); case ControlMessage.Loaded _ -> loaded();
       case RuleDesk.Prepare done -> {
         preparing = false;
         prepared = done.map().changes().getLast();
@@ -146,7 +157,7 @@ public final class NodeAgent implements Actor {
       case Command command -> link.send(command);
       case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
       case Request request -> takeRequest(from, request, context.monotonicNs());
-      case ControllerStatus leaderless -> answerAll(statusCallers, withClock(leaderless));
+      case ControllerStatus leaderless -> answerAll(statusCallers, withOwnWaits(leaderless));
       case Reply overridden -> answerAll(overrideCallers, overridden);
       default -> {}
     }
@@ -169,7 +180,7 @@ public final class NodeAgent implements Actor {
     Heartbeat heartbeat =
         new Heartbeat(
             self,
-            map == null ? -1 : map.version(),
+            map == null ? -1 : map.version(), peers.ancestry(),
             context.monotonicNs(),
             memory.vote(),
             echo(),
@@ -200,7 +211,7 @@ public final class NodeAgent implements Actor {
   }
 
   private void takePulse(Pulse pulse) {
-    if (pulse.bootId() != self.bootId()) {
+    if (pulse.bootId() != self.bootId() || !pulse.ancestry().agreesWith(peers.ancestry())) {
       return;
     }
     heardOf(pulse.leadership());
@@ -222,17 +233,33 @@ public final class NodeAgent implements Actor {
   }
 
   private void takePush(Push push) {
-    Push relayed = new Push(push.leadership(), push.version(), push.delta(), List.of());
+    Push relayed = new Push(push.leadership(), push.ancestry(), push.delta(), List.of());
     push.relayTo().forEach(node -> context.send(Address.agent(node), relayed));
+    if (filesToLoad > 0) {
+      return;
+    }
+    if (!push.ancestry().agreesWith(peers.ancestry())) {
+      hearRival(push);
+      return;
+    }
     heardOf(push.leadership());
     learn(map, push.delta() == null ? List.of() : List.of(push.delta()));
-    if (clockLoaded && (map == null || map.version() < push.version())) {
+    if (map == null || map.version() < push.ancestry().version()) {
       link.hurry();
     }
   }
 
+  private void hearRival(Push push) {
+    rivalry.heard(push.leadership(), push.ancestry(), peers.ancestry());
+    if (rivalry.hasStoodDown()) {
+      LOG.error("{}", whyNotReady());
+      supervisor.standDown();
+      context.stop(controller());
+    }
+  }
+
   private void heardOf(Leadership leadership) {
-    if (clockLoaded && link.heardOf(leadership)) {
+    if (link.heardOf(leadership)) {
       errands.sendAll();
     }
   }
@@ -260,7 +287,7 @@ public final class NodeAgent implements Actor {
     if (!memory.remembers()) {
       memory.refresh(this::runNewestMap);
     }
-    if (map == null || !admitted || !memory.remembers() || preparing) {
+    if (map == null || !admitted || rivalry.hasStoodDown() || !memory.remembers() || preparing) {
       return;
     }
     if (!map.changes().getLast().equals(prepared)) {
@@ -283,8 +310,13 @@ public final class NodeAgent implements Actor {
         context.send(caller, view());
         supervisor.addFollower(caller);
       }
+      case Request.GetStatus _ when rivalry.hasStoodDown() ->
+          context.send(caller, withOwnWaits(ControllerStatus.leaderless(0, List.of())));
+      case Request _ when rivalry.hasStoodDown() -> context.send(caller, new Reply.Refused(String.valueOf(whyNotReady()), true));
       case Request.GetStatus _ ->
           errands.run(request, STATUS_PATIENCE_NS, reply -> answerStatus(caller, reply));
+      case Request.OverrideVoters _ when rivalry.describe() instanceof ControllerStatus.Wait wait ->
+          context.send(caller, new Reply.Refused("nothing was overridden: " + wait.reason(), false));
       case Request.OverrideVoters _ when !overrideCallers.isEmpty() ->
           context.send(caller, new Reply.Refused("another override is under way", true));
       case Request.OverrideVoters _ -> askOwnController(overrideCallers, caller, request);
@@ -323,7 +355,7 @@ public final class NodeAgent implements Actor {
 
   private void answerStatus(Address caller, Reply reply) {
     if (reply instanceof ControllerStatus status) {
-      context.send(caller, withClock(status));
+      context.send(caller, withOwnWaits(status));
     } else {
       askOwnController(statusCallers, caller, new Request.GetStatus());
     }
@@ -345,7 +377,9 @@ public final class NodeAgent implements Actor {
     callers.clear();
   }
 
-  private ControllerStatus withClock(ControllerStatus status) {
+  private ControllerStatus withOwnWaits(ControllerStatus found) {
+    ControllerStatus.Wait rival = rivalry.describe();
+    ControllerStatus status = rival == null ? found : found.withRival(rival);
     return clock.isSet() ? status.withClock(clock) : status;
   }
 
@@ -358,6 +392,10 @@ public final class NodeAgent implements Actor {
 
   private @Nullable String whyNotReady() {
     ClusterMap running = supervisor.map();
+    ControllerStatus.Wait rival = rivalry.describe();
+    if (rival != null && (running == null || rivalry.hasStoodDown())) {
+      return rival.reason();
+    }
     if (map != null && map.member(self.id()) == null) {
       return "this node has been drained, and is no longer a member";
     }
@@ -378,7 +416,7 @@ public final class NodeAgent implements Actor {
   /** What emitters are told. A node that has left would tell them of an ever older cluster. */
   private @Nullable ClusterMap served() {
     ClusterMap running = supervisor.map();
-    return running == null || running.member(self.id()) == null ? null : running;
+    return running == null || running.member(self.id()) == null || rivalry.hasStoodDown() ? null : running;
   }
 
   private Address controller() {

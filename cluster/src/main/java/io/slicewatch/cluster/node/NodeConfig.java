@@ -19,11 +19,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param self this node as it is now. The map follows if its machine, cores or memory have changed
  * @param seeds {@code host:port} of some members by ID, for use until the node has a map
+ * @param contacts {@code host:port} of nodes whose IDs are not known, in case the seeds are stale
  * @param founding set only at the explicit first start of a cluster, alike on every founder. It
  *     must never be stored and given again: a wiped node would found a second cluster
  */
 public record NodeConfig(
-    long clusterId, Member self, Map<Integer, String> seeds, @Nullable Founding founding) {
+    long clusterId, Member self, Map<Integer, String> seeds, List<String> contacts, @Nullable Founding founding) {
+  /** A node that has no contacts. */
+  public NodeConfig(long clusterId, Member self, Map<Integer, String> seeds, @Nullable Founding founding) {
+    this(clusterId, self, seeds, List.of(), founding);
+  }
 
   /**
    * How a cluster begins. It may have a single member, and then accepts nothing until one joins.

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import java.util.NavigableMap;
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Context;
@@ -17,6 +19,9 @@ final class Peers {
   private static final int DEPARTED_KEPT = 64;
 
   private final Context context;
+
+ /** Under the IDs from -1 down, which stand for whichever node is there. */
+ private final NavigableMap<Integer, String> contacts = new TreeMap<>();
   private final TreeMap<Integer, String> endpoints = new TreeMap<>();
 
   /**
@@ -31,6 +36,7 @@ final class Peers {
   Peers(Context context, NodeConfig config) {
     this.context = context;
     endpoints.putAll(config.seeds());
+ config.contacts().stream().filter(contact -> !contact.equals(config.self().endpoint())).forEach(contact -> contacts.put(-1 - contacts.size(), contact));
     endpoints.put(config.self().id(), config.self().endpoint());
     if (config.founding() != null) {
       config.founding().members().forEach(member -> endpoints.put(member.id(), member.endpoint()));
@@ -41,6 +47,14 @@ final class Peers {
   /** The newest map seen, which may not be committed. */
   @Nullable ClusterMap newest() {
     return newest;
+  }
+
+  Ancestry ancestry() {
+    return newest == null ? Ancestry.NONE : newest.ancestry();
+  }
+
+  List<Integer> contacts() {
+    return List.copyOf(contacts.keySet());
   }
 
   List<Integer> voters() {
@@ -61,7 +75,7 @@ final class Peers {
     if (before != null && map.version() <= before.version()) {
       return;
     }
-    newest = map;
+    newest = map; context.setBranch(map.control().lineage().branch());
     voters = map.voters();
     if (before != null && before.members().equals(map.members())) {
       return;
@@ -111,6 +125,6 @@ final class Peers {
   }
 
   private void publish() {
-    context.setPeers(Collections.unmodifiableMap(new TreeMap<>(endpoints)));
+    Map<Integer, String> all = new TreeMap<>(endpoints); all.putAll(contacts); context.setPeers(Collections.unmodifiableMap(all));
   }
 }

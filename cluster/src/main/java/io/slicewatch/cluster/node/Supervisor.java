@@ -39,7 +39,8 @@ final class Supervisor {
   private final Set<Address> running = new LinkedHashSet<>();
   private final Set<Address> followers = new LinkedHashSet<>();
   private @Nullable ClusterMap map;
-  private Set<String> unwanted = Set.of();
+  private Context.@Nullable Timer sweeper;
+ private Set<String> unwanted = Set.of();
 
   Supervisor(Context context, NodeServices services) {
     this.context = context;
@@ -61,7 +62,7 @@ final class Supervisor {
 
   void follow(ClusterMap next) {
     if (map == null) {
-      context.every(SWEEP_PERIOD_NS, this::sweep);
+      sweeper = context.every(SWEEP_PERIOD_NS, this::sweep);
     }
     map = next;
     Map<Address, Function<Context, Actor>> wanted = wanted(next);
@@ -80,6 +81,15 @@ final class Supervisor {
     }
     wanted.forEach(context::spawn);
     followers.forEach(follower -> context.send(follower, update));
+  }
+
+  /** Stops every actor for good, and leaves all files as they are. */
+  void standDown() {
+    if (sweeper != null) {
+      sweeper.cancel();
+    }
+    running.forEach(context::stop);
+    running.clear();
   }
 
   private Map<Address, Function<Context, Actor>> wanted(ClusterMap next) {

@@ -52,8 +52,17 @@ public interface Context {
   /** Stops an actor on this node, if it runs. Its address can be used again at once. */
   void stop(Address address);
 
-  /** Tells the transport the {@code host:port} of every member, by ID. */
+  /**
+   * Tells the transport the {@code host:port} of every member, by ID. A negative ID stands for
+   * whichever node of the cluster has that address.
+   */
   void setPeers(Map<Integer, String> endpoints);
+
+  /**
+   * Tells the transport which branch of the map's lineage this node is on. Between nodes of two
+   * branches only agents and controllers are heard, since logs and shards there are not the same.
+   */
+  void setBranch(long branch);
 
   /**
    * Takes the emitter connections that ask this node for a lane, or for the directory. Connections

@@ -12,21 +12,27 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>On the wire: the magic with the version, a 16-bit length, these components, and their CRC32C.
  *
+ * @param to negative for whichever node is there
+ * @param branch of the sender's map
  * @param endpoint the sender's, for a receiver that has not heard of it yet
  */
-record PeerHello(long clusterId, int from, int to, Traffic traffic, String endpoint) {
+record PeerHello(long clusterId, long branch, int from, int to, Traffic traffic, String endpoint) {
   /** {@code 0x8A S W} and the version of the peers' protocol. */
   static final int MAGIC = 0x8A535704;
 
   /** Comes before a peer's TLS handshake, so that this need not queue behind clients'. */
   static final int BEFORE_TLS = 0x8B535701;
 
-  private static final int FIXED_BYTES = Long.BYTES + 2 * Integer.BYTES + 1;
+  private static final int FIXED_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES + 1;
   private static final int MAX_BYTES = 512;
+
+  PeerHello with(long newBranch, int newTo) {
+    return new PeerHello(clusterId, newBranch, from, newTo, traffic, endpoint);
+  }
 
   ByteBuf encode() {
     ByteBuf body = Unpooled.buffer();
-    body.writeLong(clusterId).writeInt(from).writeInt(to).writeByte(traffic.ordinal());
+    body.writeLong(clusterId).writeLong(branch).writeInt(from).writeInt(to).writeByte(traffic.ordinal());
     body.writeCharSequence(endpoint, UTF_8);
     ByteBuf hello = Unpooled.buffer().writeInt(MAGIC).writeShort(body.readableBytes());
     int checksum = checksum(body);
@@ -56,7 +62,7 @@ record PeerHello(long clusterId, int from, int to, Traffic traffic, String endpo
       throw new IllegalArgumentException("a peer's hello is damaged");
     }
     return new PeerHello(
-        body.readLong(),
+        body.readLong(), body.readLong(),
         body.readInt(),
         body.readInt(),
         Traffic.values()[traffic],

@@ -184,7 +184,7 @@ final class PeerLink {
     LocalUser user = peers.guard() != null ? LocalUser.TRUSTED : LocalUser.atOtherEndOf(open);
     if (user == LocalUser.TRUSTED) {
       channel = open;
-      Sockets.write(open, hello.encode());
+      Sockets.write(open, hello.with(peers.branch(), hello.to()).encode());
       drain();
     } else if (user == LocalUser.OTHER) {
       peers.warn("another user listens at " + open.remoteAddress());

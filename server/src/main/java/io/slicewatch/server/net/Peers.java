@@ -57,10 +57,12 @@ public final class Peers implements AutoCloseable {
   private final IoLoop controlLoop;
   private final List<IoLoop> dataLoops = new ArrayList<>();
   private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
-  private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
+  private final Map<Integer, String> told = new ConcurrentHashMap<>();
+ private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
   private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
   private final Map<LinkId, Channel> incoming = new ConcurrentHashMap<>();
-  private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
+  private volatile long branch;
+ private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
 
   public Peers(
       long clusterId, Member self, @Nullable Guard guard, IoLoop controlLoop, Receiver receiver) {
@@ -85,16 +87,41 @@ public final class Peers implements AutoCloseable {
     }
   }
 
-  /** Learns where members are. One that is missing may still be answered where it was. */
+  /**
+   * Learns where members are. One that is missing may still be answered where it was, and one that
+   * has said itself where it is stays there until this has other news.
+   */
   public void setEndpoints(Map<Integer, String> byNode) {
     byNode.forEach((node, endpoint) -> {
-      String before = endpoints.put(node, endpoint);
-      if (before != null && !before.equals(endpoint)) {
-        for (Traffic traffic : Traffic.values()) {
-          Optional.ofNullable(outgoing.get(new LinkId(node, traffic))).ifPresent(PeerLink::reset);
-        }
+      if (!endpoint.equals(told.put(node, endpoint))) {
+        setEndpoint(node, endpoint);
       }
     });
+  }
+
+  private void setEndpoint(int node, String endpoint) {
+    String before = endpoints.put(node, endpoint);
+    if (before != null && !before.equals(endpoint)) {
+      for (Traffic traffic : Traffic.values()) {
+        Optional.ofNullable(outgoing.get(new LinkId(node, traffic))).ifPresent(PeerLink::reset);
+      }
+    }
+  }
+
+  /** From now on, only control traffic passes to and from nodes on another branch. */
+  public void setBranch(long newBranch) {
+    if (branch != newBranch) {
+      branch = newBranch;
+      outgoing.forEach((id, link) -> {
+        if (id.traffic() != Traffic.CONTROL) {
+          link.reset();
+        }
+      });
+    }
+  }
+
+  long branch() {
+    return branch;
   }
 
   /** Fixes where some members are, whatever a stored map says. */
@@ -126,7 +153,7 @@ public final class Peers implements AutoCloseable {
 
   /** The loop that reads an incoming link, or null if the link is meant for some other node. */
   @Nullable IoLoop admit(PeerHello hello) {
-    if (hello.clusterId() != clusterId || hello.to() != self.id()) {
+    if (hello.clusterId() != clusterId || (hello.to() >= 0 && hello.to() != self.id())) {
       warn(
           hello.endpoint()
               + (hello.clusterId() != clusterId
@@ -134,13 +161,16 @@ public final class Peers implements AutoCloseable {
                   : " expects node " + hello.to() + " here"));
       return null;
     }
-    setEndpoints(Map.of(hello.from(), hello.endpoint()));
+    setEndpoint(hello.from(), hello.endpoint());
     return loopFor(new LinkId(hello.from(), hello.traffic()));
   }
 
   /** The reader of an admitted link. It replaces the link before it, which may be half open. */
-  ChannelHandler newReader(Channel channel, PeerHello hello) {
-    Channel before = incoming.put(new LinkId(hello.from(), hello.traffic()), channel);
+  ChannelHandler newReader(Channel channel, PeerHello greeting) {
+    PeerHello hello = greeting.with(greeting.branch(), self.id());
+    // A node may call this one both by its ID and by its address alone.
+    int caller = greeting.to() < 0 ? -1 - hello.from() : hello.from();
+    Channel before = incoming.put(new LinkId(caller, hello.traffic()), channel);
     if (before != null) {
       Sockets.abort(before);
     }
@@ -161,6 +191,9 @@ public final class Peers implements AutoCloseable {
           void frame(byte[] bytes, int offset, int length) {
             receivedBytes.add(Integer.BYTES + length);
             if (hello.traffic() != Traffic.CONTROL) {
+              if (hello.branch() != branch) {
+                return;
+              }
               loop.countFrame();
             }
             Envelope envelope = Envelope.decode(hello, bytes, offset, length);
@@ -180,7 +213,7 @@ public final class Peers implements AutoCloseable {
 
   private PeerLink newLink(LinkId id) {
     return new PeerLink(
-        new PeerHello(clusterId, self.id(), id.node(), id.traffic(), self.endpoint()),
+        new PeerHello(clusterId, branch, self.id(), id.node(), id.traffic(), self.endpoint()),
         this,
         loopFor(id));
   }

@@ -117,6 +117,40 @@ class PeersTest {
   }
 
   @Test
+  void nodesOnTwoBranchesOfTheMapHearOnlyEachOthersControlTraffic() throws IOException {
+    try (TestNode sender = node(CLUSTER, 0, 0, null);
+        TestNode echo = node(CLUSTER, 1, 0, null)) {
+      connect(sender, echo);
+      echo.spawnEcho(Address.agent(1), _ -> {});
+      assertThat(answers(sender, TestNode.PATIENCE)).isTrue();
+
+      echo.runtime.peers().setBranch(9);
+
+      Publish message = new Publish(0, new byte[1]);
+      assertThat(sender.runtime.ask(Address.agent(1), message, TestNode.PATIENCE).join()).isNotNull();
+      assertThat(answers(sender, Duration.ofMillis(400))).isFalse();
+      sender.runtime.peers().setBranch(9);
+      assertThat(IntStream.range(0, 300).anyMatch(_ -> answers(sender, Duration.ofMillis(200)))).isTrue();
+    }
+  }
+
+  @Test
+  void aNodeCalledByItsAddressAloneIsKnownFromThenOnWhateverAStaleMapRepeats() throws IOException {
+    try (TestNode sender = node(CLUSTER, 0, 0, null);
+        TestNode echo = node(CLUSTER, 1, 0, null)) {
+      echo.spawnEcho(ECHO, _ -> {});
+      Map<Integer, String> stale = Map.of(1, "127.0.0.1:1", -1, echo.endpoint());
+      sender.runtime.peers().setEndpoints(stale);
+
+      Publish message = new Publish(0, new byte[1]);
+      assertThat(sender.runtime.ask(Address.shard(-1, ECHO.id()), message, TestNode.PATIENCE).join()).isNotNull();
+      sender.runtime.peers().setEndpoints(stale);
+
+      assertThat(answers(sender, TestNode.PATIENCE)).isTrue();
+    }
+  }
+
+  @Test
   void anActorThatThrowsFailsTheNode() throws Exception {
     try (TestNode node = node(CLUSTER, 0, 0, null)) {
       node.spawnEcho(

@@ -196,6 +196,8 @@ final class FakeContext implements Context {
     // The fake network finds hosts by their IDs.
   }
 
+ @Override public void setBranch(long branch) { host.branch = branch; }
+
   @Override
   public Runnable listen(int lane, ClientListener listener) {
     listeners.put(lane, listener);

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
   private static final long AWAKE = -1;
 
-  private final World world;
+  long branch;
+
+ private final World world;
   private final int id;
   private final String endpoint;
   private final SplittableRandom random;
@@ -157,7 +159,7 @@ public final class Host {
       throw new IllegalStateException("host " + id + " is running");
     }
     running = true;
-    life++;
+    life++; branch = 0;
     world.network().resetConnectionsOf(this);
   }
 

@@ -176,13 +176,21 @@ public final class Network {
     if (target == null || overCut || filter.loses(from, to, message)) {
       return;
     }
-    Message arriving = throughCodec(message);
+    Message arriving = throughCodec(message); long branch = world.host(from.node()).branch;
     // Only what the cluster sends to itself has a cost, whatever a subscriber asks for.
     long bytes = to.kind() == Address.Kind.CALLER ? 0 : world.costs().bytesOf(message);
     carry(
         link,
         sendingNs(from.node(), bytes),
-        () -> target.run(target.life(), () -> target.deliver(from, to, arriving)));
+        () -> target.run(target.life(), () -> {
+          if (branch == target.branch || isControl(from) || isControl(to)) {
+            target.deliver(from, to, arriving);
+          }
+        }));
+  }
+
+  private static boolean isControl(Address actor) {
+    return actor.kind() == Address.Kind.AGENT || actor.kind() == Address.Kind.CONTROLLER;
   }
 
   /** Runs a task in the present process of a host once the link allows, and never loses it. */

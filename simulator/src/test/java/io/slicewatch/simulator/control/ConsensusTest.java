@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.control;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -165,6 +166,66 @@ class ConsensusTest {
       rig.boot(1);
       rig.await("the others follow", 10, rig::allReady);
       assertThat(rig.map(0).settings().values()).containsKeys("before", "after");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aVoterThatLostItsSeatInALongPauseStillMakesAMajority(int killed) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.host(2).pause();
+      rig.await("two voters", 30, () -> rig.map(0).voters().size() == 2);
+      rig.set(0, "before");
+      rig.host(killed).losePower();
+      rig.run(2);
+      rig.host(2).resume();
+
+      rig.set(2, "after");
+
+      assertThat(rig.map(2).settings().values()).containsKeys("before", "after");
+    }
+  }
+
+  @Test
+  void twoVotersThatHaveLostEachOtherDoNotBothGoOnWithTheFormerThird() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.host(2).pause();
+      rig.await("two voters", 30, () -> rig.map(0).voters().size() == 2);
+      rig.world.network().setFilter((from, to, _) -> from.node() + to.node() == 1);
+      rig.run(2);
+      rig.host(2).resume();
+      rig.set(2, "during");
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      List.of(0, 1).forEach(node -> rig.set(node, "after at " + node));
+
+      assertThat(rig.map(1).settings().values()).containsKeys("during", "after at 0", "after at 1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0", "1, 2", "2, 1"})
+  void aVoterRestartsJustAsAnothersDiskFills(int full, int restarted) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      rig.host(full).disk().setCapacity(0);
+      rig.host(restarted).kill();
+      rig.boot(restarted);
+
+      rig.set(restarted, "after");
+    }
+  }
+
+  @Test
+  void aVoterGoesOnWhenItsDiskHasRoomAfterAnHour() {
+    try (ControlRig rig = ControlRig.started(1, 2, 2)) {
+      int follower = 1 - rig.status(0).leader();
+      rig.host(follower).disk().setCapacity(0);
+      rig.send(0, new Request.SetValue("during", ""), _ -> {});
+      rig.run(3_600);
+      rig.host(follower).disk().setCapacity(100L << 30);
+
+      rig.set(follower, "after");
     }
   }
 

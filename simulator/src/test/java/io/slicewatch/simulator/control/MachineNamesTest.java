@@ -29,6 +29,18 @@ class MachineNamesTest {
   }
 
   @Test
+  void thatHoldsAlsoIfOnlyTheVotersComeBack() {
+    try (ControlRig rig = ControlRig.started(1, 4, 1)) {
+      List<Integer> voters = rig.map(0).voters();
+      rig.running().forEach(node -> rig.host(node).losePower());
+      voters.forEach(node -> rig.bootOn(node, REBOOTED));
+      rig.run(15);
+
+      assertThat(rig.map(0).members()).extracting(Member::machine).containsOnly(REBOOTED);
+    }
+  }
+
+  @Test
   void aNodeThatMovesToAnotherMachineLeavesItsOldNeighboursWhereTheyAre() {
     try (ControlRig rig = ControlRig.started(1, 4, 1)) {
       rig.host(3).losePower();

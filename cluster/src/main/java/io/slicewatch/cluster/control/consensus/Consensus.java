@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.control.consensus;
 
+import java.util.stream.Stream;
+import io.slicewatch.cluster.map.Lineage;
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probed;
@@ -37,12 +40,13 @@ public final class Consensus {
   public static final int NOBODY = -1;
 
   /** Where on a node's disk the controller's files are. */
-  public static final String FOLDER = Ledger.FOLDER;
+  public static final String FOLDER = "controller";
 
   private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
   private static final long PROBE_PERIOD_NS = Duration.ofMillis(200).toNanos();
   private static final long ELECTION_PATIENCE_NS = Duration.ofMillis(400).toNanos();
-  private static final long REBASE_PAUSE_NS = Duration.ofSeconds(5).toNanos();
+  /** A lone voter may be on a copy from before its cluster grew, whose leader calls every second. */
+  private static final long LONE_VOTER_LISTENS_NS = Duration.ofSeconds(4).toNanos();
   private static final int LEAP_FROM_ONE_VOTER = 100;
   private static final int ENTRIES_PER_GENERATION = 1_000;
 
@@ -50,6 +54,9 @@ public final class Consensus {
   public interface Listener {
     /** The ledger starts from a new map, which may not be committed. It tells where nodes are. */
     void stored(ClusterMap map);
+
+    /** The disk has been read, and any map on it has been told. */
+    void loaded();
 
     /** What this node proposed as leader is committed. */
     void committed(ClusterMap map, MapDelta delta);
@@ -64,13 +71,13 @@ public final class Consensus {
   private final Seat self;
   private final Listener listener;
   private final Ledger ledger;
-  private final Recovery recovery;
+  private final LearnedMaps learned; private final Recovery recovery; private final long startedNs;
   private @Nullable RaftGroup group;
   private @Nullable ClusterMap committed;
   private Context.@Nullable Timer probeTimer;
   private long promised;
   private long promisedByOthers;
-  private long rebasedNs;
+  private long probedNs;
   private boolean loaded;
   private boolean leading;
   private boolean vouched;
@@ -79,9 +86,9 @@ public final class Consensus {
     this.context = context;
     this.self = new Seat(context.self().node(), bootId);
     this.listener = listener;
-    this.ledger = new Ledger(context.disk());
+    this.ledger = new Ledger(context, FOLDER); this.learned = new LearnedMaps(context, FOLDER + "/learned");
     this.recovery = new Recovery(context, this::standing);
-    this.rebasedNs = context.monotonicNs() - REBASE_PAUSE_NS;
+    this.startedNs = context.monotonicNs(); this.probedNs = startedNs;
   }
 
   public static Address address(int node) {
@@ -100,22 +107,26 @@ public final class Consensus {
    * @param founding the first map of a new cluster, which is used only if the disk is empty
    */
   public void start(@Nullable ClusterMap founding) {
-    ledger.load(() -> {
-      loaded = true;
-      if (ledger.base() != null) {
-        listener.stored(ledger.tip());
-      } else if (founding != null) {
-        adopt(founding);
-      }
-      if (committed != null) {
-        learn(committed);
-      }
-      probeWhileLeaderless(0);
-    });
+    ledger.load(() -> learned.load(map -> start(founding, map)));
+  }
+
+  private void start(@Nullable ClusterMap founding, @Nullable ClusterMap lastLearned) {
+    loaded = true;
+    if (lastLearned != null) {
+      learn(lastLearned);
+    }
+    ClusterMap newest = newest();
+    if (newest != null) {
+      listener.stored(newest);
+    } else if (founding != null) {
+      adopt(founding);
+    }
+    listener.loaded();
+    probeWhileLeaderless(0);
   }
 
   public void stop() {
-    ledger.close();
+    ledger.close(); learned.close();
   }
 
   /** The leader that this node follows as a voter, or {@link #NOBODY}. */
@@ -149,28 +160,33 @@ public final class Consensus {
     return next * ClusterMap.VERSIONS_PER_GENERATION;
   }
 
+  /**
+   * Marks the first decision that a lone voter is asked for. It might be on a copy of its disk, and
+   * so might another later: that one, however often it restarts, is behind until it is asked too.
+   */
+  public Lineage.Fork newLoneFork() {
+    long generation = ledger.generation() + LEAP_FROM_ONE_VOTER / 2;
+    return new Lineage.Fork(context.random().nextLong(), generation * ClusterMap.VERSIONS_PER_GENERATION, context.wallNs());
+  }
+
   /** The leader proposes one delta at a time, and then hears that it is committed, or resigns. */
   public void propose(MapDelta delta) {
     Objects.requireNonNull(group).propose(delta);
   }
 
-  /** Takes a committed map that this node has come by. */
+  /** Takes a committed map that this node has come by, once the disk has been read. */
   public void learn(ClusterMap map) {
+    if (!agreesWith(map.ancestry())) {
+      return;
+    }
     if (committed == null || map.version() > committed.version()) {
       committed = map;
     }
-    if (!loaded) {
-      return;
-    }
-    ClusterMap base = ledger.base();
-    if (base == null || map.generation() > base.generation()) {
+    if (map.generation() > ledger.generation()) {
       adopt(map);
-    } else if (group == null
-        && ledger.lastIndex() == 0
-        && map.version() > base.version()
-        && context.monotonicNs() - rebasedNs >= REBASE_PAUSE_NS
-        && !endpoints(map).equals(endpoints(base))) {
-      rebase(map);
+    }
+    if (group == null && map.version() > Objects.requireNonNull(ledger.base()).version()) {
+      learned.keep(map);
     }
   }
 
@@ -192,7 +208,7 @@ public final class Consensus {
   public void override(List<Integer> gone, Consumer<@Nullable Impasse> done) {
     long generation = ledger.generation();
     List<Integer> everyone =
-        generation < 0 ? List.of() : ledger.tip().members().stream().map(Member::id).toList();
+        Stream.ofNullable(newest()).flatMap(map -> map.members().stream()).map(Member::id).toList();
     for (int round = 0; round < 5; round++) {
       context.schedule(round * 2L * PROBE_PERIOD_NS, () -> recovery.probe(everyone));
     }
@@ -222,13 +238,22 @@ public final class Consensus {
       case Probed(Standing theirs) -> compare(from, theirs);
       case Seal(long generation) -> seal(from, generation);
       case Sealed sealed -> recovery.sealed(sealed);
-      case Begun(PackedMap map) -> {
-        if (map.version() / ClusterMap.VERSIONS_PER_GENERATION > ledger.generation()) {
-          adopt(map.unpack());
-        }
-      }
+      case Begun(PackedMap map) -> begun(map);
       default -> {}
     }
+  }
+
+  private void begun(PackedMap packed) {
+    if (packed.version() / ClusterMap.VERSIONS_PER_GENERATION > ledger.generation()) {
+      ClusterMap map = packed.unpack();
+      if (agreesWith(map.ancestry())) {
+        adopt(map);
+      }
+    }
+  }
+
+  private boolean agreesWith(Ancestry other) {
+    return standing().ancestry().agreesWith(other);
   }
 
   private void receiveRaft(Address from, RaftWire message) {
@@ -243,14 +268,27 @@ public final class Consensus {
   }
 
   private void compare(Address from, Standing theirs) {
-    recovery.heard(theirs);
+    if (!agreesWith(theirs.ancestry())) { return; }
+ recovery.heard(theirs);
     if (theirs.generation() < ledger.generation()) {
       announce(from);
     }
     // A voter that was sealed by an attempt that failed can only rejoin a later generation.
     promisedByOthers = Math.max(promisedByOthers, theirs.promised());
     boolean restarted = standing().seats().stream().anyMatch(theirs::replaces);
+    if (restarted && group != null && context.monotonicNs() - probedNs >= PROBE_PERIOD_NS) {
+      // Whether the others can seat it depends on their disks.
+      probedNs = context.monotonicNs();
+      recovery.probe(voters());
+    }
     if (restarted || (probeTimer != null && group == null)) {
+      considerRecovery();
+    }
+  }
+
+  private void considerRecovery() {
+    boolean restartedAlone = voters().size() == 1 && ledger.generation() > 0;
+    if (!restartedAlone || context.monotonicNs() - startedNs >= LONE_VOTER_LISTENS_NS) {
       recovery.consider();
     }
   }
@@ -266,20 +304,22 @@ public final class Consensus {
     }
     promised = generation;
     leaveGroup();
-    ClusterMap newest = ledger.base() == null ? null : ledger.tip();
-    if (committed != null && (newest == null || committed.version() > newest.version())) {
-      newest = committed;
-    }
+    ClusterMap newest = newest();
     PackedMap packed = newest == null ? null : PackedMap.of(newest);
     context.send(from, new Sealed(generation, standing(), packed));
     probeWhileLeaderless(ELECTION_PATIENCE_NS);
   }
 
+  /** The newest map that this node could give, committed or not. */
+  private @Nullable ClusterMap newest() {
+    ClusterMap tip = ledger.base() == null ? null : ledger.tip();
+    return committed != null && (tip == null || committed.version() > tip.version()) ? committed : tip;
+  }
+
   /** Moves on to the generation of a map, and takes this process's seat in it if it has one. */
   private void adopt(ClusterMap map) {
     leaveGroup();
-    recovery.forget();
-    rebase(map);
+    recovery.forget(); ledger.rebase(map); listener.stored(map);
     if (map.generation() >= promised && map.control().seats().contains(self)) {
       LOG.info("controller generation {} has voters {}", map.generation(), map.voters());
       vouched = false;
@@ -289,11 +329,7 @@ public final class Consensus {
     probeWhileLeaderless(ELECTION_PATIENCE_NS);
   }
 
-  private void rebase(ClusterMap map) {
-    rebasedNs = context.monotonicNs();
-    ledger.rebase(map);
-    listener.stored(map);
-  }
+  
 
   private void leaveGroup() {
     if (group != null) {
@@ -322,8 +358,7 @@ public final class Consensus {
     List<Integer> voters = voters();
     if (leader() == NOBODY && voters.contains(self.node())) {
       probeTimer = context.schedule(PROBE_PERIOD_NS, this::probeIfLeaderless);
-      recovery.probe(voters);
-      recovery.consider();
+      recovery.probe(standing().electors()); considerRecovery();
     }
   }
 
@@ -331,26 +366,32 @@ public final class Consensus {
     ClusterMap base = ledger.base();
     MapDelta last = ledger.lastDelta();
     List<Seat> seats = base == null ? List.of() : base.control().seats();
-    long committedVersion = committed == null ? -1 : committed.version();
-    long version = Math.max(base == null ? -1 : base.version(), committedVersion);
+    Ancestry newest =
+        last != null
+            ? new Ancestry(last.control().lineage(), last.toVersion())
+            : base != null ? base.ancestry() : Ancestry.NONE;
+    if (committed != null && committed.version() > newest.version()) {
+      newest = committed.ancestry();
+    }
     return new Standing(
         self,
         ledger.generation(),
         ledger.lastTerm(),
         ledger.lastIndex(),
-        last == null ? version : Math.max(version, last.toVersion()),
-        committedVersion,
+        newest.version(),
+        committed == null ? -1 : committed.version(),
         seats,
         last == null ? seats : last.control().seats(),
+        base == null ? null : base.control().standby(),
+        newest.lineage(),
         promised,
         group != null,
         leader() != NOBODY,
+        ledger.isStalled(),
         vouched);
   }
 
-  private static List<String> endpoints(ClusterMap map) {
-    return map.members().stream().map(Member::endpoint).toList();
-  }
+  
 
   private final class GroupListener implements RaftGroup.Listener {
     @Override

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.control.consensus;
 
+import io.slicewatch.cluster.runtime.Context;
+import java.util.ArrayDeque;
+import java.time.Duration;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.PackedMap;
@@ -21,29 +24,29 @@ import org.jspecify.annotations.Nullable;
  * because no process ever takes part in an election that began before it did.
  */
 final class Ledger {
-  static final String FOLDER = "controller";
+  private static final long STALLED_NS = Duration.ofSeconds(3).toNanos();
 
   /** The first record of a file has a base, and the others an entry. */
   record Stored(@Nullable PackedMap base, @Nullable Entry entry) {}
 
-  private final Disk disk;
+  private final Context context; private final Disk disk; private final String folder;
   private final List<Entry> entries = new ArrayList<>();
-  private final List<Runnable> waiting = new ArrayList<>();
+  private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
   private @Nullable ClusterMap base;
   private @Nullable DiskFile file;
   private long fileNumber;
   private long durableIndex;
   private long syncingIndex;
-  private boolean dirty;
-  private boolean syncing;
+  private long syncingSinceNs;
+ private boolean dirty;
+  private boolean syncing; private boolean runningTasks;
 
-  Ledger(Disk disk) {
-    this.disk = disk;
+  Ledger(Context context, String folder) { this.context = context; this.disk = context.disk(); this.folder = folder;
   }
 
   /** Reads the newest file that has a base. */
   void load(Runnable done) {
-    List<String> names = disk.list(FOLDER).stream().filter(name -> name.matches("\\d+")).toList();
+    List<String> names = disk.list(folder).stream().filter(name -> name.matches("\\d+")).toList();
     fileNumber = names.isEmpty() ? 0 : Long.parseLong(names.getLast());
     loadNewestOf(names, done);
   }
@@ -54,7 +57,7 @@ final class Ledger {
       return;
     }
     disk.readAll(
-        FOLDER + "/" + names.getLast(),
+        folder + "/" + names.getLast(),
         bytes -> {
           StoredRecords.read(bytes, Stored.class).forEach(this::replay);
           loadNewestOf(base == null ? names.subList(0, names.size() - 1) : List.of(), done);
@@ -118,18 +121,23 @@ final class Ledger {
     return durableIndex;
   }
 
+  /** Whether the disk is full, or hangs. */
+  boolean isStalled() {
+    return syncing && context.monotonicNs() - syncingSinceNs > STALLED_NS;
+  }
+
   /** Starts again from a map. The old file stays until the new one is synced. */
   void rebase(ClusterMap map) {
     close();
     base = map;
     truncateFrom(1);
     String name = "%012d".formatted(++fileNumber);
-    file = disk.open(FOLDER + "/" + name);
+    file = disk.open(folder + "/" + name);
     write(new Stored(PackedMap.of(map), null));
     whenSynced(() ->
-        disk.list(FOLDER).stream()
+        disk.list(folder).stream()
             .filter(other -> other.compareTo(name) < 0)
-            .forEach(other -> disk.delete(FOLDER + "/" + other)));
+            .forEach(other -> disk.delete(folder + "/" + other)));
   }
 
   void append(Entry entry) {
@@ -164,17 +172,20 @@ final class Ledger {
   }
 
   private void sync() {
-    if (syncing) {
+    if (runningTasks) {
       return;
     }
-    if (dirty) {
+    runningTasks = true;
+    while (!syncing && !dirty && !waiting.isEmpty()) {
+      waiting.remove().run();
+    }
+    runningTasks = false;
+    if (dirty && !syncing) {
       dirty = false;
       syncing = true;
+      syncingSinceNs = context.monotonicNs();
       syncingIndex = lastIndex();
       Objects.requireNonNull(file).sync(this::synced);
-    } else if (!waiting.isEmpty()) {
-      waiting.removeFirst().run();
-      sync();
     }
   }
 

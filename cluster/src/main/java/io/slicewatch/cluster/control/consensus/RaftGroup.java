@@ -48,7 +48,9 @@ final class RaftGroup implements StateMachine, Transport {
     }
   }
 
-  private final Context context;
+  private record Acknowledgement(Seat leader, RaftWire.Appended appended) {}
+
+ private final Context context;
   private final Ledger ledger;
   private final Listener listener;
   private final Seat self;
@@ -59,7 +61,7 @@ final class RaftGroup implements StateMachine, Transport {
   private final RaftNode raft;
   private ClusterMap map;
   private long appliedIndex;
-  private RaftWire.@Nullable Appended unsynced;
+  private @Nullable Acknowledgement unsynced;
 
   /** Starts from the ledger's base, which may be any map of the generation. */
   RaftGroup(Context context, Ledger ledger, Seat self, Listener listener) {
@@ -130,8 +132,22 @@ final class RaftGroup implements StateMachine, Transport {
   void receive(int node, RaftWire message) {
     Seat sender = new Seat(node, message.header().fromBoot());
     if (message.header().toBoot() == self.bootId() && seats.contains(sender)) {
-      raft.handle(message.toRaft(new Endpoint(sender)));
+      raft.handle(withOwnTerm(message).toRaft(new Endpoint(sender)));
     }
+  }
+
+  /**
+   * MicroRaft takes no term from a refused trial, so a voter with the longest log and a low term
+   * would be refused for ever. Its trial is judged by its log, and the real vote tells it the term.
+   */
+  private RaftWire withOwnTerm(RaftWire message) {
+    if (message instanceof RaftWire.Candidacy(var from, boolean trial, int lastTerm, long last)
+        && trial
+        && from.term() < term()) {
+      var header = new RaftWire.Header(generation, from.fromBoot(), from.toBoot(), term() + 1);
+      return new RaftWire.Candidacy(header, true, lastTerm, last);
+    }
+    return message;
   }
 
   @Override
@@ -161,18 +177,21 @@ final class RaftGroup implements StateMachine, Transport {
    */
   private void acknowledgeOnceSynced(Seat leader, RaftWire.Appended appended) {
     if (unsynced != null) {
-      send(
-          leader, new RaftWire.Appended(appended.header(), ledger.durableIndex(), appended.flow()));
+      send(leader, new RaftWire.Appended(appended.header(), ledger.durableIndex(), appended.flow()));
     }
-    unsynced = appended;
-    ledger.whenSynced(() -> {
-      if (appended.equals(unsynced)) {
-        unsynced = null;
-        if (appended.header().term() == term()) {
-          send(leader, appended);
-        }
-      }
-    });
+    boolean waits = unsynced != null;
+    unsynced = new Acknowledgement(leader, appended);
+    if (!waits) {
+      ledger.whenSynced(this::acknowledge);
+    }
+  }
+
+  private void acknowledge() {
+    Acknowledgement due = unsynced;
+    unsynced = null;
+    if (due != null && due.appended.header().term() == term()) {
+      send(due.leader, due.appended);
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control.consensus;
 
+import java.util.stream.Stream;
+import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
@@ -29,21 +31,23 @@ import org.jspecify.annotations.Nullable;
  * processes that answered. This is Paxos's first phase with a stricter quorum. Every committed
  * entry is on a majority of disks, but any disk may be old, so it needs an answer from
  * <em>every</em> voter, or from a majority that have not restarted or that an operator vouches for.
+ *
+ * <p>Each of two voters has every committed entry, so one that has not restarted lacks only proof
+ * that the other will not go on without it. The standby gives that, as it did while it was a voter.
  */
 final class Recovery {
   private static final long FRESH_NS = Duration.ofMillis(1_500).toNanos();
   private static final long ATTEMPT_NS = Duration.ofSeconds(3).toNanos();
 
-  /** An override skips this many generations, so that it wins if the missing voters come back. */
+  /** An override skips this many generations, so that missing voters that come back are behind. */
   private static final int OVERRIDE_LEAP = 1_000;
 
   private static final int VOTERS_AFTER_OVERRIDE = 3;
 
   private record Heard(Standing standing, long atNs) {}
 
-  private record Attempt(
-      long generation,
-      boolean forced,
+  /** Only an override has a fork. */
+  private record Attempt(long generation, Lineage.@Nullable Fork fork,
       long startedNs,
       List<Integer> asked,
       Map<Integer, Sealed> answers) {}
@@ -88,11 +92,13 @@ final class Recovery {
       return;
     }
     Map<Integer, Standing> all = standings();
-    all.keySet().retainAll(self.get().voters());
-    if (all.containsKey(context.self().node())) {
-      Standing newest = Standing.newest(all.values());
-      if (newest.node() == context.self().node() && !canElect(newest, all) && enough(newest, all)) {
-        seal(List.copyOf(all.keySet()), highestGeneration(all.values()) + 1, false);
+    Standing own = self.get();
+    all.keySet().retainAll(own.electors());
+    List<Standing> voters = all.values().stream().filter(other -> own.voters().contains(other.node())).toList();
+    if (own.voters().contains(own.node())) {
+      Standing newest = Standing.newest(voters);
+      if (newest.node() == own.node() && !canElect(newest, all) && enough(newest, all)) {
+        seal(List.copyOf(all.keySet()), highestGeneration(all.values()) + 1, null);
       }
     }
   }
@@ -109,7 +115,9 @@ final class Recovery {
                 Comparator.comparingInt(n -> n == newest.node() ? 0 : voters.contains(n) ? 1 : 2))
             .limit(Math.max(VOTERS_AFTER_OVERRIDE, present + 1))
             .toList();
-    seal(asked, highestGeneration(all.values()) + OVERRIDE_LEAP, true);
+    long consulted = all.values().stream().mapToLong(Standing::version).max().orElseThrow();
+    var fork = new Lineage.Fork(context.random().nextLong(), consulted, context.wallNs());
+    seal(asked, highestGeneration(all.values()) + OVERRIDE_LEAP, fork);
   }
 
   void sealed(Sealed answer) {
@@ -123,14 +131,13 @@ final class Recovery {
       Map<Integer, Standing> all = new TreeMap<>();
       current.answers.forEach((node, sealed) -> all.put(node, sealed.standing()));
       Standing newest = Standing.newest(all.values());
-      if (current.forced || enough(newest, all)) {
+      if (current.fork != null || enough(newest, all)) {
         begin(current, newest, all.values());
       }
     }
   }
 
-  private void seal(List<Integer> nodes, long generation, boolean forced) {
-    attempt = new Attempt(generation, forced, context.monotonicNs(), nodes, new TreeMap<>());
+  private void seal(List<Integer> nodes, long generation, Lineage.@Nullable Fork fork) { attempt = new Attempt(generation, fork, context.monotonicNs(), nodes, new TreeMap<>());
     nodes.forEach(node -> send(node, new Seal(generation)));
   }
 
@@ -141,7 +148,7 @@ final class Recovery {
     List<Seat> seats =
         all.stream()
             .map(Standing::process)
-            .filter(seat -> done.forced || voters.contains(seat.node()))
+            .filter(seat -> done.fork != null || voters.contains(seat.node()) || seat.equals(newest.standby()))
             .sorted(Comparator.comparing(seat -> seat.node() != context.self().node()))
             .toList();
     for (Seat seat : seats) {
@@ -150,7 +157,12 @@ final class Recovery {
         map = map.with(member.withBoot(seat.bootId()).withState(true, member.draining()));
       }
     }
-    map = map.withSeats(seats).withVersion(done.generation * ClusterMap.VERSIONS_PER_GENERATION);
+    Lineage lineage = map.control().lineage();
+    map =
+        done.fork == null
+            ? map.withSeats(seats).with(lineage.resumedAt(context.wallNs()))
+            : map.withSeats(seats).withoutStandby().with(lineage.with(done.fork));
+    map = map.withVersion(done.generation * ClusterMap.VERSIONS_PER_GENERATION);
     Begun begun = new Begun(PackedMap.of(map));
     done.asked.forEach(node -> send(node, begun));
   }
@@ -161,7 +173,9 @@ final class Recovery {
         newest.seats().stream()
             .filter(seat -> all.values().stream().anyMatch(other -> other.replaces(seat)))
             .count();
-    if (emptySeats * 2 >= newest.seats().size()) {
+    // Those that are left must commit a map that seats a restarted voter.
+    long stalledSeats = all.values().stream().filter(other -> other.stalled() && newest.seats().contains(other.process())).count();
+    if ((emptySeats > 0 ? emptySeats + stalledSeats : 0) * 2 >= newest.seats().size()) {
       return false;
     }
     List<Standing> running =
@@ -173,14 +187,19 @@ final class Recovery {
   }
 
   private static boolean enough(Standing newest, Map<Integer, Standing> all) {
-    return enough(newest.seats(), all) && enough(newest.nextSeats(), all);
+    List<Seat> seats = newest.seats();
+    List<Seat> withStandby = Stream.concat(seats.stream(), Stream.ofNullable(newest.standby())).toList();
+    return (enough(seats, all) || hasTrustedMajority(withStandby, all))
+        && (newest.nextSeats().equals(seats) || enough(newest.nextSeats(), all));
   }
 
   private static boolean enough(List<Seat> seats, Map<Integer, Standing> all) {
-    List<Standing> present =
-        seats.stream().map(seat -> all.get(seat.node())).filter(Objects::nonNull).toList();
-    long trusted = present.stream().filter(standing -> standing.trustedIn(seats)).count();
-    return present.size() == seats.size() || trusted > seats.size() / 2;
+    return seats.stream().allMatch(seat -> all.containsKey(seat.node())) || hasTrustedMajority(seats, all);
+  }
+
+  private static boolean hasTrustedMajority(List<Seat> seats, Map<Integer, Standing> all) {
+    long trusted = seats.stream().map(seat -> all.get(seat.node())).filter(standing -> standing != null && standing.trustedIn(seats)).count();
+    return trusted > seats.size() / 2;
   }
 
   private static long highestGeneration(Collection<Standing> all) {

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.control.consensus;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.map.Lineage;
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.Seat;
 import java.util.Collection;
 import java.util.Comparator;
@@ -14,8 +17,11 @@ import java.util.stream.Stream;
  * @param committedVersion that of the newest map that it knows to be committed
  * @param seats the voters of its generation
  * @param nextSeats the voters in its newest map. They differ if its log ends the generation
+ * @param standby that of its generation
+ * @param lineage that of its newest map
  * @param promised it takes part in no generation below this
  * @param running whether it takes part in its generation
+ * @param stalled whether its disk has not synced for seconds, so that it counts towards no commit
  * @param vouched whether an operator has declared that its disk is not an old copy
  */
 public record Standing(
@@ -26,11 +32,10 @@ public record Standing(
     long version,
     long committedVersion,
     List<Seat> seats,
-    List<Seat> nextSeats,
-    long promised,
+    List<Seat> nextSeats, @Nullable Seat standby, Lineage lineage, long promised,
     boolean running,
     boolean hearsLeader,
-    boolean vouched) {
+    boolean stalled, boolean vouched) {
 
   private static final Comparator<Standing> BY_LOG =
       Comparator.comparingLong(Standing::generation)
@@ -43,9 +48,16 @@ public record Standing(
     return process.node();
   }
 
-  /** The nodes that could hold something newer. */
+  Ancestry ancestry() { return new Ancestry(lineage, version); }
+
+ /** The nodes that could hold something newer. */
   List<Integer> voters() {
     return Stream.concat(seats.stream(), nextSeats.stream()).map(Seat::node).distinct().toList();
+  }
+
+  /** The nodes that can help to start the next generation. */
+  List<Integer> electors() {
+    return Stream.concat(voters().stream(), Stream.ofNullable(standby).map(Seat::node)).distinct().toList();
   }
 
   /** The one with the newest log by Raft's order, unless another has seen a later commit. */
