@@ -1,5 +1,7 @@
 package io.slicewatch.cli;
 
+import java.util.function.Predicate;
+import io.slicewatch.cluster.control.Reply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.emitter.Credentials;
@@ -140,8 +142,17 @@ final class ClusterClient {
 
   /** Whether one node says now that events can be accepted. */
   boolean isReady(String endpoint) {
+    return saysOfItself(endpoint, answer -> answer.status() == 200);
+  }
+
+  /** The same, or that it is no longer a member. */
+  boolean isReadyOrDrained(String endpoint) {
+    return saysOfItself(endpoint, answer -> answer.status() == 200 || errorIn(answer).endsWith(Reply.NodeView.DRAINED));
+  }
+
+  private boolean saysOfItself(String endpoint, Predicate<Answer> wanted) {
     try {
-      return once(endpoint, "GET", "/readyz", null, 5 * PROMPT_MS).status() == 200;
+      return wanted.test(once(endpoint, "GET", "/readyz", null, 5 * PROMPT_MS));
     } catch (IOException notYet) {
       return false;
     }

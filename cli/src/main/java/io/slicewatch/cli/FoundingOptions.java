@@ -72,7 +72,7 @@ final class FoundingOptions {
 
   private static void addTime(List<String> words, String option, @Nullable Duration time) {
     if (time != null) {
-      words.add(option + time.toMillis() + "ms");
+      words.add(option + Units.textOf(time));
     }
   }
 }

@@ -259,12 +259,12 @@ final class LocalCluster implements AutoCloseable {
             .start());
   }
 
-  /** A node that is killed meanwhile is left out, but one that cannot start is an error. */
+  /** A node that was drained, or is killed meanwhile, is left out, but one that cannot start is an error. */
   private void awaitReady() throws IOException {
     ClusterClient client = new ClusterClient(endpoints(), adminCredentials());
     long explainNs = System.nanoTime() + EXPLAIN_EVERY.toNanos();
     for (int index = 0; index < nodes; index++) {
-      while (!client.isReady(endpoint(index)) && processes.get(index).isAlive()) {
+      while (!client.isReadyOrDrained(endpoint(index)) && processes.get(index).isAlive()) {
         checkStarted();
         if (System.nanoTime() - explainNs > 0) {
           explainNs += EXPLAIN_EVERY.toNanos();

@@ -1,5 +1,9 @@
 package io.slicewatch.cli;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,16 +49,22 @@ final class MemberCommands {
           before
               .path("nodes")
               .valueStream()
-              .filter(member -> member.path("id").asInt() != node)
-              .map(member -> member.path("endpoint").asString())
-              .toList();
+              .filter(member -> member.path("id").asInt() != node).sorted(Comparator.comparing(member -> !member.path("up").asBoolean(false)))
+              .map(member -> member.path("endpoint").asString()).collect(Collectors.toCollection(ArrayList::new));
       ClusterClient witness = new ClusterClient(others, cluster.credentials());
       Set<String> told = new HashSet<>();
-      for (JsonNode status = witness.status(); isMember(status); status = witness.status()) {
+      while (true) {
+        JsonNode status = witness.status();
+        if (!isCurrent(status, before)) {
+          Collections.rotate(others, -1);
+          witness = new ClusterClient(others, cluster.credentials());
+        } else if (!isMember(status)) {
+          break;
+        }
         status
             .path("waits")
             .valueStream()
-            .filter(wait -> !wait.hasNonNull("source"))
+            .filter(wait -> !wait.hasNonNull("source") && status.path("cluster").equals(before.path("cluster")))
             .map(StatusText::describeWait)
             .filter(told::add)
             .forEach(System.err::println);
@@ -63,9 +73,12 @@ final class MemberCommands {
       Terminal.println("Node " + node + " has left the cluster. Its process can be stopped.");
     }
 
-    private boolean isMember(JsonNode status) {
-      return status.path("nodes").isEmpty()
-          || status
+    /** A node of another cluster, or one with an old map, does not list the drained node either. */
+    private static boolean isCurrent(JsonNode status, JsonNode before) {
+      return status.path("cluster").equals(before.path("cluster")) && status.hasNonNull("leader") && status.hasNonNull("time");
+    }
+
+    private boolean isMember(JsonNode status) { return status
               .path("nodes")
               .valueStream()
               .anyMatch(member -> member.path("id").asInt() == node);

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.List;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -36,6 +37,18 @@ final class Units {
       case "d" -> Duration.ofDays(count);
       default -> Duration.ofSeconds(count);
     };
+  }
+
+  /** Writes a duration that was read, so that it can be read again. */
+  static String textOf(Duration duration) {
+    long millis = duration.toMillis();
+    for (String unit : List.of("d", "h", "m", "s")) {
+      long unitMs = Objects.requireNonNull(durationIn("1" + unit)).toMillis();
+      if (millis % unitMs == 0) {
+        return millis / unitMs + unit;
+      }
+    }
+    return millis + "ms";
   }
 
   /** A memory size such as {@code 512m} or {@code 16g}, in bytes. */

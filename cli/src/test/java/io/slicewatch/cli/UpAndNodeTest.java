@@ -107,6 +107,55 @@ class UpAndNodeTest {
   }
 
   @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void upTakesLongDurationsAndResumesAfterADrain() throws IOException {
+    int port = LocalCluster.freePorts(3);
+    Process up = start("up", "--data", folder.toString(), "--port", "" + port, "--keep-verdicts", "90d", "--source-wait", "100s");
+    assertThat(up.inputReader().readLine()).startsWith("ready");
+    assertThat(slicewatch("node", "drain", "2", "--cluster", "127.0.0.1:" + port).outIfOk()).contains("has left");
+    stop();
+
+    assertThat(start("up", "--data", folder.toString()).inputReader().readLine()).startsWith("ready");
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLaneThatHasLostItsSecondCopyIsNotReady() throws IOException {
+    int port = LocalCluster.freePorts(2);
+    Process up = start("up", "--nodes", "2", "--lanes", "1", "--data", folder.toString(), "--port", "" + port);
+    assertThat(up.inputReader().readLine()).startsWith("ready");
+    JsonNode lane = new ClusterClient(List.of("127.0.0.1:" + port), null).status().at("/lanes/0/nodes");
+    String primary = "127.0.0.1:" + (port + lane.get(0).asInt());
+    ClusterClient client = new ClusterClient(List.of(primary), null);
+    ProcessHandle backup = ProcessHandle.of(pidOf(lane.get(1).asInt())).orElseThrow();
+
+    backup.destroyForcibly();
+
+    eventually(client::status, status -> status.path("waits").toString().contains("until it has a second copy"));
+    assertThat(client.status().path("ready").asBoolean()).isFalse();
+    assertThat(client.isReady(primary)).isFalse();
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDrainTakesNoOtherClustersWordThatTheNodeHasLeft() throws IOException, InterruptedException {
+    int port = LocalCluster.freePorts(4);
+    Process up = start("up", "--nodes", "4", "--data", folder.toString(), "--port", "" + port);
+    assertThat(up.inputReader().readLine()).startsWith("ready");
+    String member = "127.0.0.1:" + (port + 1);
+    ProcessHandle first = ProcessHandle.of(pidOf(0)).orElseThrow();
+    first.destroyForcibly();
+    eventually(first::isAlive, alive -> !alive);
+    start("node", "--init", "--data", folder.resolve("other").toString(), "--port", "" + port);
+    eventually(() -> slicewatch("status", "--json", "--cluster", "127.0.0.1:" + port).out(), out -> out.contains("second node"));
+
+    assertThat(start("node", "drain", "3", "--cluster", member).waitFor()).isZero();
+
+    JsonNode nodes = new ClusterClient(List.of(member), null).status().path("nodes");
+    assertThat(nodes.valueStream().map(node -> node.path("id").asInt())).containsExactly(0, 1, 2);
+  }
+
+  @Test
   void anUnsafeOrUnclearStartIsRefused() {
     String data = folder.resolve("node").toString();
     String port = "" + LocalCluster.freePorts(1);

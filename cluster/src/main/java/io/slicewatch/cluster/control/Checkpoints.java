@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -13,6 +15,12 @@ import java.util.TreeMap;
  * trims nothing until it has heard from every copy.
  */
 final class Checkpoints {
+  /** While disks are low, a copy checkpoints every 15 s. */
+  private static final int MOST_MISSED = 8;
+
+  /** For each copy, how many checkpoints its twin has reported since its own last one. */
+  private final Map<Long, Integer> missed = new HashMap<>();
+
   private final Map<Long, CopyCheckpointed> reports = new HashMap<>();
 
   /**
@@ -29,7 +37,14 @@ final class Checkpoints {
     if (copy == null) {
       return map;
     }
-    reports.put(copy.id(), report);
+    CopyCheckpointed before = reports.put(copy.id(), report);
+    if (before == null || !before.offsets().equals(report.offsets())) {
+      missed.remove(copy.id());
+      map.shards().stream()
+          .filter(twin -> twin.id() != copy.id() && twin.live() && before != null)
+          .filter(twin -> twin.firstPosition() == copy.firstPosition() && twin.lastPosition() == copy.lastPosition())
+          .forEach(twin -> missed.merge(twin.id(), 1, Integer::sum));
+    }
     pins.remove(copy.id());
     return report.caughtUp() && !copy.live() ? map.with(copy.withState(true, copy.leaving())) : map;
   }
@@ -39,6 +54,19 @@ final class Checkpoints {
     map.shards().stream().filter(c -> c.node() == node).forEach(c -> reports.remove(c.id()));
   }
 
+  /** The nodes that are up, but whose copies have long pinned the log, whatever the cause. */
+  Set<Integer> laggards(ClusterMap map) {
+    return map.shards().stream()
+        .filter(copy -> missed.getOrDefault(copy.id(), 0) >= MOST_MISSED && map.isUp(copy.node()))
+        .map(ShardCopy::node)
+        .collect(Collectors.toSet());
+  }
+
+  /** Twins need not keep in step while there is room. */
+  void forgiveLaggards() {
+    missed.clear();
+  }
+
   boolean isProven(long copy) {
     CopyCheckpointed report = reports.get(copy);
     return report != null && report.caughtUp();
@@ -46,7 +74,7 @@ final class Checkpoints {
 
   ClusterMap trim(ClusterMap map) {
     reports.keySet().removeIf(id -> map.shard(id) == null);
-    pins.keySet().removeIf(id -> map.shard(id) == null);
+    pins.keySet().removeIf(id -> map.shard(id) == null); missed.keySet().removeIf(id -> map.shard(id) == null);
     Map<Integer, Long> floor = new TreeMap<>();
     map.lanes().forEach(lane -> floor.put(lane.id(), Long.MAX_VALUE));
     for (ShardCopy copy : map.shards()) {

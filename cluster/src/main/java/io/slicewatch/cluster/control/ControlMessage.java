@@ -40,7 +40,7 @@ public sealed interface ControlMessage extends Message {
    *
    * @param ancestry that of the newest map that it has, on disk or not
  * @param sentNs on the sender's monotonic clock
-   * @param roomBytes what its logs may still write
+   
    * @param echo null if the node has had no pulse yet
    */
   record Heartbeat(
@@ -49,11 +49,26 @@ public sealed interface ControlMessage extends Message {
       long sentNs,
       ClockVote clock,
       @Nullable Echo echo,
-      long roomBytes,
-      List<CopyCheckpointed> checkpoints,
+      Health health, List<CopyCheckpointed> checkpoints,
       List<ShardLoad> shards,
       List<LaneLoad> lanes)
       implements ControlMessage {}
+
+  /**
+   * Whether a node that runs can also do its work.
+   *
+   * @param roomBytes what its logs may still write
+ * @param diskIsStuck whether a small write has taken many seconds, as on a full or hung disk
+   * @param lacksRoom whether its disk has had no room for a checkpoint for as long
+   * @param unreachable members that it needs, and that do not answer it
+   */
+  record Health(long roomBytes,boolean diskIsStuck, boolean lacksRoom, List<Integer> unreachable) {}
+
+  /** From an actor to its own agent: it has had no answer from another node for seconds. */
+  record Unheard(int node) implements ControlMessage {}
+
+  /** A controller has taken an operator's word for its disk. */
+  record Vouched() implements ControlMessage {}
 
   /**
    * Lets the leader tell how long a heartbeat was on its way.

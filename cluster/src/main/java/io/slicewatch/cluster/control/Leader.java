@@ -49,7 +49,7 @@ final class Leader {
   private final LoadHistory history = new LoadHistory();
   private final LaneLeveller lanes = new LaneLeveller();
   private final Changes changes = new Changes();
-  private final Upkeep upkeep;
+  private final Shunning shunning; private final Upkeep upkeep;
   private final Requests requests;
   private Context.@Nullable Timer ticks;
   private boolean gathering;
@@ -64,8 +64,8 @@ final class Leader {
     this.feed = new MapFeed(context, map);
     this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
     this.liveness = new Liveness(map, context.monotonicNs());
-    this.upkeep = new Upkeep(self, liveness, checkpoints, history);
-    this.requests = new Requests(context, draft, liveness, checkpoints, history, changes, upkeep);
+    this.shunning = new Shunning(self, liveness); this.upkeep = new Upkeep(self, liveness, checkpoints, history);
+    this.requests = new Requests(context, draft, liveness, shunning, checkpoints, history, changes, upkeep);
     LOG.info("node {} leads the controller, at map {}", self, map.version());
   }
 
@@ -151,14 +151,14 @@ final class Leader {
         keeper.count(
             member.id(), heartbeat.clock(), echo.notBeforeNs(), nowNs, feed.map().voters());
       }
-      admit(member, heartbeat.node().withState(true, member.draining()));
+      admit(member, heartbeat.node().withState(true, member.draining()).withShunned(member.shunned())); shunning.record(member.id(), heartbeat.health());
       for (CopyCheckpointed report : heartbeat.checkpoints()) {
         draft.set(checkpoints.record(draft.map(), report));
       }
       heartbeat.shards().forEach(load -> history.record(draft.map(), load));
       heartbeat.lanes().forEach(history::record);
       heartbeat.lanes().forEach(lanes::record);
-      history.recordRoom(member.id(), heartbeat.roomBytes());
+      history.recordRoom(member.id(), heartbeat.health().roomBytes());
     }
     long clusterNs = clock.isSet() ? clock.nowNs() : 0;
     context.send(
@@ -214,7 +214,11 @@ final class Leader {
   private void tick() {
     long nowNs = context.monotonicNs();
     keeper.tick(nowNs); feed.callMissing(leadership());
-    draft.set(upkeep.run(liveness.review(draft.map(), nowNs, TICK_NS)));
+    ClusterMap reviewed = liveness.review(draft.map(), nowNs, TICK_NS);
+    if (history.lowDisks().isEmpty()) {
+      checkpoints.forgiveLaggards();
+    }
+    draft.set(upkeep.run(shunning.review(reviewed, checkpoints.laggards(reviewed))));
     for (LaneLeveller.Order order : lanes.advance(feed.map())) {
       context.send(feed.map().log(order.lane()).primary(), order.shed());
     }

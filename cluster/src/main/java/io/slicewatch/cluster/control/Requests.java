@@ -39,7 +39,7 @@ final class Requests {
   private final Context context;
   private final Draft draft;
   private final Liveness liveness;
-  private final Checkpoints checkpoints;
+  private final Shunning shunning; private final Checkpoints checkpoints;
   private final LoadHistory history;
   private final Changes changes;
   private final Upkeep upkeep;
@@ -52,13 +52,12 @@ final class Requests {
       Context context,
       Draft draft,
       Liveness liveness,
-      Checkpoints checkpoints,
-      LoadHistory history,
+      Shunning shunning, Checkpoints checkpoints, LoadHistory history,
       Changes changes,
       Upkeep upkeep) {
     this.context = context;
     this.draft = draft;
-    this.liveness = liveness;
+    this.liveness = liveness; this.shunning = shunning;
     this.checkpoints = checkpoints;
     this.history = history;
     this.changes = changes;
@@ -238,10 +237,9 @@ final class Requests {
             node, new NodeLoad(node, load.cpuCores(), 0, 0, load.connections()), NodeLoad::plus);
       }
     }
-    return new ControllerStatus(
-        context.self().node(),
-        term,
-        Waits.of(map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven),
+    List<ControllerStatus.Wait> waits = new ArrayList<>(shunning.waits(map));
+    waits.addAll(Waits.of(map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven));
+    return new ControllerStatus(context.self().node(), term, waits,
         List.copyOf(nodes.values()),
         upkeep.notes(),
         0);

@@ -11,6 +11,7 @@ package io.slicewatch.cluster.map;
  *     that names a process was decided after that process started
  * @param up whether the controller hears from it
  * @param draining whether its work is moving away, after which it stops being a member
+ * @param shunned whether its work goes to other nodes although it is up, because it cannot do it
  */
 public record Member(
     int id,
@@ -19,33 +20,35 @@ public record Member(
     int cores,
     long memoryBytes,
     long bootId,
-    boolean up,
-    boolean draining) {
-
-  public static final long NO_BOOT = 0;
+    boolean up, boolean draining, boolean shunned) { public static final long NO_BOOT = 0;
 
   /** Starts the name of a machine that is known by its running kernel, until it next boots. */
   public static final String KERNEL_PREFIX = "kernel-";
 
   /** A member that is up and takes work. */
   public static Member of(int id, String endpoint, String machine, int cores, long memoryBytes) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, NO_BOOT, true, false);
+    return new Member(id, endpoint, machine, cores, memoryBytes, NO_BOOT, true, false, false);
   }
 
   public Member withState(boolean up, boolean draining) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, bootId, up, draining);
+    return new Member(id, endpoint, machine, cores, memoryBytes, bootId, up, draining, shunned);
   }
 
   public Member withBoot(long newBootId) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, newBootId, up, draining);
+    return new Member(id, endpoint, machine, cores, memoryBytes, newBootId, up, draining, shunned);
   }
 
   public Member withMachine(String name) {
-    return new Member(id, endpoint, name, cores, memoryBytes, bootId, up, draining);
+    return new Member(id, endpoint, name, cores, memoryBytes, bootId, up, draining, shunned);
   }
 
-  /** Whether new work may be placed here. */
+  public Member withShunned(boolean now) { return new Member(id, endpoint, machine, cores, memoryBytes, bootId, up, draining, now); }
+
+ /** Whether the work that it has should move away. */
+ public boolean givesUpWork() { return draining || shunned; }
+
+ /** Whether new work may be placed here. */
   public boolean available() {
-    return up && !draining;
+    return up && !givesUpWork();
   }
 }

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -14,7 +16,8 @@ public final class DiskBudget {
 
   private final Map<Long, Long> sizes = new HashMap<>();
   private final Map<Long, Long> claims = new HashMap<>();
-  private volatile long reservedBytes;
+  private final Set<Long> starved = new HashSet<>();
+ private volatile long reservedBytes;
   private volatile boolean clusterIsLow;
 
   /** What the logs may count on, of what the disk has free. */
@@ -36,11 +39,20 @@ public final class DiskBudget {
   public synchronized boolean claim(long copy, long freeBytes) {
     long bytes = sizes.getOrDefault(copy, 0L);
     long claimed = claims.values().stream().mapToLong(Long::longValue).sum();
+    starved.remove(copy);
+    if (freeBytes - bytes < LAST_BYTES) {
+      starved.add(copy);
+    }
     if (freeBytes - claimed - bytes < LAST_BYTES) {
       return false;
     }
     claims.put(copy, bytes);
     return true;
+  }
+
+  /** Whether some checkpoint, or any that a new copy would need, does not fit even alone. */
+  synchronized boolean lacksRoom(long freeBytes) {
+    return freeBytes < LAST_BYTES || !starved.isEmpty();
   }
 
   public synchronized void finished(long copy) {
@@ -50,7 +62,7 @@ public final class DiskBudget {
   /** A copy has stopped. */
   public synchronized void forget(long copy) {
     expect(copy, 0);
-    sizes.remove(copy);
+    sizes.remove(copy); starved.remove(copy);
     claims.remove(copy);
   }
 

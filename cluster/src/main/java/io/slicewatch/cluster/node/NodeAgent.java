@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.slicewatch.cluster.control.ControlMessage;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
@@ -59,7 +61,8 @@ public final class NodeAgent implements Actor {
   private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
  private static final long STATUS_PATIENCE_NS = Duration.ofMillis(500).toNanos();
   private static final long FIRST_MAP_RETRY_NS = Duration.ofMillis(100).toNanos();
-  private static final int MOST_STATUS_CALLERS = 1_024;
+  private static final long ELECTION_PATIENCE_NS = Duration.ofSeconds(6).toNanos();
+ private static final int MOST_STATUS_CALLERS = 1_024;
 
   private final Context context;
   private final NodeConfig config;
@@ -72,11 +75,12 @@ public final class NodeAgent implements Actor {
   private final Peers peers;
   private final LeaderLink link;
   private final Errands errands;
-  private final Supervisor supervisor; private final Rivalry rivalry;
+  private final Supervisor supervisor; private final Rivalry rivalry; private final HealthCheck health;
   private final Map<Long, CopyCheckpointed> checkpoints = new TreeMap<>();
   private final Map<Long, ShardLoad> shardLoads = new TreeMap<>();
   private final Map<Integer, LaneLoad> laneLoads = new TreeMap<>();
-  private final List<Address> statusCallers = new ArrayList<>();
+  private final Set<Integer> vouchedFor = new HashSet<>();
+ private final List<Address> statusCallers = new ArrayList<>();
   private final List<Address> overrideCallers = new ArrayList<>();
   private @Nullable ClusterMap map;
   private @Nullable Change prepared;
@@ -101,7 +105,7 @@ public final class NodeAgent implements Actor {
     this.peers = new Peers(context, config);
     this.link = new LeaderLink(context, peers, this::heartbeat);
     this.errands = new Errands(context, link);
-    this.supervisor = new Supervisor(context, services); this.rivalry = new Rivalry(context);
+    this.supervisor = new Supervisor(context, services); this.rivalry = new Rivalry(context); this.health = new HealthCheck(context, services.diskBudget());
   }
 
   @Override
@@ -109,8 +113,7 @@ public final class NodeAgent implements Actor {
     context.listen(
         ClientListener.DIRECTORY,
         witnesses.before(new Directory(this::served, clock, context.random())));
-    keepProbingClock();
-    context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services.programs()));
+    keepProbingClock(); context.every(HealthCheck.TICK_NS, () -> health.tick(map)); context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services.programs()));
     NodeConfig.Founding founding = config.founding();
     ClusterMap first = founding == null ? null : founding.firstMapFor(self.id());
     context.spawn(controller(), own -> new Controller(own, self.bootId(), clock, first));
@@ -156,7 +159,10 @@ public final class NodeAgent implements Actor {
       case RouteSample sample -> link.sendOnce(sample);
       case Command command -> link.send(command);
       case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
-      case Request request -> takeRequest(from, request, context.monotonicNs());
+      case LogMessage.AtHome _ -> health.heard(from.node());
+ case ControlMessage.Unheard unheard -> health.suspect(unheard.node());
+ case ControlMessage.Vouched _ -> vouchedFor.add(from.node());
+ case Request request -> takeRequest(from, request, context.monotonicNs());
       case ControllerStatus leaderless -> answerAll(statusCallers, withOwnWaits(leaderless));
       case Reply overridden -> answerAll(overrideCallers, overridden);
       default -> {}
@@ -184,7 +190,7 @@ public final class NodeAgent implements Actor {
             context.monotonicNs(),
             memory.vote(),
             echo(),
-            services.diskBudget().roomForLogs(context.disk().freeBytes()),
+             health.report(),
             List.copyOf(checkpoints.values()),
             List.copyOf(shardLoads.values()),
             List.copyOf(laneLoads.values()));
@@ -287,10 +293,12 @@ public final class NodeAgent implements Actor {
     if (!memory.remembers()) {
       memory.refresh(this::runNewestMap);
     }
-    if (map == null || !admitted || rivalry.hasStoodDown() || !memory.remembers() || preparing) {
+    if (map == null || !admitted || rivalry.hasStoodDown() || preparing) {
       return;
     }
-    if (!map.changes().getLast().equals(prepared)) {
+    if (!memory.remembers()) {
+      supervisor.tidy(map);
+    } else if (!map.changes().getLast().equals(prepared)) {
       preparing = true;
       context.send(RuleDesk.address(self.id()), new RuleDesk.Prepare(map));
     } else if (running == null || running.version() < map.version()) {
@@ -327,10 +335,7 @@ public final class NodeAgent implements Actor {
       case Request.ApplyRules _ ->
           context.send(caller, new Reply.Refused("this node has not found the controller", true));
       case Request.Join join -> join(caller, join);
-      case Request.Vouch vouch -> {
-        context.send(Consensus.address(vouch.node()), vouch);
-        forward(caller, request);
-      }
+      case Request.Vouch vouch -> vouch(caller, vouch);
       default -> forward(caller, request);
     }
   }
@@ -347,6 +352,23 @@ public final class NodeAgent implements Actor {
         reply ->
             context.send(
                 caller, member != null && reply instanceof Reply.Refused ? member : reply));
+  }
+
+  /** The controller may need several such words before there is a leader to answer any. */
+  private void vouch(Address caller, Request.Vouch vouch) {
+    vouchedFor.remove(vouch.node());
+    if (vouch.node() >= 0) {
+      context.send(Consensus.address(vouch.node()), vouch);
+    }
+    String notEnough =
+        "the controller now trusts the disk of node %d, but needs more. Status says what".formatted(vouch.node());
+    errands.run(
+        vouch,
+        link.hasLeader() ? Errands.PATIENCE_NS : ELECTION_PATIENCE_NS,
+        reply -> {
+          boolean taken = vouchedFor.contains(vouch.node()) && !link.hasLeader();
+          context.send(caller, reply instanceof Reply.Refused && taken ? new Reply.Done(notEnough) : reply);
+        });
   }
 
   private void forward(Address caller, Request request) {
@@ -397,7 +419,7 @@ public final class NodeAgent implements Actor {
       return rival.reason();
     }
     if (map != null && map.member(self.id()) == null) {
-      return "this node has been drained, and is no longer a member";
+      return Reply.NodeView.DRAINED;
     }
     if (running == null) {
       return link.hasLeader()

@@ -40,6 +40,7 @@ final class Supervisor {
   private final Set<Address> followers = new LinkedHashSet<>();
   private @Nullable ClusterMap map;
   private Context.@Nullable Timer sweeper;
+ private Set<Address> kept = Set.of();
  private Set<String> unwanted = Set.of();
 
   Supervisor(Context context, NodeServices services) {
@@ -60,12 +61,22 @@ final class Supervisor {
     }
   }
 
-  void follow(ClusterMap next) {
-    if (map == null) {
+  /** Removes files but starts nothing, for a node whose disk is too full for it to run. */
+  void tidy(ClusterMap next) {
+    keepFilesOf(wanted(next).keySet());
+  }
+
+  private void keepFilesOf(Set<Address> actors) {
+    if (sweeper == null) {
       sweeper = context.every(SWEEP_PERIOD_NS, this::sweep);
     }
+    kept = Set.copyOf(actors);
+  }
+
+  void follow(ClusterMap next) {
     map = next;
     Map<Address, Function<Context, Actor>> wanted = wanted(next);
+    keepFilesOf(wanted.keySet());
     MapUpdate update = new MapUpdate(next);
     for (Address actor : List.copyOf(running)) {
       if (wanted.remove(actor) != null) {
@@ -133,7 +144,7 @@ final class Supervisor {
   private void sweep(String parent, Address.Kind kind, Set<String> found) {
     for (String name : context.disk().list(parent)) {
       if (name.matches("-?\\d{1,18}")
-          && !running.contains(new Address(self, kind, Long.parseLong(name)))) {
+          && !kept.contains(new Address(self, kind, Long.parseLong(name)))) {
         String folder = parent + "/" + name;
         found.add(folder);
         if (unwanted.contains(folder)) {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
@@ -34,7 +35,8 @@ public final class Dispatcher implements Actor {
   private static final long SERVICE_ID = 50;
   private static final long URGENT_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int TICKS_FOR_ROUTINE = 2;
-  private static final long RENEWAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long UNHEARD_NS = TimeUnit.SECONDS.toNanos(2);
+ private static final long RENEWAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** How long the deliveries of one tick wait for a lane that is idle, slow or down. */
   private static final long GATHER_NS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -49,7 +51,10 @@ public final class Dispatcher implements Actor {
   private final Map<Integer, Long> dueNsByLane = new TreeMap<>();
 
   private final Map<Long, List<Delivery>> gathered = new TreeMap<>();
-  private final BitSet lanesGathered = new BitSet();
+  /** Since when each lane has been asked, and has sent nothing. */
+ private final Map<Integer, Long> unansweredByLane = new TreeMap<>();
+
+ private final BitSet lanesGathered = new BitSet();
   private Context.@Nullable Timer gathering;
   private ClusterMap map;
   private Context.@Nullable Timer timer;
@@ -93,7 +98,7 @@ public final class Dispatcher implements Actor {
   }
 
   private void gather(Address from, Delivery delivery) {
-    feeds.put(delivery.lane(), from);
+    feeds.put(delivery.lane(), from); unansweredByLane.remove(delivery.lane());
     for (Share share : delivery.shares()) {
       gathered.computeIfAbsent(share.copy(), _ -> new ArrayList<>()).add(delivery.only(share));
     }
@@ -122,7 +127,7 @@ public final class Dispatcher implements Actor {
   private void follow(ClusterMap next) {
     for (LogChain lane : map.lanes()) {
       if (lane.open().epoch() != next.log(lane.id()).open().epoch()) {
-        feeds.remove(lane.id());
+        feeds.remove(lane.id()); unansweredByLane.remove(lane.id());
         subscribeWithin(lane.id(), 0);
       }
     }
@@ -170,6 +175,11 @@ public final class Dispatcher implements Actor {
             .toList();
     if (!subscriptions.isEmpty()) {
       context.send(lane.primary(), new FeedMessage.Subscribe(subscriptions));
+      long nowNs = context.monotonicNs();
+      if (nowNs - unansweredByLane.computeIfAbsent(lane.id(), _ -> nowNs) > UNHEARD_NS) {
+        unansweredByLane.remove(lane.id());
+        context.send(Address.agent(context.self().node()), new ControlMessage.Unheard(lane.primary().node()));
+      }
       // A new primary may take a moment to listen, so it is asked often until it answers.
       boolean answers = lane.primary().equals(feeds.get(lane.id()));
       subscribeWithin(lane.id(), answers ? RENEWAL_NS : FeedTick.of(map) / 2);

@@ -1,5 +1,8 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.log.LogStatus;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.http.Answer;
@@ -35,16 +38,24 @@ final class StatusRoutes {
     return Answer.json(Map.of("healthy", true));
   }
 
-  /** The node has cluster time and a map, and every lane has a primary that answers. */
+  /** The node has cluster time and a map, and every lane accepts events. */
   private Answer readiness() {
     var _ = cluster.readyView();
-    List<CompletableFuture<Message>> replies =
-        cluster.mapWithLogs().lanes().stream()
-            .map(lane -> cluster.ask(lane.primary(), new LaneMessage.Query(false), LANE_PATIENCE))
-            .toList();
-    if (!replies.stream().allMatch(reply -> ClusterAccess.await(reply) != null)) {
-      throw HttpFailure.unavailable("a lane is not answering");
+    List<LogChain> lanes = cluster.mapWithLogs().lanes();
+    List<CompletableFuture<Message>> owners = askAll(lanes, new LaneMessage.Query(false));
+    List<CompletableFuture<Message>> logs = askAll(lanes, new LogStatus.Query());
+    for (int i = 0; i < lanes.size(); i++) {
+      String refusal =
+          Waits.whyNotAccepting(
+              (LaneStatus) ClusterAccess.await(owners.get(i)), (LogStatus) ClusterAccess.await(logs.get(i)));
+      if (refusal != null) {
+        throw HttpFailure.unavailable("lane " + lanes.get(i).id() + " " + refusal);
+      }
     }
     return Answer.json(Map.of("ready", true));
+  }
+
+private List<CompletableFuture<Message>> askAll(List<LogChain> lanes, Message query) {
+    return lanes.stream().map(lane -> cluster.ask(lane.primary(), query, LANE_PATIENCE)).toList();
   }
 }

@@ -102,6 +102,13 @@ record Survey(
     return new Survey(view, map, controller, processes, lanes, feeds, logs, shards, verdicts);
   }
 
+  /** Null if the lane accepts events. */
+  @Nullable String whyNotAccepting(LogChain lane) {
+    LogStatus primary =
+        logs.stream().filter(log -> log.log() == lane.id() && log.node() == lane.primary().node()).findAny().orElse(null);
+    return Waits.whyNotAccepting(lanes.get(lane.id()), primary);
+  }
+
   /** Cluster time, or 0 until this node has it. */
   long nowNs() {
     return view.services() == null ? 0 : view.services().clock().nowNs();

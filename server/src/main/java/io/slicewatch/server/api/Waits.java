@@ -1,5 +1,7 @@
 package io.slicewatch.server.api;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import java.time.Duration;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -37,7 +39,7 @@ final class Waits {
     }
   }
 
-  private static final int MAX_SOURCES = 20;
+  private static final int MAX_SOURCES = 20; private static final long NOTABLE_NS = Duration.ofSeconds(10).toNanos();
   private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
 
   private Waits() {}
@@ -53,8 +55,11 @@ final class Waits {
       addSilent(waits, survey);
     }
     survey.map().shards().forEach(copy -> addShard(waits, copy, survey.shards().get(copy.id())));
-    survey.map().lanes().forEach(lane -> addLane(waits, lane, survey.lanes().get(lane.id())));
+    survey.map().lanes().forEach(lane -> addLane(waits, lane, survey));
     sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
+    if (waits.isEmpty()) {
+      addLag(waits, survey);
+    }
     return waits.stream().distinct().toList();
   }
 
@@ -174,17 +179,38 @@ final class Waits {
     }
   }
 
-  private static void addLane(List<Wait> waits, LogChain chain, @Nullable LaneStatus lane) {
-    String reason =
-        lane == null
-            ? "is not answering"
-            : switch (lane.pressure()) {
-              case NONE -> "";
-              case SHARDS -> "applies backpressure, because shards are behind";
-              case LOG -> "applies backpressure, because its disks sync too slowly";
-              case DISK -> "applies backpressure, because a disk is nearly full";
-            };
-    if (!reason.isEmpty()) {
+  /** Checking can fall behind for reasons that no other wait knows of. */
+  private static void addLag(List<Wait> waits, Survey survey) {
+    long lagNs = survey.oneCopyOfEachRange().stream().filter(shard -> !shard.rules().isEmpty()).mapToLong(ShardStatus::lagNs).max().orElse(0);
+    if (lagNs > NOTABLE_NS) {
+      waits.add(Wait.onNodes("checking is " + NANOSECONDS.toSeconds(lagNs) + " s behind", List.of(), ""));
+    }
+  }
+
+  /** Takes what a lane's primary says of the lane and of its log. Null if it accepts events. */
+  static @Nullable String whyNotAccepting(@Nullable LaneStatus lane, @Nullable LogStatus log) {
+    if (lane == null || log == null) {
+      return "is not answering";
+    }
+    if (log.role() != LogStatus.Role.PRIMARY) {
+      return "accepts nothing until it has a second copy";
+    }
+    long aheadNs = lane.frontier().commonNs() - lane.nowNs();
+    if (lane.frontier().commonNs() > lane.nowNs() + NOTABLE_NS) {
+      return "refuses events as late, because its log is %d s ahead of the cluster's time".formatted(NANOSECONDS.toSeconds(aheadNs));
+    }
+    return switch (lane.pressure()) {
+      case NONE -> null;
+      case SHARDS -> "applies backpressure, because shards are behind";
+      case LOG -> "applies backpressure, because its disks sync too slowly";
+      case DISK -> "applies backpressure, because a disk is nearly full";
+    };
+  }
+
+  private static void addLane(List<Wait> waits, LogChain chain, Survey survey) {
+    LaneStatus lane = survey.lanes().get(chain.id());
+    String reason = survey.whyNotAccepting(chain);
+    if (reason != null) {
       waits.add(Wait.onNodes("lane " + chain.id() + " " + reason, chain.open().holders(), ""));
     }
     if (lane != null && lane.waitsForNewcomers()) {

@@ -111,6 +111,20 @@ class ConsensusTest {
   }
 
   @Test
+  void eachOfTwoVouchesIsAnsweredAsDone() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      List.of(0, 1, 2).forEach(node -> rig.host(node).losePower());
+      List.of(0, 1).forEach(rig::boot);
+      rig.run(5);
+
+      assertThat(rig.ask(0, new Request.Vouch(2))).isInstanceOf(Reply.Refused.class);
+      assertThat(rig.ask(0, new Request.Vouch(0))).isInstanceOf(Reply.Done.class);
+      assertThat(rig.ask(0, new Request.Vouch(1))).isInstanceOf(Reply.Done.class);
+      rig.set(0, "after");
+    }
+  }
+
+  @Test
   void wipedNodesNeverFoundASecondCluster() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       List.of(0, 1, 2).forEach(node -> rig.restartWith(node, FakeDisk.Image.EMPTY));

@@ -62,13 +62,12 @@ public final class Repair {
                 .filter(sound)
                 .filter(old -> Range.positionsOf(old).contains(range.positions()))
                 .filter(old ->
-                    !plan.member(old.node()).draining()
-                        && !plan.member(own.getFirst().node()).draining())
+                    !plan.member(old.node()).givesUpWork() && !plan.member(own.getFirst().node()).givesUpWork())
                 .anyMatch(old -> plan.canPair(old.node(), own.getFirst().node())));
   }
 
   /**
-   * Replaces copies that are on a lost or draining node, or on their twin's machine.
+   * Replaces copies that are on a lost, draining or shunned node, or on their twin's machine.
    *
    * @param lost whether a node has been down for so long that it should not be waited for
    * @return whether some are left for later, because nodes are busy loading others
@@ -88,7 +87,7 @@ public final class Repair {
     List<ShardCopy> copies = range.copies();
     List<ShardCopy> bad =
         copies.stream()
-            .filter(copy -> lost.test(copy.node()) || plan.member(copy.node()).draining())
+            .filter(copy -> lost.test(copy.node()) || plan.member(copy.node()).givesUpWork())
             .toList();
     if (bad.isEmpty() && !plan.canPair(copies.get(0).node(), copies.get(1).node())) {
       return List.of(copies.get(0).live() ? copies.get(1) : copies.get(0));

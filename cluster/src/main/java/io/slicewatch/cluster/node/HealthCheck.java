@@ -1,0 +1,69 @@
+package io.slicewatch.cluster.node;
+
+import io.slicewatch.cluster.control.ControlMessage.Health;
+import io.slicewatch.cluster.log.LogMessage;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Context;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out what heartbeats alone do not show: that this node's disk takes no writes, or that its
+ * link to another node has failed. It counts ticks and not time, so that a pause blames nothing.
+ */
+final class HealthCheck {
+  static final long TICK_NS = Duration.ofSeconds(1).toNanos();
+
+  private static final String PROBE = "probe";
+  private static final int TICKS_BETWEEN_PROBES = 3;
+  private static final int DISK_TICKS = 8;
+  private static final int LINK_TICKS = 3;
+  private static final int MOST_SUSPECTS = 16;
+
+  private final Context context;
+  private final DiskBudget budget;
+
+  /** The nodes that may be out of reach, with the knocks that each has left unanswered. */
+  private final Map<Integer, Integer> knocks = new TreeMap<>();
+
+  private boolean probing;
+  private int ticksSinceProbe;
+  private int ticksWithoutRoom;
+
+  HealthCheck(Context context, DiskBudget budget) {
+    this.context = context;
+    this.budget = budget;
+  }
+
+  void suspect(int node) {
+    if (node != context.self().node() && knocks.size() < MOST_SUSPECTS) {
+      knocks.putIfAbsent(node, 0);
+    }
+  }
+
+  void heard(int node) {
+    knocks.remove(node);
+  }
+
+  void tick(@Nullable ClusterMap map) {
+    if (++ticksSinceProbe >= TICKS_BETWEEN_PROBES && !probing) {
+      ticksSinceProbe = 0;
+      probing = true;
+      context.disk().replace(PROBE, new byte[1], () -> probing = false);
+    }
+    ticksWithoutRoom = budget.lacksRoom(context.disk().freeBytes()) ? ticksWithoutRoom + 1 : 0;
+    knocks.keySet().removeIf(node -> map == null || !map.isUp(node));
+    knocks.replaceAll((_, count) -> count + 1);
+    knocks.keySet().forEach(node -> context.send(Address.agent(node), new LogMessage.Knock()));
+  }
+
+  Health report() {
+    List<Integer> unreachable =
+        knocks.entrySet().stream().filter(each -> each.getValue() > LINK_TICKS).map(Map.Entry::getKey).toList();
+    return new Health(budget.roomForLogs(context.disk().freeBytes()),probing && ticksSinceProbe >= DISK_TICKS, ticksWithoutRoom >= DISK_TICKS, unreachable);
+  }
+}

@@ -1,0 +1,54 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The link between two of three nodes fails and stays down. That must need nobody's help. */
+class OneLinkTest {
+  private static final String RULES =
+      """
+      event alarm(id: key)
+      rule alarms per id { state start { on alarm fail "alarm" } }
+      """;
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          world, new Shape(3, 3, 3, 3, 1L << 30, Duration.ofSeconds(30)), Map.of("all", RULES));
+  private final Subscriber subscriber = new Subscriber(cluster);
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 2"})
+  void alertsGoOn(int one, int other) {
+    Application shop =
+        new Application(
+            cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
+    assertThat(world.runUntil(shop::isWatched, Duration.ofSeconds(10))).isTrue();
+    world.runFor(Duration.ofSeconds(30));
+    world.network().cut(cluster.hosts().get(one).id(), cluster.hosts().get(other).id());
+    world.network().cut(cluster.hosts().get(other).id(), cluster.hosts().get(one).id());
+    for (int second = 0; second < 120; second++) {
+      shop.emit("alarm", Map.of("id", "alarm-" + second));
+      world.runFor(Duration.ofSeconds(1));
+    }
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(subscriber.violations().size()).isEqualTo(120);
+  }
+}
