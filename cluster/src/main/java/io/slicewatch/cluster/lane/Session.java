@@ -9,6 +9,7 @@ import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   private final ClientListener.Client client;
   private final Map<Integer, Source> sources = new HashMap<>();
   private @Nullable Source lastSource;
+  private List<String> nodes;
   private int handle;
   private long periodNs = Protocol.PERIOD_NS;
   private Reply.@Nullable Refused refusal;
@@ -37,6 +39,7 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
   Session(Primary lane, ClientListener.Client client) {
     this.lane = lane;
     this.client = client;
+    this.nodes = lane.nodes();
   }
 
   @Override
@@ -217,6 +220,11 @@ final class Session implements ClientListener.Connection, Intake.Refusals {
     if (periodNs != lane.periodNs()) {
       periodNs = lane.periodNs();
       reply(new Reply.Cadence(periodNs));
+    }
+    if (!nodes.equals(lane.nodes())) {
+      // An emitter asks for the directory only after a failure, when those it knows may be gone.
+      nodes = lane.nodes();
+      reply(lane.stay(handle));
     }
     lane.afterCommit(
         () -> client.send(reply.apply(lane.reading(stampNs, receivedNs)).encode()), awaited);
