@@ -143,6 +143,22 @@ class SecuredClusterTest {
     }
   }
 
+  @Test
+  void sendWithATokenThatMayNotEmitExitsAndSaysSo() throws IOException {
+    slicewatch("credentials", "create", folder.toString()).outIfOk();
+    startNode(0, "--init");
+    startNode(1, "--join=" + cluster);
+    eventually(() -> clientOf(Role.READ).isReady(cluster), ready -> ready);
+    Path rules = Files.writeString(folder.resolve("quiet.rules"), RULES);
+    Path trace = Files.writeString(folder.resolve("trace.jsonl"), "{\"event\":\"alarm\",\"time\":\"2027-01-04T10:00:00Z\",\"room\":\"hall\"}");
+
+    Processes.Ended ended =
+        slicewatch("send", trace.toString(), "--live", "--rules=" + rules, "--cluster=" + cluster, "--credentials=" + fileOf(Role.READ));
+
+    assertThat(ended.status()).isEqualTo(CommandFailure.BAD_INPUT);
+    assertThat(ended.err()).contains("refuses these credentials");
+  }
+
   private void startNode(int index, String entry) throws IOException {
     nodes.add(
         Processes.command(

@@ -64,6 +64,11 @@ public final class Protocol {
     return magic == MAGIC || magic == MAGIC_V2;
   }
 
+  /** Returns the lane number that asks any node to pass a connection on to a lane's primary. */
+  public static int detourTo(int lane) {
+    return DIRECTORY - 1 - lane;
+  }
+
   /** Returns the first bytes of a connection to a lane, or to the {@link #DIRECTORY}. */
   public static byte[] preamble(int lane) {
     return ByteBuffer.allocate(PREAMBLE_BYTES).putInt(MAGIC).putInt(lane).array();

@@ -16,7 +16,7 @@ public final class Lane implements LogOwner {
   private final ClusterMap map;
   private final int lane;
   private LaneState committed;
-  private @Nullable Primary primary;
+  private @Nullable Primary primary; private @Nullable DetouredClients detoured;
 
   public Lane(Context context, NodeServices services, ClusterMap map, int lane) {
     this.context = context;
@@ -51,13 +51,15 @@ public final class Lane implements LogOwner {
 
   @Override
   public void receive(Address from, Message message) {
-    if (primary != null) {
-      primary.receive(from, message);
+    if (primary != null && message instanceof DetourFrame frame) {
+      detoured = detoured == null ? new DetouredClients(context, primary) : detoured;
+      detoured.receive(from, frame);
+    } else if (primary != null) { primary.receive(from, message);
     }
   }
 
   @Override
-  public void resign() {
+  public void resign() { if (detoured != null) { detoured.close(); detoured = null; }
     if (primary != null) {
       primary.resign();
       primary = null;

@@ -142,7 +142,8 @@ final class Primary implements ClientListener {
         gaps.dismiss(dismiss.gapId());
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
-      case LaneMessage.Shed shed -> shedder.plan(shed);
+      case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
+ case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward -> {
         LaneMessage answer = posts.take(forward.post(), forward.refused(), admission.horizonNs());
         draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));

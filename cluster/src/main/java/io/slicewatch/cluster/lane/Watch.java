@@ -38,7 +38,10 @@ final class Watch {
   /** While sources are still finding a new primary, the others may be queueing behind them. */
   private static final long RECONNECTING_NS = 1_000_000_000;
 
-  /** A source counts as held back, not as overdue, for this long after backpressure. */
+  /** An emitter that is kept out tries another node every two seconds. */
+ private static final long KEPT_OUT_NS = 5_000_000_000L;
+
+ /** A source counts as held back, not as overdue, for this long after backpressure. */
   private static final long HELD_BACK_NS = 2_000_000_000;
 
   private final LaneState state;
@@ -78,11 +81,16 @@ final class Watch {
     lastCommitNs = inTouchNs;
   }
 
+  /** The cluster had no room for some source, and cannot tell which. So it blames none for now. */
+  void sourceWasKeptOut() {
+    reconnectingUntilNs = Math.max(reconnectingUntilNs, clock.nowNs() + KEPT_OUT_NS);
+  }
+
   /** The source is alive and has moved on, so the lane waits for it again. */
   void heard(Source source) {
     if (source.awaitsReconnect) {
       source.awaitsReconnect = false;
-      reconnectingUntilNs = clock.nowNs() + RECONNECTING_NS;
+      reconnectingUntilNs = Math.max(reconnectingUntilNs, clock.nowNs() + RECONNECTING_NS);
     }
     source.heardAtNs = listenedNs;
     source.holdsFrontier = !source.ended();

@@ -9,6 +9,7 @@ import io.slicewatch.cluster.runtime.Message;
  *
  * @param cpuSeconds user and system time since the process started
  * @param coldBytes the rows that have moved from memory to disk, before any compression
+ * @param turnsSourcesAway whether it has lately had no room for a source's connection
  * @param droppedMessages messages between nodes that found a queue full
  */
 public record ProcessStatus(
@@ -20,7 +21,7 @@ public record ProcessStatus(
     long coldBytes,
     long diskUsedBytes,
     long diskFreeBytes,
-    int connections,
+    int connections, boolean turnsSourcesAway,
     long sentBytes,
     long receivedBytes,
     long droppedMessages)

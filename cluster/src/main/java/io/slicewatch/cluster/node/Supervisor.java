@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.lane.Detours;
 import io.slicewatch.cluster.lane.Lane;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.log.LogActor;
@@ -107,7 +108,8 @@ final class Supervisor {
     Map<Address, Function<Context, Actor>> wanted = new LinkedHashMap<>();
     if (!next.logs().isEmpty() && next.member(self) != null) {
       wanted.put(PostDesk.address(self), own -> new PostDesk(own, services, next));
-      wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
+      wanted.put(Detours.address(self), own -> new Detours(own, next));
+ wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
       wanted.put(VerdictRelay.address(self), own -> new VerdictRelay(own, next));
     }
     for (LogChain log : next.logs()) {

@@ -72,6 +72,11 @@ final class DirectoryWatch {
     return "";
   }
 
+  /** Returns whether the cluster is in touch with a lane's primary. */
+  boolean isServed(int lane) {
+    return directory != null && directory.lanes().stream().anyMatch(known -> known.id() == lane && known.takesNew());
+  }
+
   /** Polls for a short while, avoiding a node that seems to have failed. */
   void refresh(String failedAddress) {
     doubtedNs = platform.monotonicNs();

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import java.util.ArrayList;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that is paused or cut off closes no socket. But each session asks for an
  * acknowledgement about once a second, and when one is overdue the directory is asked who the
  * primary is. The connection is kept meanwhile, since a slow lane is not helped by reconnecting.
+ *
+ * <p>If the primary does not even tell the time, the fault may lie between here and there, or its
+ * node may have no room for more connections. Another node is then asked to pass the connection on,
+ * until the direct way works again.
  */
 final class LaneConnection implements Platform.Listener {
   private static final long LONGEST_PERIOD_NS = 1_000_000_000;
@@ -26,6 +31,11 @@ final class LaneConnection implements Platform.Listener {
   private static final long SUSPECT_AFTER_NS = 400_000_000;
   private static final long RECONNECT_AFTER_NS = 4_000_000_000L;
   private static final int EAGER_ATTEMPTS = 20;
+
+  private static final long ASK_TIME_AFTER_NS = 2_000_000_000L;
+  private static final long DETOUR_AFTER_NS = 3_000_000_000L;
+  private static final long TRIAL_NS = 2_000_000_000L;
+  private static final long TRY_DIRECT_EVERY_NS = 10_000_000_000L;
 
   /**
    * An established connection gets this many times the patience, and twice as much after each time
@@ -55,20 +65,20 @@ final class LaneConnection implements Platform.Listener {
   private int slownessFactor = LEAST_SLOWNESS;
   private boolean awaitsTime;
   private boolean awaitsReply;
-  private long awaitingSinceNs;
+  private long awaitingSinceNs; private long heardNs; private boolean isDetour; private @Nullable RouteTrial trial; private long trialNs; private int detours;
 
   LaneConnection(Sender sender, Platform platform, int lane) {
     this.sender = sender;
     this.platform = platform;
     this.lane = lane;
-    this.phaseNs = sender.randomBelow(LONGEST_PERIOD_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
+    this.heardNs = platform.monotonicNs(); this.trialNs = heardNs; this.phaseNs = sender.randomBelow(LONGEST_PERIOD_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
     this.patienceNs = RECONNECT_AFTER_NS + sender.randomBelow(RECONNECT_AFTER_NS);
   }
 
   void add(Party party) {
     party.attach(this, nextHandle++);
     if (!ticking) {
-      ticking = true;
+      ticking = true; heardNs = platform.monotonicNs();
       planFrame();
       scheduleTick();
       followPrimary();
@@ -82,8 +92,7 @@ final class LaneConnection implements Platform.Listener {
 
   void remove(int handle) {
     parties.remove(handle);
-    if (parties.isEmpty()) {
-      disconnect("");
+    if (parties.isEmpty()) { endTrial(); disconnect("");
     }
   }
 
@@ -154,7 +163,7 @@ final class LaneConnection implements Platform.Listener {
     }
     try {
       watchForSilence();
-      followPrimary();
+      followPrimary(); tryAnotherRoute();
       boolean owesFrame = platform.monotonicNs() - frameDueNs >= 0;
       if (owesFrame) {
         planFrame();
@@ -204,7 +213,7 @@ final class LaneConnection implements Platform.Listener {
     if (!primary.equals(address) && !primary.isEmpty()) {
       disconnect("the lane is moving to " + primary);
       address = primary;
-      failedAttempts = 0;
+      failedAttempts = 0; heardNs = platform.monotonicNs(); endTrial();
     }
     if (socket == null && (failedAttempts < EAGER_ATTEMPTS || sender.randomBelow(2) == 0)) {
       if (primary.isEmpty()) {
@@ -216,8 +225,56 @@ final class LaneConnection implements Platform.Listener {
     }
   }
 
+  private void tryAnotherRoute() {
+    long nowNs = platform.monotonicNs();
+    if (isUnheardFor(ASK_TIME_AFTER_NS)) {
+      askTime();
+    }
+    if (nowNs - trialNs < TRIAL_NS || address.isEmpty()) {
+      return;
+    }
+    endTrial();
+    if (isUnheardFor(DETOUR_AFTER_NS) && sender.directory().isServed(lane)) {
+      List<String> others = new ArrayList<>(sender.directory().addresses());
+      others.remove(address);
+      if (!others.isEmpty()) {
+        int turn = Math.floorMod(phaseNs / TICK_GRAIN_NS + detours++, others.size());
+        trialNs = nowNs;
+        trial = new RouteTrial(platform, others.get(turn), Protocol.detourTo(lane), this::takeRoute);
+      }
+    } else if (isDetour && nowNs - trialNs >= TRY_DIRECT_EVERY_NS) {
+      trialNs = nowNs;
+      trial = new RouteTrial(platform, address, lane, this::takeRoute);
+    }
+  }
+
+  private boolean isUnheardFor(long durationNs) {
+    return (socket == null || awaitsReply) && platform.monotonicNs() - heardNs >= durationNs;
+  }
+
+  private void takeRoute(RouteTrial answered) {
+    if (answered.isDetour && !isUnheardFor(DETOUR_AFTER_NS)) {
+      endTrial();
+      return;
+    }
+    trial = null;
+    disconnect(address + (answered.isDetour ? " is out of reach" : " is in reach again"));
+    socket = answered.handTo(this);
+    isDetour = answered.isDetour;
+    heardNs = platform.monotonicNs();
+    drained();
+  }
+
+  private void endTrial() {
+    if (trial != null) {
+      trial.close();
+      trial = null;
+    }
+  }
+
   @Override
   public void frame(byte[] bytes, int offset, int length) {
+  heardNs = platform.monotonicNs();
     try {
       Reply reply = Reply.decode(bytes, offset, length);
       // Even a lane that can commit nothing tells the time and its credit.
@@ -290,7 +347,7 @@ final class LaneConnection implements Platform.Listener {
       socket.close();
       socket = null;
     }
-    awaitsReply = false;
+    isDetour = false; awaitsReply = false;
     awaitsTime = false;
     periodNs = Protocol.PERIOD_NS;
     creditNs = Reply.Credit.UNLIMITED;

@@ -29,8 +29,10 @@ final class Brokers implements AutoCloseable {
 
   Brokers(Map<String, String> client) {
     Map<String, Object> settings = new HashMap<>(client);
-    settings.putIfAbsent("request.timeout.ms", "5000");
-    settings.putIfAbsent("default.api.timeout.ms", "15000");
+    // Kafka refuses a call's timeout that is shorter than a request's, unless it is its own default.
+    if (settings.putIfAbsent("request.timeout.ms", "5000") == null) {
+      settings.putIfAbsent("default.api.timeout.ms", "15000");
+    }
     admin = Admin.create(settings);
   }
 

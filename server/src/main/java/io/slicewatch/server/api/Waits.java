@@ -72,6 +72,12 @@ final class Waits {
           .forEach(wait -> waits.add(Wait.onNodes(wait.reason(), wait.nodes(), wait.command())));
     }
     survey.logs().forEach(log -> addLog(waits, log));
+    survey.processes().forEach((node, process) -> {
+      if (process.turnsSourcesAway()) {
+        String reason = "node " + node + " has no room for more sources. Add a node, or raise its limit of open files or its memory";
+        waits.add(Wait.onNodes(reason, List.of(node), ""));
+      }
+    });
     return waits.stream().distinct().toList();
   }
 

@@ -205,8 +205,11 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     Listening listening = services.listeners().find(lane);
     received.skipBytes(openingBytes);
     seats.reserve(channel);
-    if (listening == null || (lane != Protocol.DIRECTORY && !seats.takeForLane(channel))) {
+    if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
+    } else if (lane != Protocol.DIRECTORY && !seats.takeForLane(channel)) {
+      refuse(channel, Unpooled.EMPTY_BUFFER);
+      listening.turnedAway();
     } else if ((tls == null || TlsRecords.canTakeOver(tls))
         && channel instanceof EpollSocketChannel epoll) {
       decide();

@@ -40,6 +40,15 @@ public final class Listening {
     return stopped && connections.isEmpty();
   }
 
+  /** Any thread may call this. */
+  void turnedAway() {
+    loop.execute(() -> {
+      if (!stopped) {
+        listener.turnedAway();
+      }
+    });
+  }
+
   boolean isStopped() {
     return stopped;
   }

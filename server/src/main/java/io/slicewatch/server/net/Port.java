@@ -90,7 +90,9 @@ public final class Port implements AutoCloseable {
     return seats.taken();
   }
 
-  @Override
+  public boolean turnsSourcesAway() { return seats.turnsSourcesAway(); }
+
+ @Override
   public void close() {
     var _ = server.close().awaitUninterruptibly();
     Optional.ofNullable(handshakes).ifPresent(Handshakes::stop);

@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import java.time.Duration;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -14,13 +15,15 @@ import java.util.concurrent.atomic.AtomicInteger;
  * node that they have filled still answers {@code status}, a node that joins, and the directory.
  */
 final class Seats {
-  private final AtomicInteger taken = new AtomicInteger();
+  private static final long FULL_FOR_NS = Duration.ofSeconds(15).toNanos();
+
+ private final AtomicInteger taken = new AtomicInteger();
   private final AtomicInteger sources = new AtomicInteger();
   private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
   private final long maxConnections;
   private final long maxClients;
   private final long crowded;
-  private final long maxSources;
+  private final long maxSources; private volatile long fullUntilNs = System.nanoTime();
 
   Seats(long openFileLimit) {
     maxConnections = openFileLimit - Math.min(openFileLimit / 8, 1000);
@@ -65,8 +68,14 @@ final class Seats {
       Sockets.when(channel.closeFuture(), _ -> sources.decrementAndGet());
     } else {
       sources.decrementAndGet();
+      fullUntilNs = System.nanoTime() + FULL_FOR_NS;
     }
     return room;
+  }
+
+  /** Whether a connection to a lane has lately found no room. */
+  boolean turnsSourcesAway() {
+    return fullUntilNs - System.nanoTime() > 0;
   }
 
   /** This connection is never closed to make room. */

@@ -119,6 +119,12 @@ public final class FakeConnection {
       closeFromServer();
       return;
     }
+    if (host.full && asked != ClientListener.DIRECTORY) {
+      owner.listener(lane).turnedAway();
+      owner = null;
+      closeFromServer();
+      return;
+    }
     listener = owner.listener(lane);
     accepted =
         listener.accept(

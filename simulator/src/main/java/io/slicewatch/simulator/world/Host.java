@@ -19,6 +19,7 @@ public final class Host {
   private static final long AWAKE = -1;
 
   long branch;
+ boolean full;
 
  private final World world;
   private final int id;
@@ -163,7 +164,10 @@ public final class Host {
     world.network().resetConnectionsOf(this);
   }
 
-  public void pause() {
+  /** Makes a node refuse new connections to lanes, as one does that is out of open files. */
+ public void setFull(boolean isFull) { full = isFull; }
+
+ public void pause() {
     paused = running;
   }
 

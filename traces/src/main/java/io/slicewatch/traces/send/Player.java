@@ -42,6 +42,15 @@ public final class Player {
    */
   public record Result(long accepted, long unaccepted, long shiftNs) {}
 
+  /** The cluster does not take the emitters' credentials, which no waiting will change. */
+  public static final class NotAllowed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NotAllowed(String message) {
+      super(message);
+    }
+  }
+
   private final Recording recording;
   private final Consumer<String> notes;
   private final List<Emitter> emitters = new ArrayList<>();
@@ -152,6 +161,9 @@ public final class Player {
     for (Emitter emitter : emitters) {
       EmitterStats stats = emitter.stats();
       accepted += stats.accepted();
+      if (stats.problem().endsWith(" credentials")) {
+        throw new NotAllowed(stats.problem());
+      }
       problem = stats.problem().isEmpty() ? problem : "; waiting: " + stats.problem();
     }
     long lines = recording.summary().events() - recording.summary().lost();
