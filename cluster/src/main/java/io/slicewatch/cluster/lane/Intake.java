@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;
@@ -42,9 +43,7 @@ final class Intake {
   /** A stretch of time, with both its ends. */
   record Between(long fromNs, long untilNs) {}
 
-  /**
-   * The lane lists the names of this many types, after which {@link LaneState#ANY_TYPE} is used.
-   */
+  /** The lane lists the names of this many types, after which {@link PastTypes#ANY} is used. */
   private static final int MAX_USED_TYPES = 4 * Protocol.MAX_EVENT_TYPES;
 
   /**
@@ -377,7 +376,7 @@ final class Intake {
 
   private long noteUse(String type, long timeNs, int mostTypes) {
     Map<String, Long> used = draft.state().firstUseNs();
-    String listed = used.size() < mostTypes || used.containsKey(type) ? type : LaneState.ANY_TYPE;
+    String listed = used.size() < mostTypes || used.containsKey(type) ? type : PastTypes.ANY;
     long firstNs = used.getOrDefault(listed, Long.MAX_VALUE);
     if (timeNs < firstNs) {
       draft.note(new Note.TypeUsed(listed, timeNs));

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.RuleSet;
@@ -120,7 +121,7 @@ class ManySourcesTest {
 
     assertThat(rig.answers()).hasSize(1201).allMatch(Post.Taken.class::isInstance);
     LaneState state = LaneState.fromHead(rig.head());
-    assertThat(state.firstUseNs()).hasSizeLessThan(5000).containsKeys("tick", LaneState.ANY_TYPE);
+    assertThat(state.firstUseNs()).hasSizeLessThan(5000).containsKeys("tick", PastTypes.ANY);
     assertThat(state.postedNs()).hasSizeLessThan(500);
   }
 
