@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
   private static final long AWAKE = -1;
 
-  long branch;
+  /** Null on a host that follows no map, such as a subscriber's. */
+ @Nullable Long branch;
  boolean full;
 
  private final World world;
@@ -160,7 +161,7 @@ public final class Host {
       throw new IllegalStateException("host " + id + " is running");
     }
     running = true;
-    life++; branch = 0;
+    life++; branch = null;
     world.network().resetConnectionsOf(this);
   }
 
