@@ -3,6 +3,8 @@ package io.slicewatch.engine;
 import io.slicewatch.wire.Varints;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
 
 /** A growing array for the engine's stored formats. {@link ByteReader} reads it back. */
 public final class ByteWriter {
@@ -85,6 +87,12 @@ public final class ByteWriter {
 
   public byte[] toArray() {
     return Arrays.copyOf(bytes, size);
+  }
+
+  /** Writes how many items there are, and then each. */
+  public <T> void writeAll(Collection<? extends T> items, BiConsumer<T, ByteWriter> writer) {
+    writeVarint(items.size());
+    items.forEach(item -> writer.accept(item, this));
   }
 
   private void reserve(int more) {

@@ -52,11 +52,11 @@ final class Abandoned {
     }
   }
 
-  void dismiss(long gapId) {
-    for (Binding binding : gapId == Gap.ALL ? List.<Binding>of() : dropsByBinding.bindings()) {
-      put(binding, Drops.without(drops(binding), gapId));
+  void dismiss(Predicate<Stretch> covered) {
+    for (Binding binding : dropsByBinding.bindings()) {
+      put(binding, Drops.without(drops(binding), covered));
     }
-    if (gapId == Gap.ALL || isEmpty()) {
+    if (isEmpty()) {
       clear();
     }
   }
@@ -76,7 +76,7 @@ final class Abandoned {
   }
 
   private static List<Stretch> decode(byte[] bytes) {
-    return DoubtCodec.readAll(new ByteReader(bytes, 0, bytes.length), DoubtCodec::readStretch);
+    return new ByteReader(bytes, 0, bytes.length).readAll(DoubtCodec::readStretch);
   }
 
   BindingMap map() {
@@ -87,7 +87,7 @@ final class Abandoned {
   void read(ByteReader in, Predicate<Binding> isWanted) {
     for (int left = in.readCount(); left > 0; left--) {
       Binding binding = DoubtCodec.readBinding(in);
-      List<Stretch> drops = DoubtCodec.readAll(in, DoubtCodec::readStretch);
+      List<Stretch> drops = in.readAll(DoubtCodec::readStretch);
       if (isWanted.test(binding)) {
         put(binding, drops);
       }

@@ -9,6 +9,7 @@ import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -96,11 +97,15 @@ final class Marks {
     return timeline.hiddenBetween(fromNs, expiryNs) != 0;
   }
 
-  /** Returns the whole bindings that contain an event's, and whose marks count at a time. */
-  List<Binding> containing(Binding event, long timeNs) {
-    List<Binding> found = map.containing(event);
-    found.removeIf(binding -> find(binding, timeNs) == null);
-    return found;
+  /** Visits the whole bindings that contain an event's, and whose marks count at a time. */
+  void forEachContaining(Binding event, long timeNs, Consumer<Binding> visitor) {
+    map.forEachContaining(
+        event,
+        binding -> {
+          if (find(binding, timeNs) != null) {
+            visitor.accept(binding);
+          }
+        });
   }
 
   void put(Binding binding, Mark mark) {
