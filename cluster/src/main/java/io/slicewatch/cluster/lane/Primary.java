@@ -59,6 +59,7 @@ final class Primary implements ClientListener {
   private final Rollback rollback;
   private final PostWatch postWatch;
   private final RefusedPosts refusedPosts;
+  private final PostedSources postedSources;
   private final Posts posts;
   private final Admission admission;
   private final Shedder shedder;
@@ -109,13 +110,15 @@ final class Primary implements ClientListener {
       postWatch.postsMayBeLost();
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, context.random(), clock.nowNs());
-    posts = new Posts(draft, clock, watch, registry, intake, postWatch, refusedPosts);
+    postedSources = new PostedSources(draft, watch, registry, gaps);
+    posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
     marks = new ChangeMarks(context, services, lane);
     feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
     admission =
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
+    admission.follow(map, lane);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     advancedAtNs = context.monotonicNs() - QUIET_TICKS * TICK_NS;
     stopListening = context.listen(lane, this);
@@ -145,7 +148,9 @@ final class Primary implements ClientListener {
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
- case LaneMessage.Shed shed -> shedder.plan(shed);
+      case LaneMessage.AskPast _ ->
+          context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
+      case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward -> {
         int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
         LaneMessage answer =
@@ -288,6 +293,7 @@ final class Primary implements ClientListener {
       committed.forget(draft.state().trim(trimOffset));
     }
     map = newer;
+    admission.follow(map, lane);
     nodes = Directory.endpoints(newer).equals(nodes) ? nodes : Directory.endpoints(newer);
     marks.report(map, committed);
   }
@@ -309,6 +315,9 @@ final class Primary implements ClientListener {
     long inFlight = draft.entriesInFlight();
     boolean due = (stale && inFlight <= 1) || (draft.waitingReplies() > 0 && inFlight == 0);
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
+      if (ChangeMarks.isDue(map, draft.state().frontier())) {
+        postedSources.declareToAll(marks.newestTypes(map));
+      }
       LaneFrontier next = watch.advance(map.sourceWaitNs(), admission.horizonNs());
       next = refusedPosts.settle(postWatch.hold(newcomers.hold(map, next)), clock.nowNs());
       draft.frontier(marks.mark(map, next, draft.state().greatestNs()));
@@ -345,7 +354,7 @@ final class Primary implements ClientListener {
 
   private LaneStatus status(boolean allSources) {
     LaneState state = draft.state();
-    Map<String, Long> byType = posts.acceptedByType();
+    Map<String, Long> byType = postedSources.acceptedByType();
     for (Declarations declared : state.declarations()) {
       for (int i = 0; i < declared.taken.length; i++) {
         byType.merge(declared.names.get(i), declared.taken[i], Long::sum);

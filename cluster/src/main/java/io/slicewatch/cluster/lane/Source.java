@@ -29,6 +29,9 @@ final class Source {
    */
   long settledNs;
 
+  /** If it posts its own times, a hash of the types that it last listed, which may be all. */
+  long listing;
+
   Note.Phase phase = Note.Phase.WATCHED;
   long gapId;
   long sinceNs;
@@ -55,6 +58,12 @@ final class Source {
 
   /** If its hello spoke of acknowledged records that the log lacks, when they may start; else 0. */
   long missingFromNs;
+
+  /** It was retired, and has said hello in this term, but has sent no frame since. */
+  boolean isBackWithoutNews;
+
+  /** For a part of a post: its events are later than this, however wide their bounds. */
+  long happenedAfterNs;
 
   /** The connection that it last said hello on, while that lasts, and its handle there. */
   @Nullable Session session;

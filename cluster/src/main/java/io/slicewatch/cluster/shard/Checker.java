@@ -8,6 +8,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.engine.order.TraceSink;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,24 +101,24 @@ final class Checker {
     boolean merging = false;
     boolean scouts = false;
     boolean storms = false;
+    boolean isCrowded = false;
     boolean full = home.isBackedUp();
     if (home.storms.startTurn(full)) {
       boolean few = parts.rows() < FEW_ROWS;
       stormTurns.start();
       for (Engine engine : parts.engines()) {
-        intake
-            .inbox()
-            .advance(
-                new Watched(engine),
-                rule -> stopNs(engine, rule, frontiers, few),
-                frontiers::ofRule);
+        IntToLongFunction stopsNs = rule -> stopNs(engine, rule, frontiers, few);
+        isCrowded |=
+            intake.inbox().advance(new Watched(engine), stopsNs, frontiers::ofRule)
+                && parts.crowds(engine).isAnyInside();
       }
+      scouting.endIfOvertaken(parts);
       merging = parts.merge();
       scouts = !full && scouting.turn(parts, intake.inbox(), frontiers);
       storms = !full && stormTurns.resume(startNs);
       home.publisher.flush();
     }
-    boolean more = merging || scouts || storms;
+    boolean more = merging || scouts || storms || isCrowded;
     long progressNs = Long.MAX_VALUE;
     lagNs = 0;
     turnedAtEnd = intake.isAtEnd();
@@ -203,6 +205,11 @@ final class Checker {
     @Override
     public Lookahead lookahead() {
       return engine.races();
+    }
+
+    @Override
+    public Crowds crowds() {
+      return parts.crowds(engine);
     }
 
     @Override

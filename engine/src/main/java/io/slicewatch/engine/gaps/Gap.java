@@ -1,5 +1,8 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.program.EventType;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -37,7 +40,10 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
      */
     DELAYED("posted events without times while the cluster could not take them promptly"),
     CLOCK("stamped events with a clock that was wrong, or uncertain by over a second"),
-    VANISHED("had events acknowledged that its lane no longer has");
+    VANISHED("had events acknowledged that its lane no longer has"),
+
+    /** One engine's own: it applied accepted events without working out their races. */
+    CROWDED("sent more events in one moment than a node had the memory to check for races");
 
     private final String phrase;
 
@@ -49,6 +55,30 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     public String phrase() {
       return phrase;
     }
+  }
+
+  /** Whether an engine made this gap itself, so that other engines may not have it. */
+  public boolean isLocal() {
+    return reason == Reason.CROWDED;
+  }
+
+  /** Stands in {@link #types} for the events that only one declaration of their name has missed. */
+  public static String ofDeclaration(EventType type) {
+    return type.name() + "@" + type.index();
+  }
+
+  /** Returns the gap with only plain names, less other declarations' than a rule has at a time. */
+  public Gap seenBy(RuleVersion rule, long timeNs) {
+    List<String> seen = new ArrayList<>();
+    for (String type : types) {
+      if (!type.contains("@")) {
+        seen.add(type);
+      } else if (rule.routes().stream()
+          .anyMatch(route -> route.appliesAt(timeNs) && ofDeclaration(route.type()).equals(type))) {
+        seen.add(type.substring(0, type.indexOf('@')));
+      }
+    }
+    return seen.equals(types) ? this : new Gap(id, source, seen, fromNs, reason);
   }
 
   /** An ID as operators see and type it: 16 hex digits. */

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.NewerFormatException;
 import java.util.zip.CRC32C;
 
 /**
@@ -56,7 +57,9 @@ final class Chunks {
     }
     ByteReader in = new ByteReader(chunk, 0, length);
     int version = in.readByte();
-    if (version > VERSION || version < WITHOUT_RACES) {
+    if (version > VERSION) {
+      throw new NewerFormatException("a snapshot", version);
+    } else if (version < WITHOUT_RACES) {
       throw new IllegalArgumentException("a snapshot has the unknown format " + version);
     }
     return in;
