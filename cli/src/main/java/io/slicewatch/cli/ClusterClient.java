@@ -1,9 +1,8 @@
 package io.slicewatch.cli;
 
-import java.util.function.Predicate;
-import io.slicewatch.cluster.control.Reply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.server.api.CompactPage;
 import io.slicewatch.server.security.ClusterKey;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
@@ -156,7 +156,9 @@ final class ClusterClient {
 
   /** The same, or that it is no longer a member. */
   boolean isReadyOrDrained(String endpoint) {
-    return saysOfItself(endpoint, answer -> answer.status() == 200 || errorIn(answer).endsWith(Reply.NodeView.DRAINED));
+    return saysOfItself(
+        endpoint,
+        answer -> answer.status() == 200 || errorIn(answer).endsWith(Reply.NodeView.DRAINED));
   }
 
   private boolean saysOfItself(String endpoint, Predicate<Answer> wanted) {

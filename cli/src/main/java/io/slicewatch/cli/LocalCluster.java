@@ -259,7 +259,10 @@ final class LocalCluster implements AutoCloseable {
             .start());
   }
 
-  /** A node that was drained, or is killed meanwhile, is left out, but one that cannot start is an error. */
+  /**
+   * A node that was drained, or is killed meanwhile, is left out, but one that cannot start is an
+   * error.
+   */
   private void awaitReady() throws IOException {
     ClusterClient client = new ClusterClient(endpoints(), adminCredentials());
     long explainNs = System.nanoTime() + EXPLAIN_EVERY.toNanos();

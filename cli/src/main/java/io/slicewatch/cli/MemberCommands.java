@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,8 +49,10 @@ final class MemberCommands {
           before
               .path("nodes")
               .valueStream()
-              .filter(member -> member.path("id").asInt() != node).sorted(Comparator.comparing(member -> !member.path("up").asBoolean(false)))
-              .map(member -> member.path("endpoint").asString()).collect(Collectors.toCollection(ArrayList::new));
+              .filter(member -> member.path("id").asInt() != node)
+              .sorted(Comparator.comparing(member -> !member.path("up").asBoolean(false)))
+              .map(member -> member.path("endpoint").asString())
+              .collect(Collectors.toCollection(ArrayList::new));
       ClusterClient witness = new ClusterClient(others, cluster.credentials());
       Set<String> told = new HashSet<>();
       while (true) {
@@ -64,7 +66,8 @@ final class MemberCommands {
         status
             .path("waits")
             .valueStream()
-            .filter(wait -> !wait.hasNonNull("source") && status.path("cluster").equals(before.path("cluster")))
+            .filter(wait ->
+                !wait.hasNonNull("source") && status.path("cluster").equals(before.path("cluster")))
             .map(StatusText::describeWait)
             .filter(told::add)
             .forEach(System.err::println);
@@ -75,13 +78,16 @@ final class MemberCommands {
 
     /** A node of another cluster, or one with an old map, does not list the drained node either. */
     private static boolean isCurrent(JsonNode status, JsonNode before) {
-      return status.path("cluster").equals(before.path("cluster")) && status.hasNonNull("leader") && status.hasNonNull("time");
+      return status.path("cluster").equals(before.path("cluster"))
+          && status.hasNonNull("leader")
+          && status.hasNonNull("time");
     }
 
-    private boolean isMember(JsonNode status) { return status
-              .path("nodes")
-              .valueStream()
-              .anyMatch(member -> member.path("id").asInt() == node);
+    private boolean isMember(JsonNode status) {
+      return status
+          .path("nodes")
+          .valueStream()
+          .anyMatch(member -> member.path("id").asInt() == node);
     }
   }
 

@@ -140,7 +140,9 @@ final class NodeCommand implements Callable<Integer> {
       } catch (IllegalArgumentException e) {
         throw CommandFailure.badInput(String.valueOf(e.getMessage()));
       }
-      node.start(entry(Membership.read(path), StoredState.of(folder), settings, key), join == null ? List.of() : ClusterOption.parse(join));
+      node.start(
+          entry(Membership.read(path), StoredState.of(folder), settings, key),
+          join == null ? List.of() : ClusterOption.parse(join));
       SpoolAgent.startInNode(
           settings.endpoint(),
           key == null ? null : Credentials.parse(key.clientFile(ClusterKey.newToken(Role.EMIT))));

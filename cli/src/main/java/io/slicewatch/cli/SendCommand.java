@@ -77,7 +77,9 @@ final class SendCommand implements Callable<Integer> {
                   source ->
                       Emitter.builder(source).cluster(endpoints).credentials(cluster.credentials()),
                   shiftNs == null ? OptionalLong.empty() : OptionalLong.of(shiftNs));
-    } catch (Player.NotAllowed e) { throw CommandFailure.badInput(e.getMessage() + ". Sending needs an emit or admin token"); }
+    } catch (Player.NotAllowed e) {
+      throw CommandFailure.badInput(e.getMessage() + ". Sending needs an emit or admin token");
+    }
     Terminal.println(
         "{\"accepted\":" + result.accepted() + ",\"shift_ns\":" + result.shiftNs() + "}");
     if (result.unaccepted() > 0) {

@@ -1,7 +1,7 @@
 package io.slicewatch.cli;
 
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

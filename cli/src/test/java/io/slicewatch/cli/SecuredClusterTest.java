@@ -145,10 +145,19 @@ class SecuredClusterTest {
   void sendWithATokenThatMayNotEmitExitsAndSaysSo() throws IOException {
     startCluster(2);
     Path rules = Files.writeString(folder.resolve("quiet.rules"), RULES);
-    Path trace = Files.writeString(folder.resolve("trace.jsonl"), "{\"event\":\"alarm\",\"time\":\"2027-01-04T10:00:00Z\",\"room\":\"hall\"}");
+    Path trace =
+        Files.writeString(
+            folder.resolve("trace.jsonl"),
+            "{\"event\":\"alarm\",\"time\":\"2027-01-04T10:00:00Z\",\"room\":\"hall\"}");
 
     Processes.Ended ended =
-        slicewatch("send", trace.toString(), "--live", "--rules=" + rules, "--cluster=" + cluster, "--credentials=" + fileOf(Role.READ));
+        slicewatch(
+            "send",
+            trace.toString(),
+            "--live",
+            "--rules=" + rules,
+            "--cluster=" + cluster,
+            "--credentials=" + fileOf(Role.READ));
 
     assertThat(ended.status()).isEqualTo(CommandFailure.BAD_INPUT);
     assertThat(ended.err()).contains("refuses these credentials");

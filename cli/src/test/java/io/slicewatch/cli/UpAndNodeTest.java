@@ -110,28 +110,45 @@ class UpAndNodeTest {
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void upTakesLongDurationsAndResumesAfterADrain() throws IOException {
     int port = LocalCluster.freePorts(3);
-    Process up = start("up", "--data", folder.toString(), "--port", "" + port, "--keep-verdicts", "90d", "--source-wait", "100s");
+    Process up =
+        start(
+            "up",
+            "--data",
+            folder.toString(),
+            "--port",
+            "" + port,
+            "--keep-verdicts",
+            "90d",
+            "--source-wait",
+            "100s");
     assertThat(up.inputReader().readLine()).startsWith("ready");
-    assertThat(slicewatch("node", "drain", "2", "--cluster", "127.0.0.1:" + port).outIfOk()).contains("has left");
+    assertThat(slicewatch("node", "drain", "2", "--cluster", "127.0.0.1:" + port).outIfOk())
+        .contains("has left");
     stop();
 
-    assertThat(start("up", "--data", folder.toString()).inputReader().readLine()).startsWith("ready");
+    assertThat(start("up", "--data", folder.toString()).inputReader().readLine())
+        .startsWith("ready");
   }
 
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aLaneThatHasLostItsSecondCopyIsNotReady() throws IOException {
     int port = LocalCluster.freePorts(2);
-    Process up = start("up", "--nodes", "2", "--lanes", "1", "--data", folder.toString(), "--port", "" + port);
+    Process up =
+        start(
+            "up", "--nodes", "2", "--lanes", "1", "--data", folder.toString(), "--port", "" + port);
     assertThat(up.inputReader().readLine()).startsWith("ready");
-    JsonNode lane = new ClusterClient(List.of("127.0.0.1:" + port), null).status().at("/lanes/0/nodes");
+    JsonNode lane =
+        new ClusterClient(List.of("127.0.0.1:" + port), null).status().at("/lanes/0/nodes");
     String primary = "127.0.0.1:" + (port + lane.get(0).asInt());
     ClusterClient client = new ClusterClient(List.of(primary), null);
     ProcessHandle backup = ProcessHandle.of(pidOf(lane.get(1).asInt())).orElseThrow();
 
     backup.destroyForcibly();
 
-    eventually(client::status, status -> status.path("waits").toString().contains("until it has a second copy"));
+    eventually(
+        client::status,
+        status -> status.path("waits").toString().contains("until it has a second copy"));
     assertThat(client.status().path("ready").asBoolean()).isFalse();
     assertThat(client.isReady(primary)).isFalse();
   }
@@ -147,7 +164,9 @@ class UpAndNodeTest {
     first.destroyForcibly();
     eventually(first::isAlive, alive -> !alive);
     start("node", "--init", "--data", folder.resolve("other").toString(), "--port", "" + port);
-    eventually(() -> slicewatch("status", "--json", "--cluster", "127.0.0.1:" + port).out(), out -> out.contains("second node"));
+    eventually(
+        () -> slicewatch("status", "--json", "--cluster", "127.0.0.1:" + port).out(),
+        out -> out.contains("second node"));
 
     assertThat(start("node", "drain", "3", "--cluster", member).waitFor()).isZero();
 

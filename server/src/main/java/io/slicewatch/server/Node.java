@@ -117,7 +117,8 @@ public final class Node {
       runtime.peers().pinEndpoints(membership.seeds());
     }
     NodeConfig config =
-        new NodeConfig(membership.clusterId(), self, membership.seeds(), contacts, entry.founding());
+        new NodeConfig(
+            membership.clusterId(), self, membership.seeds(), contacts, entry.founding());
     runtime.spawn(Address.agent(self.id()), context -> new NodeAgent(context, config));
     ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
     Couriers couriers =

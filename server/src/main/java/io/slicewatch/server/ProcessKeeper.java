@@ -77,7 +77,8 @@ final class ProcessKeeper implements Actor {
         services == null ? 0 : services.rowBudget().coldBytes(),
         runtime.disk().usedBytes(),
         runtime.disk().freeBytes(),
-        port.connections(), port.turnsSourcesAway(),
+        port.connections(),
+        port.turnsSourcesAway(),
         traffic.sentBytes(),
         traffic.receivedBytes(),
         runtime.droppedMessages());

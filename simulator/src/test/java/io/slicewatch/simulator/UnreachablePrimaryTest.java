@@ -1,10 +1,8 @@
 package io.slicewatch.simulator;
 
-import org.junit.jupiter.api.Test;
-import io.slicewatch.cluster.lane.DetourFrame;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.lane.DetourFrame;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
@@ -15,11 +13,15 @@ import io.slicewatch.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One node cannot be reached by clients, though the other nodes reach it and clients reach them. */
+/**
+ * One node cannot be reached by clients, though the other nodes reach it and clients reach them.
+ */
 class UnreachablePrimaryTest {
   private static final String RULES =
       """
@@ -56,16 +58,22 @@ class UnreachablePrimaryTest {
     assertThat(subscriber.verdicts()).allMatch(Verdict::isViolation);
   }
 
-
   @ParameterizedTest
   @ValueSource(ints = {30, 100, 300})
   void lostMessagesOnTheDetourLoseNoEventAndItEndsOnceThePrimaryIsInReach(int oneIn) {
     Application shop =
-        new Application(cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
+        new Application(
+            cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
     assertThat(world.runUntil(shop::isWatched, Duration.ofSeconds(10))).isTrue();
-    cluster.map().lanes().forEach(lane -> world.network().cut(shop.host().id(), lane.primary().node()));
+    cluster
+        .map()
+        .lanes()
+        .forEach(lane -> world.network().cut(shop.host().id(), lane.primary().node()));
     AtomicInteger passedOn = new AtomicInteger();
-    world.network().setFilter((_, _, message) -> message instanceof DetourFrame && passedOn.incrementAndGet() % oneIn == 0);
+    world
+        .network()
+        .setFilter((_, _, message) ->
+            message instanceof DetourFrame && passedOn.incrementAndGet() % oneIn == 0);
     for (int second = 0; second < 60; second++) {
       shop.emit("alarm", Map.of("id", "alarm-" + second));
       world.runFor(Duration.ofSeconds(1));
@@ -80,11 +88,11 @@ class UnreachablePrimaryTest {
     assertThat(subscriber.verdicts()).hasSize(60).allMatch(Verdict::isViolation);
   }
 
-
   @Test
   void aSourceThatEveryNodeTurnsAwayForWantOfRoomIsNotBlamed() {
     Application shop =
-        new Application(cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
+        new Application(
+            cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
     assertThat(world.runUntil(shop::isWatched, Duration.ofSeconds(10))).isTrue();
     cluster.hosts().forEach(node -> node.setFull(true));
     world.network().resetConnectionsOf(shop.host());

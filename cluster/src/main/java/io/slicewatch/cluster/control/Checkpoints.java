@@ -1,14 +1,14 @@
 package io.slicewatch.cluster.control;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.CopyCheckpointed;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Trims the lanes below what every shard copy has on disk. Reports are not replicated: a new leader
@@ -42,7 +42,9 @@ final class Checkpoints {
       missed.remove(copy.id());
       map.shards().stream()
           .filter(twin -> twin.id() != copy.id() && twin.live() && before != null)
-          .filter(twin -> twin.firstPosition() == copy.firstPosition() && twin.lastPosition() == copy.lastPosition())
+          .filter(twin ->
+              twin.firstPosition() == copy.firstPosition()
+                  && twin.lastPosition() == copy.lastPosition())
           .forEach(twin -> missed.merge(twin.id(), 1, Integer::sum));
     }
     pins.remove(copy.id());
@@ -74,7 +76,8 @@ final class Checkpoints {
 
   ClusterMap trim(ClusterMap map) {
     reports.keySet().removeIf(id -> map.shard(id) == null);
-    pins.keySet().removeIf(id -> map.shard(id) == null); missed.keySet().removeIf(id -> map.shard(id) == null);
+    pins.keySet().removeIf(id -> map.shard(id) == null);
+    missed.keySet().removeIf(id -> map.shard(id) == null);
     Map<Integer, Long> floor = new TreeMap<>();
     map.lanes().forEach(lane -> floor.put(lane.id(), Long.MAX_VALUE));
     for (ShardCopy copy : map.shards()) {

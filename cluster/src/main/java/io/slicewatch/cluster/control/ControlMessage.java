@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.clock.ClockVote;
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.MapDelta;
@@ -39,17 +39,18 @@ public sealed interface ControlMessage extends Message {
    * A node is alive, with what its actors have reported since the last one.
    *
    * @param ancestry that of the newest map that it has, on disk or not
- * @param sentNs on the sender's monotonic clock
-   
+   * @param sentNs on the sender's monotonic clock
    * @param echo null if the node has had no pulse yet
    */
   record Heartbeat(
       Member node,
-      long mapVersion, Ancestry ancestry,
+      long mapVersion,
+      Ancestry ancestry,
       long sentNs,
       ClockVote clock,
       @Nullable Echo echo,
-      Health health, List<CopyCheckpointed> checkpoints,
+      Health health,
+      List<CopyCheckpointed> checkpoints,
       List<ShardLoad> shards,
       List<LaneLoad> lanes)
       implements ControlMessage {}
@@ -58,11 +59,12 @@ public sealed interface ControlMessage extends Message {
    * Whether a node that runs can also do its work.
    *
    * @param roomBytes what its logs may still write
- * @param diskIsStuck whether a small write has taken many seconds, as on a full or hung disk
+   * @param diskIsStuck whether a small write has taken many seconds, as on a full or hung disk
    * @param lacksRoom whether its disk has had no room for a checkpoint for as long
    * @param unreachable members that it needs, and that do not answer it
    */
-  record Health(long roomBytes,boolean diskIsStuck, boolean lacksRoom, List<Integer> unreachable) {}
+  record Health(
+      long roomBytes, boolean diskIsStuck, boolean lacksRoom, List<Integer> unreachable) {}
 
   /** From an actor to its own agent: it has had no answer from another node for seconds. */
   record Unheard(int node) implements ControlMessage {}
@@ -86,7 +88,8 @@ public sealed interface ControlMessage extends Message {
    * @param clusterNs 0 if the leader does not know the time yet
    */
   record Pulse(
-      Leadership leadership, Ancestry ancestry,
+      Leadership leadership,
+      Ancestry ancestry,
       long bootId,
       long sentNs,
       long leaderNs,
@@ -104,7 +107,8 @@ public sealed interface ControlMessage extends Message {
    *
    * @param relayTo the nodes to which the receiver passes this on
    */
-  record Push(Leadership leadership, Ancestry ancestry, @Nullable MapDelta delta, List<Integer> relayTo)
+  record Push(
+      Leadership leadership, Ancestry ancestry, @Nullable MapDelta delta, List<Integer> relayTo)
       implements ControlMessage {}
 
   /** A request that an agent passes to the leader, perhaps more than once. */
@@ -134,8 +138,8 @@ public sealed interface ControlMessage extends Message {
   record Stored(ClusterMap map) implements ControlMessage {}
 
   /** From a controller to its own agent: any map that was on its disk has been sent. */
- record Loaded() implements ControlMessage {}
+  record Loaded() implements ControlMessage {}
 
- /** From an agent to its own controller: the newest committed map that it has. */
+  /** From an agent to its own controller: the newest committed map that it has. */
   record Learned(ClusterMap map) implements ControlMessage {}
 }

@@ -61,7 +61,10 @@ public final class Controller implements Actor, Consensus.Listener {
           consensus.diagnose(impasse -> context.send(from, status(impasse)));
       case Request.OverrideVoters(List<Integer> gone) ->
           consensus.override(gone, impasse -> context.send(from, overridden(impasse, gone)));
-      case Request.Vouch _ -> { consensus.vouch(); context.send(from, new ControlMessage.Vouched()); }
+      case Request.Vouch _ -> {
+        consensus.vouch();
+        context.send(from, new ControlMessage.Vouched());
+      }
       case Heartbeat _ when leader == null || !leader.isActive() -> context.send(from, redirect());
       default -> {
         consensus.receive(from, message);

@@ -25,7 +25,8 @@ final class Draft {
   private List<Runnable> afterNext = new ArrayList<>();
   private List<Runnable> afterProposed = List.of();
   private Context.@Nullable Timer pause;
-  private boolean busy; private boolean forked;
+  private boolean busy;
+  private boolean forked;
 
   Draft(Context context, Consensus consensus, ClusterMap committed) {
     this.context = context;

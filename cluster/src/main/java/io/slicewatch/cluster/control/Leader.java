@@ -49,7 +49,8 @@ final class Leader {
   private final LoadHistory history = new LoadHistory();
   private final LaneLeveller lanes = new LaneLeveller();
   private final Changes changes = new Changes();
-  private final Shunning shunning; private final Upkeep upkeep;
+  private final Shunning shunning;
+  private final Upkeep upkeep;
   private final Requests requests;
   private Context.@Nullable Timer ticks;
   private boolean gathering;
@@ -64,8 +65,10 @@ final class Leader {
     this.feed = new MapFeed(context, map);
     this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
     this.liveness = new Liveness(map, context.monotonicNs());
-    this.shunning = new Shunning(self, liveness); this.upkeep = new Upkeep(self, liveness, checkpoints, history);
-    this.requests = new Requests(context, draft, liveness, shunning, checkpoints, history, changes, upkeep);
+    this.shunning = new Shunning(self, liveness);
+    this.upkeep = new Upkeep(self, liveness, checkpoints, history);
+    this.requests =
+        new Requests(context, draft, liveness, shunning, checkpoints, history, changes, upkeep);
     LOG.info("node {} leads the controller, at map {}", self, map.version());
   }
 
@@ -100,8 +103,9 @@ final class Leader {
   void receive(Address from, Message message) {
     ClusterMap map = draft.map();
     switch (message) {
-      case Heartbeat heartbeat when !heartbeat.ancestry().agreesWith(feed.map().ancestry()) -> feed.call(from.node(), leadership());
- case Heartbeat heartbeat -> hear(from, heartbeat);
+      case Heartbeat heartbeat when !heartbeat.ancestry().agreesWith(feed.map().ancestry()) ->
+          feed.call(from.node(), leadership());
+      case Heartbeat heartbeat -> hear(from, heartbeat);
       case Forward forward when forward.token() == token ->
           requests.take(from, forward, consensus.term());
       case Command.LaneMarked mark -> draft.set(changes.record(map, mark));
@@ -151,7 +155,10 @@ final class Leader {
         keeper.count(
             member.id(), heartbeat.clock(), echo.notBeforeNs(), nowNs, feed.map().voters());
       }
-      admit(member, heartbeat.node().withState(true, member.draining()).withShunned(member.shunned())); shunning.record(member.id(), heartbeat.health());
+      admit(
+          member,
+          heartbeat.node().withState(true, member.draining()).withShunned(member.shunned()));
+      shunning.record(member.id(), heartbeat.health());
       for (CopyCheckpointed report : heartbeat.checkpoints()) {
         draft.set(checkpoints.record(draft.map(), report));
       }
@@ -186,7 +193,8 @@ final class Leader {
     if (now.equals(known)) {
       return;
     }
-    draft.set(draft.map().with(now)); followReboot(known.machine(), now);
+    draft.set(draft.map().with(now));
+    followReboot(known.machine(), now);
     if (now.bootId() != known.bootId()) {
       checkpoints.forget(draft.map(), now.id());
       if (draft.map().voters().contains(now.id())) {
@@ -213,7 +221,8 @@ final class Leader {
 
   private void tick() {
     long nowNs = context.monotonicNs();
-    keeper.tick(nowNs); feed.callMissing(leadership());
+    keeper.tick(nowNs);
+    feed.callMissing(leadership());
     ClusterMap reviewed = liveness.review(draft.map(), nowNs, TICK_NS);
     if (history.lowDisks().isEmpty()) {
       checkpoints.forgiveLaggards();

@@ -72,7 +72,9 @@ final class MapFeed {
 
   /** A node that was long away, or is on an old disk, may know no member that still runs. */
   void callMissing(Leadership leadership) {
-    map.members().stream().filter(member -> !member.up()).forEach(member -> call(member.id(), leadership));
+    map.members().stream()
+        .filter(member -> !member.up())
+        .forEach(member -> call(member.id(), leadership));
   }
 
   void call(int node, Leadership leadership) {
@@ -84,13 +86,15 @@ final class MapFeed {
     long bootId = heartbeat.node().bootId();
     List<MapDelta> missed =
         heartbeat.ancestry().lineage().branch() == map.control().lineage().branch()
- ? recent.stream().dropWhile(d -> d.fromVersion() != theirVersion).toList() : List.of();
+            ? recent.stream().dropWhile(d -> d.fromVersion() != theirVersion).toList()
+            : List.of();
     boolean needsWholeMap = theirVersion < map.version() && missed.isEmpty();
     if (needsWholeMap && packed == null) {
       packed = PackedMap.of(map);
     }
     return new Pulse(
-        leadership, map.ancestry(),
+        leadership,
+        map.ancestry(),
         bootId,
         heartbeat.sentNs(),
         context.monotonicNs(),

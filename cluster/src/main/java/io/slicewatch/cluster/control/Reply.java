@@ -32,8 +32,10 @@ public interface Reply extends Message {
    *     has cluster time and a map with lanes
    */
   record NodeView(
-      @Nullable ClusterMap map, @Nullable NodeServices services, @Nullable String notReady) implements Reply {
- public static final String DRAINED = "this node has been drained, and is no longer a member"; }
+      @Nullable ClusterMap map, @Nullable NodeServices services, @Nullable String notReady)
+      implements Reply {
+    public static final String DRAINED = "this node has been drained, and is no longer a member";
+  }
 
   /** What a joining node needs for its {@code NodeConfig}. */
   record Joined(long clusterId, int node, Map<Integer, String> seeds) implements Reply {

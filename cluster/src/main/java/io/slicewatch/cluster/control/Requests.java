@@ -39,7 +39,8 @@ final class Requests {
   private final Context context;
   private final Draft draft;
   private final Liveness liveness;
-  private final Shunning shunning; private final Checkpoints checkpoints;
+  private final Shunning shunning;
+  private final Checkpoints checkpoints;
   private final LoadHistory history;
   private final Changes changes;
   private final Upkeep upkeep;
@@ -52,12 +53,15 @@ final class Requests {
       Context context,
       Draft draft,
       Liveness liveness,
-      Shunning shunning, Checkpoints checkpoints, LoadHistory history,
+      Shunning shunning,
+      Checkpoints checkpoints,
+      LoadHistory history,
       Changes changes,
       Upkeep upkeep) {
     this.context = context;
     this.draft = draft;
-    this.liveness = liveness; this.shunning = shunning;
+    this.liveness = liveness;
+    this.shunning = shunning;
     this.checkpoints = checkpoints;
     this.history = history;
     this.changes = changes;
@@ -239,11 +243,11 @@ final class Requests {
       }
     }
     List<ControllerStatus.Wait> waits = new ArrayList<>(shunning.waits(map));
-    waits.addAll(Waits.of(map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven));
-    return new ControllerStatus(context.self().node(), term, waits,
-        List.copyOf(nodes.values()),
-        upkeep.notes(),
-        0);
+    waits.addAll(
+        Waits.of(
+            map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven));
+    return new ControllerStatus(
+        context.self().node(), term, waits, List.copyOf(nodes.values()), upkeep.notes(), 0);
   }
 
   private static Reply noSuchNode(int node) {

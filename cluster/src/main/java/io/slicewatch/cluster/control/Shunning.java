@@ -28,9 +28,9 @@ final class Shunning {
   private static final int ROUNDS_TO_FORGIVE = 15;
 
   /** Disks that fill together gain nothing from passing work around. */
- private static final long HEIRS_ROOM_BYTES = 256L << 20;
+  private static final long HEIRS_ROOM_BYTES = 256L << 20;
 
- private final int self;
+  private final int self;
   private final Liveness liveness;
   private final Map<Integer, Health> reports = new TreeMap<>();
 
@@ -80,11 +80,20 @@ final class Shunning {
     List<Wait> waits = new ArrayList<>();
     for (Member member : map.members()) {
       String trouble = troubles.get(member.id());
-      if (trouble != null && (member.shunned() || rounds.getOrDefault(member.id(), 0) >= ROUNDS_TO_BELIEVE)) {
-        String outcome = member.shunned() ? ", so other nodes take its work" : ", and no other node can take its work";
-        waits.add(new Wait(List.of(member.id()), "node " + member.id() + " " + trouble + outcome, ""));
+      if (trouble != null
+          && (member.shunned() || rounds.getOrDefault(member.id(), 0) >= ROUNDS_TO_BELIEVE)) {
+        String outcome =
+            member.shunned()
+                ? ", so other nodes take its work"
+                : ", and no other node can take its work";
+        waits.add(
+            new Wait(List.of(member.id()), "node " + member.id() + " " + trouble + outcome, ""));
       } else if (member.shunned() && member.up()) {
-        waits.add(new Wait(List.of(member.id()), "node " + member.id() + " gets work again once it has stayed well", ""));
+        waits.add(
+            new Wait(
+                List.of(member.id()),
+                "node " + member.id() + " gets work again once it has stayed well",
+                ""));
       }
     }
     return waits;
@@ -115,7 +124,10 @@ final class Shunning {
             .thenComparingInt(node -> cuts.getOrDefault(node, Set.of()).size())
             .thenComparingInt(node -> node);
     for (int node : cuts.keySet().stream().sorted(blame.reversed()).toList()) {
-      List<Integer> others = cuts.getOrDefault(node, Set.of()).stream().filter(other -> !found.containsKey(other)).toList();
+      List<Integer> others =
+          cuts.getOrDefault(node, Set.of()).stream()
+              .filter(other -> !found.containsKey(other))
+              .toList();
       if (!others.isEmpty()) {
         found.putIfAbsent(node, "has lost its link to " + Waits.nodes(others));
       }
@@ -125,7 +137,14 @@ final class Shunning {
 
   private boolean canDoWithout(ClusterMap map, List<Member> unfit) {
     List<Member> staying = Upkeep.staying(map);
-    List<Integer> rest = staying.stream().filter(node -> node.up() && !unfit.contains(node)).map(Member::id).filter(node -> !(reports.get(node) instanceof Health health) || health.roomBytes() >= HEIRS_ROOM_BYTES).toList();
+    List<Integer> rest =
+        staying.stream()
+            .filter(node -> node.up() && !unfit.contains(node))
+            .map(Member::id)
+            .filter(node ->
+                !(reports.get(node) instanceof Health health)
+                    || health.roomBytes() >= HEIRS_ROOM_BYTES)
+            .toList();
     return new LogPlacement(staying).pairAmong(rest).isPresent();
   }
 }

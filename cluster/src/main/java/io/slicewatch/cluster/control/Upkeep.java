@@ -119,7 +119,9 @@ final class Upkeep {
   }
 
   private List<Member> usable(ClusterMap map) {
-    return staying(map).stream().filter(node -> !node.shunned() && !liveness.isLost(map, node.id())).toList();
+    return staying(map).stream()
+        .filter(node -> !node.shunned() && !liveness.isLost(map, node.id()))
+        .toList();
   }
 
   private ClusterMap tendLogs(ClusterMap before) {

@@ -10,4 +10,5 @@ import org.jspecify.annotations.Nullable;
  * @param number counts from 0 in each direction
  * @param payload empty to show that the connection is still open, and null when it has ended
  */
-public record DetourFrame(long connection, long number, byte @Nullable [] payload) implements Message {}
+public record DetourFrame(long connection, long number, byte @Nullable [] payload)
+    implements Message {}

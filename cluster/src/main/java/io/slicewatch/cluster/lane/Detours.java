@@ -21,9 +21,9 @@ import java.util.Map;
  */
 public final class Detours implements Actor {
   /** To a lane: one of its sources, which cannot get to it directly, found no room here either. */
- public record TurnedAway() implements Message {}
+  public record TurnedAway() implements Message {}
 
- static final long KEEP_ALIVE_NS = Duration.ofSeconds(1).toNanos();
+  static final long KEEP_ALIVE_NS = Duration.ofSeconds(1).toNanos();
 
   private static final long SERVICE_ID = 80;
 
@@ -44,7 +44,8 @@ public final class Detours implements Actor {
   @Override
   public void start() {
     follow(map);
-    context.every(KEEP_ALIVE_NS, () -> open.values().forEach(detour -> detour.end.send(new byte[0])));
+    context.every(
+        KEEP_ALIVE_NS, () -> open.values().forEach(detour -> detour.end.send(new byte[0])));
   }
 
   @Override

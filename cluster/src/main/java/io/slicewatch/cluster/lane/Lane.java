@@ -16,7 +16,8 @@ public final class Lane implements LogOwner {
   private final ClusterMap map;
   private final int lane;
   private LaneState committed;
-  private @Nullable Primary primary; private @Nullable DetouredClients detoured;
+  private @Nullable Primary primary;
+  private @Nullable DetouredClients detoured;
 
   public Lane(Context context, NodeServices services, ClusterMap map, int lane) {
     this.context = context;
@@ -54,12 +55,17 @@ public final class Lane implements LogOwner {
     if (primary != null && message instanceof DetourFrame frame) {
       detoured = detoured == null ? new DetouredClients(context, primary) : detoured;
       detoured.receive(from, frame);
-    } else if (primary != null) { primary.receive(from, message);
+    } else if (primary != null) {
+      primary.receive(from, message);
     }
   }
 
   @Override
-  public void resign() { if (detoured != null) { detoured.close(); detoured = null; }
+  public void resign() {
+    if (detoured != null) {
+      detoured.close();
+      detoured = null;
+    }
     if (primary != null) {
       primary.resign();
       primary = null;

@@ -39,9 +39,9 @@ final class Watch {
   private static final long RECONNECTING_NS = 1_000_000_000;
 
   /** An emitter that is kept out tries another node every two seconds. */
- private static final long KEPT_OUT_NS = 5_000_000_000L;
+  private static final long KEPT_OUT_NS = 5_000_000_000L;
 
- /** A source counts as held back, not as overdue, for this long after backpressure. */
+  /** A source counts as held back, not as overdue, for this long after backpressure. */
   private static final long HELD_BACK_NS = 2_000_000_000;
 
   private final LaneState state;

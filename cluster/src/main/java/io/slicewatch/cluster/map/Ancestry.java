@@ -27,7 +27,8 @@ public record Ancestry(Lineage lineage, long version) {
     List<Lineage.Fork> own = lineage.forks();
     List<Lineage.Fork> theirs = later.lineage.forks();
     return theirs.size() > own.size()
-        ? theirs.subList(0, own.size()).equals(own) && version <= theirs.get(own.size()).afterVersion()
+        ? theirs.subList(0, own.size()).equals(own)
+            && version <= theirs.get(own.size()).afterVersion()
         : theirs.equals(own);
   }
 }

@@ -1,13 +1,13 @@
 package io.slicewatch.cluster.map;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import static io.slicewatch.cluster.map.SortedById.CHANGES;
 import static io.slicewatch.cluster.map.SortedById.LOGS;
 import static io.slicewatch.cluster.map.SortedById.MEMBERS;
 import static io.slicewatch.cluster.map.SortedById.SHARDS;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,13 @@ public record ClusterMap(
    *     the two it can start the controller again
    * @param newLanes how many lanes the pending change adds
    */
-  public record Control(List<Seat> seats, @Nullable Seat standby, Lineage lineage, int nextNode, long nextCopy, int newLanes) {
+  public record Control(
+      List<Seat> seats,
+      @Nullable Seat standby,
+      Lineage lineage,
+      int nextNode,
+      long nextCopy,
+      int newLanes) {
     /** Earlier releases stored no lineage. */
     public Control {
       lineage = Objects.requireNonNullElse(lineage, Lineage.FIRST);
@@ -67,9 +73,11 @@ public record ClusterMap(
     return version / VERSIONS_PER_GENERATION;
   }
 
-  public Ancestry ancestry() { return new Ancestry(control.lineage, version); }
+  public Ancestry ancestry() {
+    return new Ancestry(control.lineage, version);
+  }
 
- public long sourceWaitNs() {
+  public long sourceWaitNs() {
     return settings.sourceWaitNs();
   }
 
@@ -128,7 +136,8 @@ public record ClusterMap(
   public ClusterMap withSeats(List<Seat> seats) {
     Seat standby =
         Stream.concat(control.seats.stream(), Stream.ofNullable(control.standby))
-            .filter(old -> seats.size() == 2 && seats.stream().noneMatch(seat -> seat.node() == old.node()))
+            .filter(old ->
+                seats.size() == 2 && seats.stream().noneMatch(seat -> seat.node() == old.node()))
             .filter(old -> member(old.node()) instanceof Member member && !member.draining())
             .findFirst()
             .orElse(null);
@@ -140,7 +149,14 @@ public record ClusterMap(
   }
 
   public ClusterMap with(Lineage lineage) {
-    return with(new Control(control.seats, control.standby, lineage, control.nextNode, control.nextCopy, control.newLanes));
+    return with(
+        new Control(
+            control.seats,
+            control.standby,
+            lineage,
+            control.nextNode,
+            control.nextCopy,
+            control.newLanes));
   }
 
   public ClusterMap withNewLanes(int count) {

@@ -20,7 +20,13 @@ public final class LogPlacement {
 
   public LogPlacement(List<Member> members) {
     members.forEach(member -> machines.put(member.id(), member.machine()));
-    oneMachine = members.stream().filter(member -> !member.draining()).map(Member::machine).distinct().count() <= 1;
+    oneMachine =
+        members.stream()
+                .filter(member -> !member.draining())
+                .map(Member::machine)
+                .distinct()
+                .count()
+            <= 1;
   }
 
   /** Whether two members may hold the two copies of a segment. */

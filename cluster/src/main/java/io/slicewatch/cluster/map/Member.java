@@ -20,7 +20,10 @@ public record Member(
     int cores,
     long memoryBytes,
     long bootId,
-    boolean up, boolean draining, boolean shunned) { public static final long NO_BOOT = 0;
+    boolean up,
+    boolean draining,
+    boolean shunned) {
+  public static final long NO_BOOT = 0;
 
   /** Starts the name of a machine that is known by its running kernel, until it next boots. */
   public static final String KERNEL_PREFIX = "kernel-";
@@ -42,12 +45,16 @@ public record Member(
     return new Member(id, endpoint, name, cores, memoryBytes, bootId, up, draining, shunned);
   }
 
-  public Member withShunned(boolean now) { return new Member(id, endpoint, machine, cores, memoryBytes, bootId, up, draining, now); }
+  public Member withShunned(boolean now) {
+    return new Member(id, endpoint, machine, cores, memoryBytes, bootId, up, draining, now);
+  }
 
- /** Whether the work that it has should move away. */
- public boolean givesUpWork() { return draining || shunned; }
+  /** Whether the work that it has should move away. */
+  public boolean givesUpWork() {
+    return draining || shunned;
+  }
 
- /** Whether new work may be placed here. */
+  /** Whether new work may be placed here. */
   public boolean available() {
     return up && !givesUpWork();
   }

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.node;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps a node's logs from taking the room that its checkpoints need. A log is trimmed only after
@@ -17,7 +17,7 @@ public final class DiskBudget {
   private final Map<Long, Long> sizes = new HashMap<>();
   private final Map<Long, Long> claims = new HashMap<>();
   private final Set<Long> starved = new HashSet<>();
- private volatile long reservedBytes;
+  private volatile long reservedBytes;
   private volatile boolean clusterIsLow;
 
   /** What the logs may count on, of what the disk has free. */
@@ -62,7 +62,8 @@ public final class DiskBudget {
   /** A copy has stopped. */
   public synchronized void forget(long copy) {
     expect(copy, 0);
-    sizes.remove(copy); starved.remove(copy);
+    sizes.remove(copy);
+    starved.remove(copy);
     claims.remove(copy);
   }
 

@@ -63,7 +63,14 @@ final class HealthCheck {
 
   Health report() {
     List<Integer> unreachable =
-        knocks.entrySet().stream().filter(each -> each.getValue() > LINK_TICKS).map(Map.Entry::getKey).toList();
-    return new Health(budget.roomForLogs(context.disk().freeBytes()),probing && ticksSinceProbe >= DISK_TICKS, ticksWithoutRoom >= DISK_TICKS, unreachable);
+        knocks.entrySet().stream()
+            .filter(each -> each.getValue() > LINK_TICKS)
+            .map(Map.Entry::getKey)
+            .toList();
+    return new Health(
+        budget.roomForLogs(context.disk().freeBytes()),
+        probing && ticksSinceProbe >= DISK_TICKS,
+        ticksWithoutRoom >= DISK_TICKS,
+        unreachable);
   }
 }

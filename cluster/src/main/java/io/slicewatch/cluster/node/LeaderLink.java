@@ -34,7 +34,8 @@ final class LeaderLink {
   private Context.@Nullable Timer timer;
   private long dueNs;
   private int misses;
-  private int searches; private int calls;
+  private int searches;
+  private int calls;
   private int hint = Consensus.NOBODY;
 
   LeaderLink(Context context, Peers peers, Supplier<Heartbeat> heartbeats) {
@@ -122,7 +123,8 @@ final class LeaderLink {
     List<Integer> contacts = peers.contacts();
     boolean mayBeLost = leadership == null || peers.voters().equals(List.of(context.self().node()));
     if (mayBeLost && !contacts.isEmpty()) {
-      context.send(Consensus.address(contacts.get(Math.floorMod(calls++, contacts.size()))), heartbeat);
+      context.send(
+          Consensus.address(contacts.get(Math.floorMod(calls++, contacts.size()))), heartbeat);
     }
     beatIn(periodNs() / 2);
   }

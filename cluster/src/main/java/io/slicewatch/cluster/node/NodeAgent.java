@@ -1,15 +1,11 @@
 package io.slicewatch.cluster.node;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.slicewatch.cluster.control.ControlMessage;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.clock.EmitterWitnesses;
 import io.slicewatch.cluster.clock.SlewedClock;
+import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Echo;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
@@ -44,10 +40,14 @@ import io.slicewatch.cluster.shard.CopyCheckpointed;
 import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows the cluster map and the cluster's time, and makes the node do what the map says. It is
@@ -59,10 +59,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeAgent implements Actor {
   private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
- private static final long STATUS_PATIENCE_NS = Duration.ofMillis(500).toNanos();
+  private static final long STATUS_PATIENCE_NS = Duration.ofMillis(500).toNanos();
   private static final long FIRST_MAP_RETRY_NS = Duration.ofMillis(100).toNanos();
   private static final long ELECTION_PATIENCE_NS = Duration.ofSeconds(6).toNanos();
- private static final int MOST_STATUS_CALLERS = 1_024;
+  private static final int MOST_STATUS_CALLERS = 1_024;
 
   private final Context context;
   private final NodeConfig config;
@@ -75,12 +75,14 @@ public final class NodeAgent implements Actor {
   private final Peers peers;
   private final LeaderLink link;
   private final Errands errands;
-  private final Supervisor supervisor; private final Rivalry rivalry; private final HealthCheck health;
+  private final Supervisor supervisor;
+  private final Rivalry rivalry;
+  private final HealthCheck health;
   private final Map<Long, CopyCheckpointed> checkpoints = new TreeMap<>();
   private final Map<Long, ShardLoad> shardLoads = new TreeMap<>();
   private final Map<Integer, LaneLoad> laneLoads = new TreeMap<>();
   private final Set<Integer> vouchedFor = new HashSet<>();
- private final List<Address> statusCallers = new ArrayList<>();
+  private final List<Address> statusCallers = new ArrayList<>();
   private final List<Address> overrideCallers = new ArrayList<>();
   private @Nullable ClusterMap map;
   private @Nullable Change prepared;
@@ -88,6 +90,7 @@ public final class NodeAgent implements Actor {
   private long lastPulseNs;
   private boolean preparing;
   private boolean admitted;
+
   /** Until the clock and the controller's map have been read, no leader is listened to. */
   private int filesToLoad = 2;
 
@@ -105,7 +108,9 @@ public final class NodeAgent implements Actor {
     this.peers = new Peers(context, config);
     this.link = new LeaderLink(context, peers, this::heartbeat);
     this.errands = new Errands(context, link);
-    this.supervisor = new Supervisor(context, services); this.rivalry = new Rivalry(context); this.health = new HealthCheck(context, services.diskBudget());
+    this.supervisor = new Supervisor(context, services);
+    this.rivalry = new Rivalry(context);
+    this.health = new HealthCheck(context, services.diskBudget());
   }
 
   @Override
@@ -113,7 +118,9 @@ public final class NodeAgent implements Actor {
     context.listen(
         ClientListener.DIRECTORY,
         witnesses.before(new Directory(this::served, clock, context.random())));
-    keepProbingClock(); context.every(HealthCheck.TICK_NS, () -> health.tick(map)); context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services.programs()));
+    keepProbingClock();
+    context.every(HealthCheck.TICK_NS, () -> health.tick(map));
+    context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services.programs()));
     NodeConfig.Founding founding = config.founding();
     ClusterMap first = founding == null ? null : founding.firstMapFor(self.id());
     context.spawn(controller(), own -> new Controller(own, self.bootId(), clock, first));
@@ -146,7 +153,8 @@ public final class NodeAgent implements Actor {
       case Push push -> takePush(push);
       case Redirect redirect -> link.redirected(from.node(), redirect);
       case Answer answer -> errands.answered(answer);
-      case Stored stored -> peers.learn(stored.map()); case ControlMessage.Loaded _ -> loaded();
+      case Stored stored -> peers.learn(stored.map());
+      case ControlMessage.Loaded _ -> loaded();
       case RuleDesk.Prepare done -> {
         preparing = false;
         prepared = done.map().changes().getLast();
@@ -160,9 +168,9 @@ public final class NodeAgent implements Actor {
       case Command command -> link.send(command);
       case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
       case LogMessage.AtHome _ -> health.heard(from.node());
- case ControlMessage.Unheard unheard -> health.suspect(unheard.node());
- case ControlMessage.Vouched _ -> vouchedFor.add(from.node());
- case Request request -> takeRequest(from, request, context.monotonicNs());
+      case ControlMessage.Unheard unheard -> health.suspect(unheard.node());
+      case ControlMessage.Vouched _ -> vouchedFor.add(from.node());
+      case Request request -> takeRequest(from, request, context.monotonicNs());
       case ControllerStatus leaderless -> answerAll(statusCallers, withOwnWaits(leaderless));
       case Reply overridden -> answerAll(overrideCallers, overridden);
       default -> {}
@@ -186,11 +194,12 @@ public final class NodeAgent implements Actor {
     Heartbeat heartbeat =
         new Heartbeat(
             self,
-            map == null ? -1 : map.version(), peers.ancestry(),
+            map == null ? -1 : map.version(),
+            peers.ancestry(),
             context.monotonicNs(),
             memory.vote(),
             echo(),
-             health.report(),
+            health.report(),
             List.copyOf(checkpoints.values()),
             List.copyOf(shardLoads.values()),
             List.copyOf(laneLoads.values()));
@@ -320,11 +329,13 @@ public final class NodeAgent implements Actor {
       }
       case Request.GetStatus _ when rivalry.hasStoodDown() ->
           context.send(caller, withOwnWaits(ControllerStatus.leaderless(0, List.of())));
-      case Request _ when rivalry.hasStoodDown() -> context.send(caller, new Reply.Refused(String.valueOf(whyNotReady()), true));
+      case Request _ when rivalry.hasStoodDown() ->
+          context.send(caller, new Reply.Refused(String.valueOf(whyNotReady()), true));
       case Request.GetStatus _ ->
           errands.run(request, STATUS_PATIENCE_NS, reply -> answerStatus(caller, reply));
       case Request.OverrideVoters _ when rivalry.describe() instanceof ControllerStatus.Wait wait ->
-          context.send(caller, new Reply.Refused("nothing was overridden: " + wait.reason(), false));
+          context.send(
+              caller, new Reply.Refused("nothing was overridden: " + wait.reason(), false));
       case Request.OverrideVoters _ when !overrideCallers.isEmpty() ->
           context.send(caller, new Reply.Refused("another override is under way", true));
       case Request.OverrideVoters _ -> askOwnController(overrideCallers, caller, request);
@@ -362,13 +373,15 @@ public final class NodeAgent implements Actor {
       context.send(Consensus.address(vouch.node()), vouch);
     }
     String notEnough =
-        "the controller now trusts the disk of node %d, but needs more. Status says what".formatted(vouch.node());
+        "the controller now trusts the disk of node %d, but needs more. Status says what"
+            .formatted(vouch.node());
     errands.run(
         vouch,
         link.hasLeader() ? Errands.PATIENCE_NS : ELECTION_PATIENCE_NS,
         reply -> {
           boolean taken = vouchedFor.contains(vouch.node()) && !link.hasLeader();
-          context.send(caller, reply instanceof Reply.Refused && taken ? new Reply.Done(notEnough) : reply);
+          context.send(
+              caller, reply instanceof Reply.Refused && taken ? new Reply.Done(notEnough) : reply);
         });
   }
 
@@ -439,7 +452,9 @@ public final class NodeAgent implements Actor {
   /** What emitters are told. A node that has left would tell them of an ever older cluster. */
   private @Nullable ClusterMap served() {
     ClusterMap running = supervisor.map();
-    return running == null || running.member(self.id()) == null || rivalry.hasStoodDown() ? null : running;
+    return running == null || running.member(self.id()) == null || rivalry.hasStoodDown()
+        ? null
+        : running;
   }
 
   private Address controller() {

@@ -24,9 +24,14 @@ import org.jspecify.annotations.Nullable;
  *     must never be stored and given again: a wiped node would found a second cluster
  */
 public record NodeConfig(
-    long clusterId, Member self, Map<Integer, String> seeds, List<String> contacts, @Nullable Founding founding) {
+    long clusterId,
+    Member self,
+    Map<Integer, String> seeds,
+    List<String> contacts,
+    @Nullable Founding founding) {
   /** A node that has no contacts. */
-  public NodeConfig(long clusterId, Member self, Map<Integer, String> seeds, @Nullable Founding founding) {
+  public NodeConfig(
+      long clusterId, Member self, Map<Integer, String> seeds, @Nullable Founding founding) {
     this(clusterId, self, seeds, List.of(), founding);
   }
 

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import java.util.NavigableMap;
 import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
@@ -9,6 +8,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -20,8 +20,9 @@ final class Peers {
 
   private final Context context;
 
- /** Under the IDs from -1 down, which stand for whichever node is there. */
- private final NavigableMap<Integer, String> contacts = new TreeMap<>();
+  /** Under the IDs from -1 down, which stand for whichever node is there. */
+  private final NavigableMap<Integer, String> contacts = new TreeMap<>();
+
   private final TreeMap<Integer, String> endpoints = new TreeMap<>();
 
   /**
@@ -36,7 +37,9 @@ final class Peers {
   Peers(Context context, NodeConfig config) {
     this.context = context;
     endpoints.putAll(config.seeds());
- config.contacts().stream().filter(contact -> !contact.equals(config.self().endpoint())).forEach(contact -> contacts.put(-1 - contacts.size(), contact));
+    config.contacts().stream()
+        .filter(contact -> !contact.equals(config.self().endpoint()))
+        .forEach(contact -> contacts.put(-1 - contacts.size(), contact));
     endpoints.put(config.self().id(), config.self().endpoint());
     if (config.founding() != null) {
       config.founding().members().forEach(member -> endpoints.put(member.id(), member.endpoint()));
@@ -75,7 +78,8 @@ final class Peers {
     if (before != null && map.version() <= before.version()) {
       return;
     }
-    newest = map; context.setBranch(map.control().lineage().branch());
+    newest = map;
+    context.setBranch(map.control().lineage().branch());
     voters = map.voters();
     if (before != null && before.members().equals(map.members())) {
       return;
@@ -125,6 +129,8 @@ final class Peers {
   }
 
   private void publish() {
-    Map<Integer, String> all = new TreeMap<>(endpoints); all.putAll(contacts); context.setPeers(Collections.unmodifiableMap(all));
+    Map<Integer, String> all = new TreeMap<>(endpoints);
+    all.putAll(contacts);
+    context.setPeers(Collections.unmodifiableMap(all));
   }
 }

@@ -21,7 +21,8 @@ public record ProcessStatus(
     long coldBytes,
     long diskUsedBytes,
     long diskFreeBytes,
-    int connections, boolean turnsSourcesAway,
+    int connections,
+    boolean turnsSourcesAway,
     long sentBytes,
     long receivedBytes,
     long droppedMessages)

@@ -41,8 +41,8 @@ final class Supervisor {
   private final Set<Address> followers = new LinkedHashSet<>();
   private @Nullable ClusterMap map;
   private Context.@Nullable Timer sweeper;
- private Set<Address> kept = Set.of();
- private Set<String> unwanted = Set.of();
+  private Set<Address> kept = Set.of();
+  private Set<String> unwanted = Set.of();
 
   Supervisor(Context context, NodeServices services) {
     this.context = context;
@@ -109,7 +109,7 @@ final class Supervisor {
     if (!next.logs().isEmpty() && next.member(self) != null) {
       wanted.put(PostDesk.address(self), own -> new PostDesk(own, services, next));
       wanted.put(Detours.address(self), own -> new Detours(own, next));
- wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
+      wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
       wanted.put(VerdictRelay.address(self), own -> new VerdictRelay(own, next));
     }
     for (LogChain log : next.logs()) {

@@ -25,6 +25,6 @@ public interface ClientListener {
 
   Connection accept(Client client);
 
- /** A connection was closed at once, because the node has no room for more. */
- default void turnedAway() {}
+  /** A connection was closed at once, because the node has no room for more. */
+  default void turnedAway() {}
 }

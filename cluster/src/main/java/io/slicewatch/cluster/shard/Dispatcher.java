@@ -36,7 +36,7 @@ public final class Dispatcher implements Actor {
   private static final long URGENT_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int TICKS_FOR_ROUTINE = 2;
   private static final long UNHEARD_NS = TimeUnit.SECONDS.toNanos(2);
- private static final long RENEWAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RENEWAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** How long the deliveries of one tick wait for a lane that is idle, slow or down. */
   private static final long GATHER_NS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -51,10 +51,11 @@ public final class Dispatcher implements Actor {
   private final Map<Integer, Long> dueNsByLane = new TreeMap<>();
 
   private final Map<Long, List<Delivery>> gathered = new TreeMap<>();
-  /** Since when each lane has been asked, and has sent nothing. */
- private final Map<Integer, Long> unansweredByLane = new TreeMap<>();
 
- private final BitSet lanesGathered = new BitSet();
+  /** Since when each lane has been asked, and has sent nothing. */
+  private final Map<Integer, Long> unansweredByLane = new TreeMap<>();
+
+  private final BitSet lanesGathered = new BitSet();
   private Context.@Nullable Timer gathering;
   private ClusterMap map;
   private Context.@Nullable Timer timer;
@@ -98,7 +99,8 @@ public final class Dispatcher implements Actor {
   }
 
   private void gather(Address from, Delivery delivery) {
-    feeds.put(delivery.lane(), from); unansweredByLane.remove(delivery.lane());
+    feeds.put(delivery.lane(), from);
+    unansweredByLane.remove(delivery.lane());
     for (Share share : delivery.shares()) {
       gathered.computeIfAbsent(share.copy(), _ -> new ArrayList<>()).add(delivery.only(share));
     }
@@ -127,7 +129,8 @@ public final class Dispatcher implements Actor {
   private void follow(ClusterMap next) {
     for (LogChain lane : map.lanes()) {
       if (lane.open().epoch() != next.log(lane.id()).open().epoch()) {
-        feeds.remove(lane.id()); unansweredByLane.remove(lane.id());
+        feeds.remove(lane.id());
+        unansweredByLane.remove(lane.id());
         subscribeWithin(lane.id(), 0);
       }
     }
@@ -178,7 +181,9 @@ public final class Dispatcher implements Actor {
       long nowNs = context.monotonicNs();
       if (nowNs - unansweredByLane.computeIfAbsent(lane.id(), _ -> nowNs) > UNHEARD_NS) {
         unansweredByLane.remove(lane.id());
-        context.send(Address.agent(context.self().node()), new ControlMessage.Unheard(lane.primary().node()));
+        context.send(
+            Address.agent(context.self().node()),
+            new ControlMessage.Unheard(lane.primary().node()));
       }
       // A new primary may take a moment to listen, so it is asked often until it answers.
       boolean answers = lane.primary().equals(feeds.get(lane.id()));

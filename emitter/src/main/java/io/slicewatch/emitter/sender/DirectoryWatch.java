@@ -74,7 +74,8 @@ final class DirectoryWatch {
 
   /** Returns whether the cluster is in touch with a lane's primary. */
   boolean isServed(int lane) {
-    return directory != null && directory.lanes().stream().anyMatch(known -> known.id() == lane && known.takesNew());
+    return directory != null
+        && directory.lanes().stream().anyMatch(known -> known.id() == lane && known.takesNew());
   }
 
   /** Polls for a short while, avoiding a node that seems to have failed. */

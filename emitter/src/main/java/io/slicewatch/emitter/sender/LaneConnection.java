@@ -1,10 +1,10 @@
 package io.slicewatch.emitter.sender;
 
-import java.util.ArrayList;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,20 +65,28 @@ final class LaneConnection implements Platform.Listener {
   private int slownessFactor = LEAST_SLOWNESS;
   private boolean awaitsTime;
   private boolean awaitsReply;
-  private long awaitingSinceNs; private long heardNs; private boolean isDetour; private @Nullable RouteTrial trial; private long trialNs; private int detours;
+  private long awaitingSinceNs;
+  private long heardNs;
+  private boolean isDetour;
+  private @Nullable RouteTrial trial;
+  private long trialNs;
+  private int detours;
 
   LaneConnection(Sender sender, Platform platform, int lane) {
     this.sender = sender;
     this.platform = platform;
     this.lane = lane;
-    this.heardNs = platform.monotonicNs(); this.trialNs = heardNs; this.phaseNs = sender.randomBelow(LONGEST_PERIOD_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
+    this.heardNs = platform.monotonicNs();
+    this.trialNs = heardNs;
+    this.phaseNs = sender.randomBelow(LONGEST_PERIOD_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
     this.patienceNs = RECONNECT_AFTER_NS + sender.randomBelow(RECONNECT_AFTER_NS);
   }
 
   void add(Party party) {
     party.attach(this, nextHandle++);
     if (!ticking) {
-      ticking = true; heardNs = platform.monotonicNs();
+      ticking = true;
+      heardNs = platform.monotonicNs();
       planFrame();
       scheduleTick();
       followPrimary();
@@ -92,7 +100,9 @@ final class LaneConnection implements Platform.Listener {
 
   void remove(int handle) {
     parties.remove(handle);
-    if (parties.isEmpty()) { endTrial(); disconnect("");
+    if (parties.isEmpty()) {
+      endTrial();
+      disconnect("");
     }
   }
 
@@ -163,7 +173,8 @@ final class LaneConnection implements Platform.Listener {
     }
     try {
       watchForSilence();
-      followPrimary(); tryAnotherRoute();
+      followPrimary();
+      tryAnotherRoute();
       boolean owesFrame = platform.monotonicNs() - frameDueNs >= 0;
       if (owesFrame) {
         planFrame();
@@ -213,7 +224,9 @@ final class LaneConnection implements Platform.Listener {
     if (!primary.equals(address) && !primary.isEmpty()) {
       disconnect("the lane is moving to " + primary);
       address = primary;
-      failedAttempts = 0; heardNs = platform.monotonicNs(); endTrial();
+      failedAttempts = 0;
+      heardNs = platform.monotonicNs();
+      endTrial();
     }
     if (socket == null && (failedAttempts < EAGER_ATTEMPTS || sender.randomBelow(2) == 0)) {
       if (primary.isEmpty()) {
@@ -240,7 +253,8 @@ final class LaneConnection implements Platform.Listener {
       if (!others.isEmpty()) {
         int turn = Math.floorMod(phaseNs / TICK_GRAIN_NS + detours++, others.size());
         trialNs = nowNs;
-        trial = new RouteTrial(platform, others.get(turn), Protocol.detourTo(lane), this::takeRoute);
+        trial =
+            new RouteTrial(platform, others.get(turn), Protocol.detourTo(lane), this::takeRoute);
       }
     } else if (isDetour && nowNs - trialNs >= TRY_DIRECT_EVERY_NS) {
       trialNs = nowNs;
@@ -274,7 +288,7 @@ final class LaneConnection implements Platform.Listener {
 
   @Override
   public void frame(byte[] bytes, int offset, int length) {
-  heardNs = platform.monotonicNs();
+    heardNs = platform.monotonicNs();
     try {
       Reply reply = Reply.decode(bytes, offset, length);
       // Even a lane that can commit nothing tells the time and its credit.
@@ -347,7 +361,8 @@ final class LaneConnection implements Platform.Listener {
       socket.close();
       socket = null;
     }
-    isDetour = false; awaitsReply = false;
+    isDetour = false;
+    awaitsReply = false;
     awaitsTime = false;
     periodNs = Protocol.PERIOD_NS;
     creditNs = Reply.Credit.UNLIMITED;

@@ -29,7 +29,8 @@ final class Brokers implements AutoCloseable {
 
   Brokers(Map<String, String> client) {
     Map<String, Object> settings = new HashMap<>(client);
-    // Kafka refuses a call's timeout that is shorter than a request's, unless it is its own default.
+    // Kafka refuses a call's timeout that is shorter than a request's, unless it is its own
+    // default.
     if (settings.putIfAbsent("request.timeout.ms", "5000") == null) {
       settings.putIfAbsent("default.api.timeout.ms", "15000");
     }

@@ -13,7 +13,11 @@ class AdminTimeoutsTest {
   void aClientFileMayHaveKafkasOwnDefaultTimeout() throws IOException {
     try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       Map<String, String> client =
-          Map.of("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort(), "request.timeout.ms", "30000");
+          Map.of(
+              "bootstrap.servers",
+              "127.0.0.1:" + silent.getLocalPort(),
+              "request.timeout.ms",
+              "30000");
 
       assertThatCode(() -> new Brokers(client).close()).doesNotThrowAnyException();
     }

@@ -110,7 +110,8 @@ record StatusReport(
     return new StatusReport(
         Words.hex(map.settings().clusterId()),
         node,
-        survey.view().notReady() == null && map.lanes().stream().allMatch(lane -> survey.whyNotAccepting(lane) == null),
+        survey.view().notReady() == null
+            && map.lanes().stream().allMatch(lane -> survey.whyNotAccepting(lane) == null),
         blindness.stream().map(BlindRule::rule).toList(),
         blindness,
         Words.time(survey.nowNs()),

@@ -1,9 +1,9 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.log.LogStatus;
 import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.HttpFailure;
@@ -47,7 +47,8 @@ final class StatusRoutes {
     for (int i = 0; i < lanes.size(); i++) {
       String refusal =
           Waits.whyNotAccepting(
-              (LaneStatus) ClusterAccess.await(owners.get(i)), (LogStatus) ClusterAccess.await(logs.get(i)));
+              (LaneStatus) ClusterAccess.await(owners.get(i)),
+              (LogStatus) ClusterAccess.await(logs.get(i)));
       if (refusal != null) {
         throw HttpFailure.unavailable("lane " + lanes.get(i).id() + " " + refusal);
       }
@@ -55,7 +56,7 @@ final class StatusRoutes {
     return Answer.json(Map.of("ready", true));
   }
 
-private List<CompletableFuture<Message>> askAll(List<LogChain> lanes, Message query) {
+  private List<CompletableFuture<Message>> askAll(List<LogChain> lanes, Message query) {
     return lanes.stream().map(lane -> cluster.ask(lane.primary(), query, LANE_PATIENCE)).toList();
   }
 }

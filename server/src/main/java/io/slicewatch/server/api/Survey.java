@@ -105,7 +105,10 @@ record Survey(
   /** Null if the lane accepts events. */
   @Nullable String whyNotAccepting(LogChain lane) {
     LogStatus primary =
-        logs.stream().filter(log -> log.log() == lane.id() && log.node() == lane.primary().node()).findAny().orElse(null);
+        logs.stream()
+            .filter(log -> log.log() == lane.id() && log.node() == lane.primary().node())
+            .findAny()
+            .orElse(null);
     return Waits.whyNotAccepting(lanes.get(lane.id()), primary);
   }
 

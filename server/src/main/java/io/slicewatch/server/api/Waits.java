@@ -1,7 +1,6 @@
 package io.slicewatch.server.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import java.time.Duration;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -13,6 +12,7 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,8 @@ final class Waits {
     }
   }
 
-  private static final int MAX_SOURCES = 20; private static final long NOTABLE_NS = Duration.ofSeconds(10).toNanos();
+  private static final int MAX_SOURCES = 20;
+  private static final long NOTABLE_NS = Duration.ofSeconds(10).toNanos();
   private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
 
   private Waits() {}
@@ -72,12 +73,17 @@ final class Waits {
           .forEach(wait -> waits.add(Wait.onNodes(wait.reason(), wait.nodes(), wait.command())));
     }
     survey.logs().forEach(log -> addLog(waits, log));
-    survey.processes().forEach((node, process) -> {
-      if (process.turnsSourcesAway()) {
-        String reason = "node " + node + " has no room for more sources. Add a node, or raise its limit of open files or its memory";
-        waits.add(Wait.onNodes(reason, List.of(node), ""));
-      }
-    });
+    survey
+        .processes()
+        .forEach((node, process) -> {
+          if (process.turnsSourcesAway()) {
+            String reason =
+                "node "
+                    + node
+                    + " has no room for more sources. Add a node, or raise its limit of open files or its memory";
+            waits.add(Wait.onNodes(reason, List.of(node), ""));
+          }
+        });
     return waits.stream().distinct().toList();
   }
 
@@ -187,9 +193,15 @@ final class Waits {
 
   /** Checking can fall behind for reasons that no other wait knows of. */
   private static void addLag(List<Wait> waits, Survey survey) {
-    long lagNs = survey.oneCopyOfEachRange().stream().filter(shard -> !shard.rules().isEmpty()).mapToLong(ShardStatus::lagNs).max().orElse(0);
+    long lagNs =
+        survey.oneCopyOfEachRange().stream()
+            .filter(shard -> !shard.rules().isEmpty())
+            .mapToLong(ShardStatus::lagNs)
+            .max()
+            .orElse(0);
     if (lagNs > NOTABLE_NS) {
-      waits.add(Wait.onNodes("checking is " + NANOSECONDS.toSeconds(lagNs) + " s behind", List.of(), ""));
+      waits.add(
+          Wait.onNodes("checking is " + NANOSECONDS.toSeconds(lagNs) + " s behind", List.of(), ""));
     }
   }
 
@@ -203,7 +215,8 @@ final class Waits {
     }
     long aheadNs = lane.frontier().commonNs() - lane.nowNs();
     if (lane.frontier().commonNs() > lane.nowNs() + NOTABLE_NS) {
-      return "refuses events as late, because its log is %d s ahead of the cluster's time".formatted(NANOSECONDS.toSeconds(aheadNs));
+      return "refuses events as late, because its log is %d s ahead of the cluster's time"
+          .formatted(NANOSECONDS.toSeconds(aheadNs));
     }
     return switch (lane.pressure()) {
       case NONE -> null;

@@ -32,7 +32,11 @@ record PeerHello(long clusterId, long branch, int from, int to, Traffic traffic,
 
   ByteBuf encode() {
     ByteBuf body = Unpooled.buffer();
-    body.writeLong(clusterId).writeLong(branch).writeInt(from).writeInt(to).writeByte(traffic.ordinal());
+    body.writeLong(clusterId)
+        .writeLong(branch)
+        .writeInt(from)
+        .writeInt(to)
+        .writeByte(traffic.ordinal());
     body.writeCharSequence(endpoint, UTF_8);
     ByteBuf hello = Unpooled.buffer().writeInt(MAGIC).writeShort(body.readableBytes());
     int checksum = checksum(body);
@@ -62,7 +66,8 @@ record PeerHello(long clusterId, long branch, int from, int to, Traffic traffic,
       throw new IllegalArgumentException("a peer's hello is damaged");
     }
     return new PeerHello(
-        body.readLong(), body.readLong(),
+        body.readLong(),
+        body.readLong(),
         body.readInt(),
         body.readInt(),
         Traffic.values()[traffic],

@@ -58,11 +58,11 @@ public final class Peers implements AutoCloseable {
   private final List<IoLoop> dataLoops = new ArrayList<>();
   private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
   private final Map<Integer, String> told = new ConcurrentHashMap<>();
- private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
+  private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
   private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
   private final Map<LinkId, Channel> incoming = new ConcurrentHashMap<>();
   private volatile long branch;
- private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
+  private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
 
   public Peers(
       long clusterId, Member self, @Nullable Guard guard, IoLoop controlLoop, Receiver receiver) {

@@ -95,9 +95,11 @@ public final class Port implements AutoCloseable {
     return seats.taken();
   }
 
-  public boolean turnsSourcesAway() { return seats.turnsSourcesAway(); }
+  public boolean turnsSourcesAway() {
+    return seats.turnsSourcesAway();
+  }
 
- @Override
+  @Override
   public void close() {
     var _ = server.close().awaitUninterruptibly();
     Optional.ofNullable(handshakes).ifPresent(Handshakes::stop);

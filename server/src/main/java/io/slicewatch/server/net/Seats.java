@@ -1,7 +1,7 @@
 package io.slicewatch.server.net;
 
-import java.time.Duration;
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,13 +17,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Seats {
   private static final long FULL_FOR_NS = Duration.ofSeconds(15).toNanos();
 
- private final AtomicInteger taken = new AtomicInteger();
+  private final AtomicInteger taken = new AtomicInteger();
   private final AtomicInteger sources = new AtomicInteger();
   private final SequencedSet<Channel> unreserved = new LinkedHashSet<>();
   private final long maxConnections;
   private final long maxClients;
   private final long crowded;
-  private final long maxSources; private volatile long fullUntilNs = System.nanoTime();
+  private final long maxSources;
+  private volatile long fullUntilNs = System.nanoTime();
 
   Seats(long openFileLimit) {
     maxConnections = openFileLimit - Math.min(openFileLimit / 8, 1000);

@@ -203,7 +203,10 @@ final class ActorContext implements Context {
     runtime.peers().setEndpoints(endpoints);
   }
 
- @Override public void setBranch(long branch) { runtime.peers().setBranch(branch); }
+  @Override
+  public void setBranch(long branch) {
+    runtime.peers().setBranch(branch);
+  }
 
   @Override
   public Runnable listen(int lane, ClientListener listener) {

@@ -127,10 +127,12 @@ class PeersTest {
       echo.runtime.peers().setBranch(9);
 
       Publish message = new Publish(0, new byte[1]);
-      assertThat(sender.runtime.ask(Address.agent(1), message, TestNode.PATIENCE).join()).isNotNull();
+      assertThat(sender.runtime.ask(Address.agent(1), message, TestNode.PATIENCE).join())
+          .isNotNull();
       assertThat(answers(sender, Duration.ofMillis(400))).isFalse();
       sender.runtime.peers().setBranch(9);
-      assertThat(IntStream.range(0, 300).anyMatch(_ -> answers(sender, Duration.ofMillis(200)))).isTrue();
+      assertThat(IntStream.range(0, 300).anyMatch(_ -> answers(sender, Duration.ofMillis(200))))
+          .isTrue();
     }
   }
 
@@ -143,7 +145,9 @@ class PeersTest {
       sender.runtime.peers().setEndpoints(stale);
 
       Publish message = new Publish(0, new byte[1]);
-      assertThat(sender.runtime.ask(Address.shard(-1, ECHO.id()), message, TestNode.PATIENCE).join()).isNotNull();
+      assertThat(
+              sender.runtime.ask(Address.shard(-1, ECHO.id()), message, TestNode.PATIENCE).join())
+          .isNotNull();
       sender.runtime.peers().setEndpoints(stale);
 
       assertThat(answers(sender, TestNode.PATIENCE)).isTrue();

@@ -196,7 +196,10 @@ final class FakeContext implements Context {
     // The fake network finds hosts by their IDs.
   }
 
- @Override public void setBranch(long branch) { host.branch = branch; }
+  @Override
+  public void setBranch(long branch) {
+    host.branch = branch;
+  }
 
   @Override
   public Runnable listen(int lane, ClientListener listener) {

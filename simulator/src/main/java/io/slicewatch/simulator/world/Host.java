@@ -19,10 +19,11 @@ public final class Host {
   private static final long AWAKE = -1;
 
   /** Null on a host that follows no map, such as a subscriber's. */
- @Nullable Long branch;
- boolean full;
+  @Nullable Long branch;
 
- private final World world;
+  boolean full;
+
+  private final World world;
   private final int id;
   private final String endpoint;
   private final SplittableRandom random;
@@ -161,14 +162,17 @@ public final class Host {
       throw new IllegalStateException("host " + id + " is running");
     }
     running = true;
-    life++; branch = null;
+    life++;
+    branch = null;
     world.network().resetConnectionsOf(this);
   }
 
   /** Makes a node refuse new connections to lanes, as one does that is out of open files. */
- public void setFull(boolean isFull) { full = isFull; }
+  public void setFull(boolean isFull) {
+    full = isFull;
+  }
 
- public void pause() {
+  public void pause() {
     paused = running;
   }
 

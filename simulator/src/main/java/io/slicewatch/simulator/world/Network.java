@@ -176,18 +176,23 @@ public final class Network {
     if (target == null || overCut || filter.loses(from, to, message)) {
       return;
     }
-    Message arriving = throughCodec(message); Long branch = world.host(from.node()).branch;
+    Message arriving = throughCodec(message);
+    Long branch = world.host(from.node()).branch;
     // Only what the cluster sends to itself has a cost, whatever a subscriber asks for.
     long bytes = to.kind() == Address.Kind.CALLER ? 0 : world.costs().bytesOf(message);
     carry(
         link,
         sendingNs(from.node(), bytes),
-        () -> target.run(target.life(), () -> {
-          boolean parted = branch != null && target.branch != null && !branch.equals(target.branch);
- if (!parted || isControl(from) || isControl(to)) {
-            target.deliver(from, to, arriving);
-          }
-        }));
+        () ->
+            target.run(
+                target.life(),
+                () -> {
+                  boolean parted =
+                      branch != null && target.branch != null && !branch.equals(target.branch);
+                  if (!parted || isControl(from) || isControl(to)) {
+                    target.deliver(from, to, arriving);
+                  }
+                }));
   }
 
   private static boolean isControl(Address actor) {

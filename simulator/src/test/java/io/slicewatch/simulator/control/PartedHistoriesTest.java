@@ -68,7 +68,8 @@ class PartedHistoriesTest {
 
       for (int node : List.of(3, 4)) {
         assertThat(reasons(rig, node)).singleElement().asString().contains("stood down");
-        assertThat(rig.ask(node, new Request.SetValue("late", ""))).isInstanceOf(Reply.Refused.class);
+        assertThat(rig.ask(node, new Request.SetValue("late", "")))
+            .isInstanceOf(Reply.Refused.class);
         assertThat(rig.map(node).settings().values()).containsKey("minority");
       }
       assertThat(rig.host(3).disk().paths()).isEqualTo(files);
@@ -78,7 +79,9 @@ class PartedHistoriesTest {
         rig.restartWith(node, withoutMapAndShards(rig.host(node).disk().image()));
       }
       rig.await("one cluster", 30, rig::allReady);
-      assertThat(rig.map(3).settings().values()).containsKey("majority").doesNotContainKey("minority");
+      assertThat(rig.map(3).settings().values())
+          .containsKey("majority")
+          .doesNotContainKey("minority");
     }
   }
 
@@ -179,12 +182,15 @@ class PartedHistoriesTest {
   }
 
   private static void override(ControlRig rig, int through, Integer... gone) {
-    assertThat(rig.ask(through, new Request.OverrideVoters(List.of(gone)))).isInstanceOf(Reply.Done.class);
+    assertThat(rig.ask(through, new Request.OverrideVoters(List.of(gone))))
+        .isInstanceOf(Reply.Done.class);
     rig.run(5);
   }
 
   private static FakeDisk.Image withoutMapAndShards(FakeDisk.Image disk) {
-    disk.files().keySet().removeIf(path -> path.startsWith("controller/") || path.startsWith("shard/"));
+    disk.files()
+        .keySet()
+        .removeIf(path -> path.startsWith("controller/") || path.startsWith("shard/"));
     return disk;
   }
 

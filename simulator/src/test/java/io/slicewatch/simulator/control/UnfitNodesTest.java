@@ -2,13 +2,13 @@ package io.slicewatch.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.simulator.world.FakeDisk;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +35,8 @@ class UnfitNodesTest {
 
       rig.await("its work has moved", 60, () -> holdsNothing(rig.map(1), node));
 
-      assertThat(reasons(rig)).anyMatch(reason -> reason.matches("node " + node + " .*disk, so other.*"));
+      assertThat(reasons(rig))
+          .anyMatch(reason -> reason.matches("node " + node + " .*disk, so other.*"));
       awaitTrim(rig);
       rig.host(1).kill();
       rig.boot(1);
@@ -69,7 +70,8 @@ class UnfitNodesTest {
 
       assertThat(rig.ask(0, new Request.Drain(3, false))).isInstanceOf(Reply.Done.class);
 
-      rig.await("both are empty", 90, () -> rig.map(0).member(3) == null && holdsNothing(rig.map(0), 2));
+      rig.await(
+          "both are empty", 90, () -> rig.map(0).member(3) == null && holdsNothing(rig.map(0), 2));
     }
   }
 
@@ -80,7 +82,8 @@ class UnfitNodesTest {
       strike(rig.host(1).disk(), Fault.NO_ROOM_FOR_CHECKPOINTS);
       rig.run(30);
 
-      assertThat(reasons(rig)).anyMatch(reason -> reason.contains("no other node can take its work"));
+      assertThat(reasons(rig))
+          .anyMatch(reason -> reason.contains("no other node can take its work"));
       assertThat(rig.map(0).members()).allMatch(member -> member.available());
     }
   }
@@ -90,8 +93,12 @@ class UnfitNodesTest {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       rig.run(20);
       int node = rig.map(0).shards().stream().mapToInt(ShardCopy::node).max().orElseThrow();
-      rig.world.network().setFilter((from, _, message) ->
-          from.node() == node && message instanceof ControlMessage.Heartbeat beat && !beat.checkpoints().isEmpty());
+      rig.world
+          .network()
+          .setFilter((from, _, message) ->
+              from.node() == node
+                  && message instanceof ControlMessage.Heartbeat beat
+                  && !beat.checkpoints().isEmpty());
       rig.running().forEach(each -> rig.host(each).disk().setCapacity(1_500L << 20));
 
       rig.await("its work has moved", 240, () -> holdsNothing(rig.map(0), node));
@@ -114,7 +121,12 @@ class UnfitNodesTest {
 
   private static void awaitTrim(ControlRig rig) {
     List<LogChain> before = rig.map(1).lanes();
-    rig.await("a trim", 300, () -> before.stream().allMatch(lane -> rig.map(1).log(lane.id()).trimOffset() > lane.trimOffset()));
+    rig.await(
+        "a trim",
+        300,
+        () ->
+            before.stream()
+                .allMatch(lane -> rig.map(1).log(lane.id()).trimOffset() > lane.trimOffset()));
   }
 
   private static List<String> reasons(ControlRig rig) {

@@ -62,7 +62,8 @@ public final class Repair {
                 .filter(sound)
                 .filter(old -> Range.positionsOf(old).contains(range.positions()))
                 .filter(old ->
-                    !plan.member(old.node()).givesUpWork() && !plan.member(own.getFirst().node()).givesUpWork())
+                    !plan.member(old.node()).givesUpWork()
+                        && !plan.member(own.getFirst().node()).givesUpWork())
                 .anyMatch(old -> plan.canPair(old.node(), own.getFirst().node())));
   }
 

@@ -1,14 +1,13 @@
 package io.slicewatch.cluster.control.consensus;
 
-import java.util.stream.Stream;
-import io.slicewatch.cluster.map.Lineage;
-import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probed;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Sealed;
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.PackedMap;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +45,12 @@ public final class Consensus {
   private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
   private static final long PROBE_PERIOD_NS = Duration.ofMillis(200).toNanos();
   private static final long ELECTION_PATIENCE_NS = Duration.ofMillis(400).toNanos();
-  /** A lone voter may be on a copy from before its cluster grew, whose leader calls every second. */
+
+  /**
+   * A lone voter may be on a copy from before its cluster grew, whose leader calls every second.
+   */
   private static final long LONE_VOTER_LISTENS_NS = Duration.ofSeconds(4).toNanos();
+
   private static final int LEAP_FROM_ONE_VOTER = 100;
   private static final int ENTRIES_PER_GENERATION = 1_000;
 
@@ -71,7 +75,9 @@ public final class Consensus {
   private final Seat self;
   private final Listener listener;
   private final Ledger ledger;
-  private final LearnedMaps learned; private final Recovery recovery; private final long startedNs;
+  private final LearnedMaps learned;
+  private final Recovery recovery;
+  private final long startedNs;
   private @Nullable RaftGroup group;
   private @Nullable ClusterMap committed;
   private Context.@Nullable Timer probeTimer;
@@ -86,9 +92,11 @@ public final class Consensus {
     this.context = context;
     this.self = new Seat(context.self().node(), bootId);
     this.listener = listener;
-    this.ledger = new Ledger(context, FOLDER); this.learned = new LearnedMaps(context, FOLDER + "/learned");
+    this.ledger = new Ledger(context, FOLDER);
+    this.learned = new LearnedMaps(context, FOLDER + "/learned");
     this.recovery = new Recovery(context, this::standing);
-    this.startedNs = context.monotonicNs(); this.probedNs = startedNs;
+    this.startedNs = context.monotonicNs();
+    this.probedNs = startedNs;
   }
 
   public static Address address(int node) {
@@ -126,7 +134,8 @@ public final class Consensus {
   }
 
   public void stop() {
-    ledger.close(); learned.close();
+    ledger.close();
+    learned.close();
   }
 
   /** The leader that this node follows as a voter, or {@link #NOBODY}. */
@@ -166,7 +175,10 @@ public final class Consensus {
    */
   public Lineage.Fork newLoneFork() {
     long generation = ledger.generation() + LEAP_FROM_ONE_VOTER / 2;
-    return new Lineage.Fork(context.random().nextLong(), generation * ClusterMap.VERSIONS_PER_GENERATION, context.wallNs());
+    return new Lineage.Fork(
+        context.random().nextLong(),
+        generation * ClusterMap.VERSIONS_PER_GENERATION,
+        context.wallNs());
   }
 
   /** The leader proposes one delta at a time, and then hears that it is committed, or resigns. */
@@ -268,8 +280,10 @@ public final class Consensus {
   }
 
   private void compare(Address from, Standing theirs) {
-    if (!agreesWith(theirs.ancestry())) { return; }
- recovery.heard(theirs);
+    if (!agreesWith(theirs.ancestry())) {
+      return;
+    }
+    recovery.heard(theirs);
     if (theirs.generation() < ledger.generation()) {
       announce(from);
     }
@@ -313,13 +327,17 @@ public final class Consensus {
   /** The newest map that this node could give, committed or not. */
   private @Nullable ClusterMap newest() {
     ClusterMap tip = ledger.base() == null ? null : ledger.tip();
-    return committed != null && (tip == null || committed.version() > tip.version()) ? committed : tip;
+    return committed != null && (tip == null || committed.version() > tip.version())
+        ? committed
+        : tip;
   }
 
   /** Moves on to the generation of a map, and takes this process's seat in it if it has one. */
   private void adopt(ClusterMap map) {
     leaveGroup();
-    recovery.forget(); ledger.rebase(map); listener.stored(map);
+    recovery.forget();
+    ledger.rebase(map);
+    listener.stored(map);
     if (map.generation() >= promised && map.control().seats().contains(self)) {
       LOG.info("controller generation {} has voters {}", map.generation(), map.voters());
       vouched = false;
@@ -328,8 +346,6 @@ public final class Consensus {
     }
     probeWhileLeaderless(ELECTION_PATIENCE_NS);
   }
-
-  
 
   private void leaveGroup() {
     if (group != null) {
@@ -358,7 +374,8 @@ public final class Consensus {
     List<Integer> voters = voters();
     if (leader() == NOBODY && voters.contains(self.node())) {
       probeTimer = context.schedule(PROBE_PERIOD_NS, this::probeIfLeaderless);
-      recovery.probe(standing().electors()); considerRecovery();
+      recovery.probe(standing().electors());
+      considerRecovery();
     }
   }
 
@@ -390,8 +407,6 @@ public final class Consensus {
         ledger.isStalled(),
         vouched);
   }
-
-  
 
   private final class GroupListener implements RaftGroup.Listener {
     @Override

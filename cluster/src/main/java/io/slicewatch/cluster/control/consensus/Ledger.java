@@ -1,14 +1,14 @@
 package io.slicewatch.cluster.control.consensus;
 
-import io.slicewatch.cluster.runtime.Context;
-import java.util.ArrayDeque;
-import java.time.Duration;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.PackedMap;
 import io.slicewatch.cluster.map.StoredRecords;
+import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +29,9 @@ final class Ledger {
   /** The first record of a file has a base, and the others an entry. */
   record Stored(@Nullable PackedMap base, @Nullable Entry entry) {}
 
-  private final Context context; private final Disk disk; private final String folder;
+  private final Context context;
+  private final Disk disk;
+  private final String folder;
   private final List<Entry> entries = new ArrayList<>();
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
   private @Nullable ClusterMap base;
@@ -38,10 +40,14 @@ final class Ledger {
   private long durableIndex;
   private long syncingIndex;
   private long syncingSinceNs;
- private boolean dirty;
-  private boolean syncing; private boolean runningTasks;
+  private boolean dirty;
+  private boolean syncing;
+  private boolean runningTasks;
 
-  Ledger(Context context, String folder) { this.context = context; this.disk = context.disk(); this.folder = folder;
+  Ledger(Context context, String folder) {
+    this.context = context;
+    this.disk = context.disk();
+    this.folder = folder;
   }
 
   /** Reads the newest file that has a base. */

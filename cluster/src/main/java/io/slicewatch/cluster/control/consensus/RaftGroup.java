@@ -50,7 +50,7 @@ final class RaftGroup implements StateMachine, Transport {
 
   private record Acknowledgement(Seat leader, RaftWire.Appended appended) {}
 
- private final Context context;
+  private final Context context;
   private final Ledger ledger;
   private final Listener listener;
   private final Seat self;
@@ -177,7 +177,8 @@ final class RaftGroup implements StateMachine, Transport {
    */
   private void acknowledgeOnceSynced(Seat leader, RaftWire.Appended appended) {
     if (unsynced != null) {
-      send(leader, new RaftWire.Appended(appended.header(), ledger.durableIndex(), appended.flow()));
+      send(
+          leader, new RaftWire.Appended(appended.header(), ledger.durableIndex(), appended.flow()));
     }
     boolean waits = unsynced != null;
     unsynced = new Acknowledgement(leader, appended);

@@ -1,12 +1,11 @@
 package io.slicewatch.cluster.control.consensus;
 
-import java.util.stream.Stream;
-import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Seal;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Sealed;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.PackedMap;
 import io.slicewatch.cluster.map.Seat;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,9 @@ final class Recovery {
   private record Heard(Standing standing, long atNs) {}
 
   /** Only an override has a fork. */
-  private record Attempt(long generation, Lineage.@Nullable Fork fork,
+  private record Attempt(
+      long generation,
+      Lineage.@Nullable Fork fork,
       long startedNs,
       List<Integer> asked,
       Map<Integer, Sealed> answers) {}
@@ -94,7 +96,8 @@ final class Recovery {
     Map<Integer, Standing> all = standings();
     Standing own = self.get();
     all.keySet().retainAll(own.electors());
-    List<Standing> voters = all.values().stream().filter(other -> own.voters().contains(other.node())).toList();
+    List<Standing> voters =
+        all.values().stream().filter(other -> own.voters().contains(other.node())).toList();
     if (own.voters().contains(own.node())) {
       Standing newest = Standing.newest(voters);
       if (newest.node() == own.node() && !canElect(newest, all) && enough(newest, all)) {
@@ -137,7 +140,8 @@ final class Recovery {
     }
   }
 
-  private void seal(List<Integer> nodes, long generation, Lineage.@Nullable Fork fork) { attempt = new Attempt(generation, fork, context.monotonicNs(), nodes, new TreeMap<>());
+  private void seal(List<Integer> nodes, long generation, Lineage.@Nullable Fork fork) {
+    attempt = new Attempt(generation, fork, context.monotonicNs(), nodes, new TreeMap<>());
     nodes.forEach(node -> send(node, new Seal(generation)));
   }
 
@@ -148,7 +152,8 @@ final class Recovery {
     List<Seat> seats =
         all.stream()
             .map(Standing::process)
-            .filter(seat -> done.fork != null || voters.contains(seat.node()) || seat.equals(newest.standby()))
+            .filter(seat ->
+                done.fork != null || voters.contains(seat.node()) || seat.equals(newest.standby()))
             .sorted(Comparator.comparing(seat -> seat.node() != context.self().node()))
             .toList();
     for (Seat seat : seats) {
@@ -174,7 +179,10 @@ final class Recovery {
             .filter(seat -> all.values().stream().anyMatch(other -> other.replaces(seat)))
             .count();
     // Those that are left must commit a map that seats a restarted voter.
-    long stalledSeats = all.values().stream().filter(other -> other.stalled() && newest.seats().contains(other.process())).count();
+    long stalledSeats =
+        all.values().stream()
+            .filter(other -> other.stalled() && newest.seats().contains(other.process()))
+            .count();
     if ((emptySeats > 0 ? emptySeats + stalledSeats : 0) * 2 >= newest.seats().size()) {
       return false;
     }
@@ -188,17 +196,23 @@ final class Recovery {
 
   private static boolean enough(Standing newest, Map<Integer, Standing> all) {
     List<Seat> seats = newest.seats();
-    List<Seat> withStandby = Stream.concat(seats.stream(), Stream.ofNullable(newest.standby())).toList();
+    List<Seat> withStandby =
+        Stream.concat(seats.stream(), Stream.ofNullable(newest.standby())).toList();
     return (enough(seats, all) || hasTrustedMajority(withStandby, all))
         && (newest.nextSeats().equals(seats) || enough(newest.nextSeats(), all));
   }
 
   private static boolean enough(List<Seat> seats, Map<Integer, Standing> all) {
-    return seats.stream().allMatch(seat -> all.containsKey(seat.node())) || hasTrustedMajority(seats, all);
+    return seats.stream().allMatch(seat -> all.containsKey(seat.node()))
+        || hasTrustedMajority(seats, all);
   }
 
   private static boolean hasTrustedMajority(List<Seat> seats, Map<Integer, Standing> all) {
-    long trusted = seats.stream().map(seat -> all.get(seat.node())).filter(standing -> standing != null && standing.trustedIn(seats)).count();
+    long trusted =
+        seats.stream()
+            .map(seat -> all.get(seat.node()))
+            .filter(standing -> standing != null && standing.trustedIn(seats))
+            .count();
     return trusted > seats.size() / 2;
   }
 

@@ -1,13 +1,13 @@
 package io.slicewatch.cluster.control.consensus;
 
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.Ancestry;
+import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.Seat;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much a node knows of the controller's state, for comparing with others.
@@ -32,10 +32,14 @@ public record Standing(
     long version,
     long committedVersion,
     List<Seat> seats,
-    List<Seat> nextSeats, @Nullable Seat standby, Lineage lineage, long promised,
+    List<Seat> nextSeats,
+    @Nullable Seat standby,
+    Lineage lineage,
+    long promised,
     boolean running,
     boolean hearsLeader,
-    boolean stalled, boolean vouched) {
+    boolean stalled,
+    boolean vouched) {
 
   private static final Comparator<Standing> BY_LOG =
       Comparator.comparingLong(Standing::generation)
@@ -48,16 +52,20 @@ public record Standing(
     return process.node();
   }
 
-  Ancestry ancestry() { return new Ancestry(lineage, version); }
+  Ancestry ancestry() {
+    return new Ancestry(lineage, version);
+  }
 
- /** The nodes that could hold something newer. */
+  /** The nodes that could hold something newer. */
   List<Integer> voters() {
     return Stream.concat(seats.stream(), nextSeats.stream()).map(Seat::node).distinct().toList();
   }
 
   /** The nodes that can help to start the next generation. */
   List<Integer> electors() {
-    return Stream.concat(voters().stream(), Stream.ofNullable(standby).map(Seat::node)).distinct().toList();
+    return Stream.concat(voters().stream(), Stream.ofNullable(standby).map(Seat::node))
+        .distinct()
+        .toList();
   }
 
   /** The one with the newest log by Raft's order, unless another has seen a later commit. */
