@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import java.util.stream.Stream;
 import io.slicewatch.cluster.control.ControlMessage.Health;
 import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -119,7 +120,7 @@ final class Shunning {
     // The leader hears both ends, and the end with more failed links is the likelier cause.
     Comparator<Integer> blame =
         Comparator.<Integer, Boolean>comparing(found::containsKey)
-            .thenComparing(node -> map.member(node) instanceof Member member && member.shunned())
+            .thenComparing(node -> Stream.ofNullable(map.member(node)).anyMatch(Member::shunned))
             .thenComparing(node -> node != self)
             .thenComparingInt(node -> cuts.getOrDefault(node, Set.of()).size())
             .thenComparingInt(node -> node);
@@ -142,8 +143,7 @@ final class Shunning {
             .filter(node -> node.up() && !unfit.contains(node))
             .map(Member::id)
             .filter(node ->
-                !(reports.get(node) instanceof Health health)
-                    || health.roomBytes() >= HEIRS_ROOM_BYTES)
+                Stream.ofNullable(reports.get(node)).allMatch(health -> health.roomBytes() >= HEIRS_ROOM_BYTES))
             .toList();
     return new LogPlacement(staying).pairAmong(rest).isPresent();
   }

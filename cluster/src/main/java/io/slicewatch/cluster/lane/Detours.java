@@ -53,10 +53,7 @@ public final class Detours implements Actor {
     if (message instanceof MapUpdate update) {
       follow(update.map());
     } else if (message instanceof DetourFrame frame
-        && open.get(frame.connection()) instanceof Detour detour
-        && !detour.end.receive(frame, detour.client::send)) {
-      detour.close();
-    }
+        ) { Detour detour = open.get(frame.connection()); if (detour != null && !detour.end.receive(frame, detour.client::send)) { detour.close(); } }
   }
 
   private void follow(ClusterMap next) {
