@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import java.util.stream.Stream;
 import io.slicewatch.cluster.control.ControlMessage.Health;
 import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Takes the work off nodes that send heartbeats but cannot do it. One copy that cannot checkpoint
@@ -143,7 +143,8 @@ final class Shunning {
             .filter(node -> node.up() && !unfit.contains(node))
             .map(Member::id)
             .filter(node ->
-                Stream.ofNullable(reports.get(node)).allMatch(health -> health.roomBytes() >= HEIRS_ROOM_BYTES))
+                Stream.ofNullable(reports.get(node))
+                    .allMatch(health -> health.roomBytes() >= HEIRS_ROOM_BYTES))
             .toList();
     return new LogPlacement(staying).pairAmong(rest).isPresent();
   }

@@ -52,8 +52,12 @@ public final class Detours implements Actor {
   public void receive(Address from, Message message) {
     if (message instanceof MapUpdate update) {
       follow(update.map());
-    } else if (message instanceof DetourFrame frame
-        ) { Detour detour = open.get(frame.connection()); if (detour != null && !detour.end.receive(frame, detour.client::send)) { detour.close(); } }
+    } else if (message instanceof DetourFrame frame) {
+      Detour detour = open.get(frame.connection());
+      if (detour != null && !detour.end.receive(frame, detour.client::send)) {
+        detour.close();
+      }
+    }
   }
 
   private void follow(ClusterMap next) {

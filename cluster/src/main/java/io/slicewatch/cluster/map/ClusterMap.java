@@ -138,7 +138,8 @@ public record ClusterMap(
         Stream.concat(control.seats.stream(), Stream.ofNullable(control.standby))
             .filter(old ->
                 seats.size() == 2 && seats.stream().noneMatch(seat -> seat.node() == old.node()))
-            .filter(old -> members.stream().anyMatch(node -> node.id() == old.node() && !node.draining()))
+            .filter(old ->
+                members.stream().anyMatch(node -> node.id() == old.node() && !node.draining()))
             .findFirst()
             .orElse(null);
     return with(control.seating(seats, standby));

@@ -333,7 +333,11 @@ public final class NodeAgent implements Actor {
           context.send(caller, new Reply.Refused(String.valueOf(whyNotReady()), true));
       case Request.GetStatus _ ->
           errands.run(request, STATUS_PATIENCE_NS, reply -> answerStatus(caller, reply));
-      case Request.OverrideVoters _ when rivalry.describe() != null -> context.send(caller, new Reply.Refused("nothing was overridden: there is a second controller. See status", false));
+      case Request.OverrideVoters _ when rivalry.describe() != null ->
+          context.send(
+              caller,
+              new Reply.Refused(
+                  "nothing was overridden: there is a second controller. See status", false));
       case Request.OverrideVoters _ when !overrideCallers.isEmpty() ->
           context.send(caller, new Reply.Refused("another override is under way", true));
       case Request.OverrideVoters _ -> askOwnController(overrideCallers, caller, request);
