@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.control.ControlMessage.Health;
 import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -120,7 +121,7 @@ final class Shunning {
     // The leader hears both ends, and the end with more failed links is the likelier cause.
     Comparator<Integer> blame =
         Comparator.<Integer, Boolean>comparing(found::containsKey)
-            .thenComparing(node -> Stream.ofNullable(map.member(node)).anyMatch(Member::shunned))
+            .thenComparing(node -> isShunned(map.member(node)))
             .thenComparing(node -> node != self)
             .thenComparingInt(node -> cuts.getOrDefault(node, Set.of()).size())
             .thenComparingInt(node -> node);
@@ -143,9 +144,12 @@ final class Shunning {
             .filter(node -> node.up() && !unfit.contains(node))
             .map(Member::id)
             .filter(node ->
-                Stream.ofNullable(reports.get(node))
-                    .allMatch(health -> health.roomBytes() >= HEIRS_ROOM_BYTES))
+                hasRoom(reports.get(node)))
             .toList();
     return new LogPlacement(staying).pairAmong(rest).isPresent();
   }
+
+private static boolean isShunned(@Nullable Member member) { return member != null && member.shunned(); }
+
+private static boolean hasRoom(@Nullable Health health) { return health == null || health.roomBytes() >= HEIRS_ROOM_BYTES; }
 }

@@ -53,7 +53,10 @@ public record ClusterMap(
       lineage = Objects.requireNonNullElse(lineage, Lineage.FIRST);
     }
 
-    Control seating(List<Seat> newSeats, @Nullable Seat newStandby) {
+    private List<Seat> seatsAndStandby() {
+ return standby == null ? seats : Stream.concat(seats.stream(), Stream.of(standby)).toList(); }
+
+ Control seating(List<Seat> newSeats, @Nullable Seat newStandby) {
       return new Control(newSeats, newStandby, lineage, nextNode, nextCopy, newLanes);
     }
 
@@ -135,7 +138,7 @@ public record ClusterMap(
 
   public ClusterMap withSeats(List<Seat> seats) {
     Seat standby =
-        Stream.concat(control.seats.stream(), Stream.ofNullable(control.standby))
+        control.seatsAndStandby().stream()
             .filter(old ->
                 seats.size() == 2 && seats.stream().noneMatch(seat -> seat.node() == old.node()))
             .filter(old ->

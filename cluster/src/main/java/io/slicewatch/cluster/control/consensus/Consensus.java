@@ -219,8 +219,7 @@ public final class Consensus {
    */
   public void override(List<Integer> gone, Consumer<@Nullable Impasse> done) {
     long generation = ledger.generation();
-    List<Integer> everyone =
-        Stream.ofNullable(newest()).flatMap(map -> map.members().stream()).map(Member::id).toList();
+    ClusterMap known = newest(); List<Integer> everyone = known == null ? List.of() : known.members().stream().map(Member::id).toList();
     for (int round = 0; round < 5; round++) {
       context.schedule(round * 2L * PROBE_PERIOD_NS, () -> recovery.probe(everyone));
     }

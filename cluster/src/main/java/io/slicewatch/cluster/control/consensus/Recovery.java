@@ -196,9 +196,8 @@ final class Recovery {
 
   private static boolean enough(Standing newest, Map<Integer, Standing> all) {
     List<Seat> seats = newest.seats();
-    List<Seat> withStandby =
-        Stream.concat(seats.stream(), Stream.ofNullable(newest.standby())).toList();
-    return (enough(seats, all) || hasTrustedMajority(withStandby, all))
+    
+    return (enough(seats, all) || hasTrustedMajority(newest.seatsAndStandby(), all))
         && (newest.nextSeats().equals(seats) || enough(newest.nextSeats(), all));
   }
 

@@ -63,12 +63,14 @@ public record Standing(
 
   /** The nodes that can help to start the next generation. */
   List<Integer> electors() {
-    return Stream.concat(voters().stream(), Stream.ofNullable(standby).map(Seat::node))
+    return Stream.concat(voters().stream(), seatsAndStandby().stream().map(Seat::node))
         .distinct()
         .toList();
   }
 
-  /** The one with the newest log by Raft's order, unless another has seen a later commit. */
+  List<Seat> seatsAndStandby() { return standby == null ? seats : Stream.concat(seats.stream(), Stream.of(standby)).toList(); }
+
+ /** The one with the newest log by Raft's order, unless another has seen a later commit. */
   static Standing newest(Collection<Standing> all) {
     Standing byLog = all.stream().max(BY_LOG).orElseThrow();
     return all.stream()
