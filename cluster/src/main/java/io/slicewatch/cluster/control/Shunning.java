@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.control.ControlMessage.Health;
 import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -14,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the work off nodes that send heartbeats but cannot do it. One copy that cannot checkpoint
@@ -143,13 +142,16 @@ final class Shunning {
         staying.stream()
             .filter(node -> node.up() && !unfit.contains(node))
             .map(Member::id)
-            .filter(node ->
-                hasRoom(reports.get(node)))
+            .filter(node -> hasRoom(reports.get(node)))
             .toList();
     return new LogPlacement(staying).pairAmong(rest).isPresent();
   }
 
-private static boolean isShunned(@Nullable Member member) { return member != null && member.shunned(); }
+  private static boolean isShunned(@Nullable Member member) {
+    return member != null && member.shunned();
+  }
 
-private static boolean hasRoom(@Nullable Health health) { return health == null || health.roomBytes() >= HEIRS_ROOM_BYTES; }
+  private static boolean hasRoom(@Nullable Health health) {
+    return health == null || health.roomBytes() >= HEIRS_ROOM_BYTES;
+  }
 }

@@ -54,9 +54,10 @@ public record ClusterMap(
     }
 
     private List<Seat> seatsAndStandby() {
- return standby == null ? seats : Stream.concat(seats.stream(), Stream.of(standby)).toList(); }
+      return standby == null ? seats : Stream.concat(seats.stream(), Stream.of(standby)).toList();
+    }
 
- Control seating(List<Seat> newSeats, @Nullable Seat newStandby) {
+    Control seating(List<Seat> newSeats, @Nullable Seat newStandby) {
       return new Control(newSeats, newStandby, lineage, nextNode, nextCopy, newLanes);
     }
 

@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -219,7 +218,9 @@ public final class Consensus {
    */
   public void override(List<Integer> gone, Consumer<@Nullable Impasse> done) {
     long generation = ledger.generation();
-    ClusterMap known = newest(); List<Integer> everyone = known == null ? List.of() : known.members().stream().map(Member::id).toList();
+    ClusterMap known = newest();
+    List<Integer> everyone =
+        known == null ? List.of() : known.members().stream().map(Member::id).toList();
     for (int round = 0; round < 5; round++) {
       context.schedule(round * 2L * PROBE_PERIOD_NS, () -> recovery.probe(everyone));
     }

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,7 +195,7 @@ final class Recovery {
 
   private static boolean enough(Standing newest, Map<Integer, Standing> all) {
     List<Seat> seats = newest.seats();
-    
+
     return (enough(seats, all) || hasTrustedMajority(newest.seatsAndStandby(), all))
         && (newest.nextSeats().equals(seats) || enough(newest.nextSeats(), all));
   }

@@ -68,9 +68,11 @@ public record Standing(
         .toList();
   }
 
-  List<Seat> seatsAndStandby() { return standby == null ? seats : Stream.concat(seats.stream(), Stream.of(standby)).toList(); }
+  List<Seat> seatsAndStandby() {
+    return standby == null ? seats : Stream.concat(seats.stream(), Stream.of(standby)).toList();
+  }
 
- /** The one with the newest log by Raft's order, unless another has seen a later commit. */
+  /** The one with the newest log by Raft's order, unless another has seen a later commit. */
   static Standing newest(Collection<Standing> all) {
     Standing byLog = all.stream().max(BY_LOG).orElseThrow();
     return all.stream()
