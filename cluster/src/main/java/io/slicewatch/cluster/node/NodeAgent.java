@@ -6,6 +6,7 @@ import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.clock.EmitterWitnesses;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage;
+import io.slicewatch.cluster.clock.SuspensionWatch;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Echo;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
@@ -68,6 +69,7 @@ public final class NodeAgent implements Actor {
   private final NodeConfig config;
   private final Member self;
   private final SlewedClock clock;
+  private final SuspensionWatch suspensions;
   private final ClockFollower follower;
   private final EmitterWitnesses witnesses;
   private final ClockMemory memory;
@@ -100,6 +102,7 @@ public final class NodeAgent implements Actor {
     this.config = config;
     this.self = config.self().withBoot(bootId);
     this.clock = new SlewedClock(context::monotonicNs, context::wallNs);
+    this.suspensions = new SuspensionWatch(context, clock);
     this.follower = new ClockFollower(clock, bootId);
     this.witnesses = new EmitterWitnesses(context, clock, config.clusterId());
     this.memory = new ClockMemory(context, clock, witnesses);
@@ -178,6 +181,7 @@ public final class NodeAgent implements Actor {
   }
 
   private void keepProbingClock() {
+    suspensions.check();
     probeClock();
     context.schedule(ClockMessage.probePeriodNs(peers.count()), this::keepProbingClock);
   }
@@ -214,7 +218,7 @@ public final class NodeAgent implements Actor {
     return pulse == null
         ? null
         : new Echo(
-            pulse.leadership().token(), pulse.leaderNs() + context.monotonicNs() - lastPulseNs);
+            pulse.leadership().token(), pulse.leaderNs(), lastPulseNs, context.monotonicNs());
   }
 
   private void takeCheckpoint(CopyCheckpointed report) {
