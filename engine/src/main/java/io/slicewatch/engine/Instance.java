@@ -33,6 +33,8 @@ public record Instance(
    * @param enteredTrigger of the last step with an arrow, or {@link #TIMER}
    * @param enteredFrom the state before that step
    * @param changedTrigger of the last step since then that only set variables
+   * @param enteredErrorNs how far the time of the last step with an arrow may be off
+   * @param worstErrorNs the same for the worst of the three
    */
   public record Story(
       long openedNs,
@@ -42,7 +44,9 @@ public record Instance(
       int enteredTrigger,
       int enteredFrom,
       long changedNs,
-      int changedTrigger) {
+      int changedTrigger,
+      int enteredErrorNs,
+      int worstErrorNs) {
     public static final long NO_TIME = Long.MIN_VALUE;
     public static final int TIMER = -1;
   }

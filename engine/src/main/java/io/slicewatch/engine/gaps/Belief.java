@@ -113,6 +113,16 @@ record Belief(List<World> worlds) {
     return kept.size() == worlds.size() ? this : new Belief(kept);
   }
 
+  /** Lets each hidden world rest on its events at times up to so much earlier or later. */
+  Belief widened(long byNs) {
+    List<World> wider = new ArrayList<>(worlds.size());
+    for (World world : worlds) {
+      Cause cause = world.cause();
+      wider.add(cause == null ? world : world.restingOn(cause.widened(byNs)));
+    }
+    return new Belief(wider);
+  }
+
   List<World> hidden() {
     List<World> hidden = new ArrayList<>(worlds);
     hidden.removeIf(World::isPlain);

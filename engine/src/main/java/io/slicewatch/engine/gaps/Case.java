@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.Timer;
@@ -19,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Case {
 
-  /** The moves of the binding's own instance: in the engine's row, and in every world. */
-  record Outcome(Move inRow, List<Move> moves) {
+  /** The moves of the binding's own instance: in the engine's row, and in every world.
+   *
+   * @param wasAstray whether dropped events had left the plain worlds other than the rows
+   */
+  record Outcome(Move inRow, List<Move> moves, boolean wasAstray) {
     static final Outcome NOTHING =
-        new Outcome(Move.staying(World.NONE), List.of(Move.staying(World.NONE)));
+        new Outcome(Move.staying(World.NONE), List.of(Move.staying(World.NONE)), false);
   }
 
   /** Hears of each deadline that a case passes. */
@@ -53,10 +57,12 @@ final class Case {
   boolean reported;
 
   /**
-   * Whether a dropped event, or one after it, had an error bound. The search for races follows the
-   * rows, so it never sees a failure that only the dropped event leads to.
+   * Whether the errors of clocks may have decided a step since a dropped event. The search for races
+   * follows the rows, so it never sees a failure that only the dropped event leads to.
    */
   boolean hasInexactTimes;
+
+  Straying straying = Straying.NONE;
 
   /** How many events it has taken since a dropped one left a total unknown. */
   int stepsWithLostTotal;
@@ -87,6 +93,7 @@ final class Case {
     Case extended = new Case(shape, longer, base.clone(), possible.clone(), nextNs);
     extended.drops = drops;
     extended.hasInexactTimes = hasInexactTimes;
+    extended.straying = straying.inherited();
     return extended;
   }
 
@@ -104,6 +111,47 @@ final class Case {
   /** Whether nothing is possible but what the engine's rows say. */
   boolean agreesWithRows() {
     return isWithin(base);
+  }
+
+  /** Whether some plain world differs from the rows. */
+  boolean isAstray() {
+    for (int level = 0; level < possible.length; level++) {
+      if (!base[level].covers(possible[level].keeping(_ -> false))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether an event at a time may have come before the step that ended a drop's effect. */
+  boolean isSettling(long timeNs) {
+    return !drops.isEmpty() && timeNs < straying.overNs();
+  }
+
+  /** Notes an event that is taken while astray, or that makes it so. */
+  void strayThrough(Occasion.Event event) {
+    straying = event.hasErrorBound() ? straying.until(event.latestNs()) : straying;
+    long reachNs = Value.later(event.timeNs(), 2L * Protocol.MAX_ERROR_NS);
+    hasInexactTimes |=
+        straying.hasErrorBounds()
+            && (shape.readsTime
+                || Arrays.stream(possible)
+                    .flatMap(belief -> belief.worlds().stream())
+                    .anyMatch(world -> world.isPlain() && world.deadlineNs().low() <= reachNs));
+  }
+
+  /**
+   * Adds what hidden events may do at this moment, if a gap lies within the bounds of an event but
+   * not at its stamp.
+   */
+  void allowForGapsAround(Timeline timeline, Occasion.Event event) {
+    long timeNs = event.timeNs();
+    long types = timeline.hiddenBetween(event.earliestNs(), timeNs);
+    if ((types & ~timeline.hiddenBetween(timeNs, timeNs)) != 0) {
+      Belief[] met = new Drift(shape, binding.mask(), types, timeNs, timeNs, timeNs - 1).carry(possible);
+      possible = new Belief[met.length];
+      Arrays.setAll(possible, level -> met[level].widened(event.errorNs()).keeping(timeline::allows));
+    }
   }
 
   boolean isWithin(Belief[] wider) {
@@ -148,6 +196,7 @@ final class Case {
       return;
     }
     drops = Drops.without(drops, covered);
+    straying = drops.isEmpty() ? Straying.NONE : straying;
     for (int level = 0; level < possible.length && drops.isEmpty(); level++) {
       if (!possible[level].keeping(_ -> false).isExact()) {
         possible[level] = base[level].join(possible[level].hidden());
@@ -245,7 +294,7 @@ final class Case {
   private Outcome attempt(Step step, int level) {
     List<Move> inRows = moves(step, base, level);
     boolean isSame = Arrays.equals(base, 0, level + 1, possible, 0, level + 1);
-    return new Outcome(inRows.getFirst(), isSame ? inRows : moves(step, possible, level));
+    return new Outcome(inRows.getFirst(), isSame ? inRows : moves(step, possible, level), !drops.isEmpty() && isAstray());
   }
 
   static List<Move> moves(Step step, Belief[] chain, int level) {

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.program.Timer;
+import java.util.Arrays;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -183,9 +185,14 @@ final class Cases {
 
   /** Works out a case without its own stored one. */
   Case open(Binding binding, @Nullable Instance row, long timeNs) {
+    return open(binding, row, timeNs, 0);
+  }
+
+  /** Does the same for steps whose times may be off, which is as if each gap were wider. */
+  Case open(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
-        above == null ? presume(binding, row, timeNs) : peek(above, timeNs).extendedTo(binding);
+        above == null ? presume(binding, row, timeNs, marginNs) : peek(above, timeNs).extendedTo(binding);
     for (int mask : shape.partMasks) {
       if (!shape.isScope(mask) && table.hasPart(binding, mask)) {
         Case pin = peek(binding.project(mask), timeNs);
@@ -209,12 +216,12 @@ final class Cases {
     return null;
   }
 
-  private Case presume(Binding binding, @Nullable Instance given, long timeNs) {
+  private Case presume(Binding binding, @Nullable Instance given, long timeNs, long marginNs) {
     Case presumed = fromRows(binding, given, timeNs);
     Instance row = binding.mask() == shape.version.fullMask() ? given : null;
-    Standing standing = marker.isNeeded() ? standingForReplay(binding, row, timeNs) : null;
+    Standing standing = marker.isNeeded() ? standingForReplay(binding, row, timeNs, marginNs) : null;
     if (standing != null && standing.fromNs() <= timeNs) {
-      Replay replay = new Replay(presumption, timeline, standing, presumed);
+      Replay replay = new Replay(presumption, timeline.widened(marginNs), standing, presumed);
       for (int mask : shape.partMasks) {
         PartMark part =
             RuleShape.inside(mask, binding.mask()) ? marks.findPart(binding.project(mask)) : null;
@@ -222,14 +229,15 @@ final class Cases {
           replay.add(part, mask);
         }
       }
-      presumed.possible = replay.beliefsAt(timeNs, row);
+      Belief[] beliefs = replay.beliefsAt(timeNs, row);
+      Arrays.setAll(presumed.possible, level -> beliefs[level].widened(marginNs));
     }
     return presumed;
   }
 
   /** A row whose opening event minted one of its keys owes nothing to the gaps before that. */
-  private Standing standingForReplay(Binding binding, @Nullable Instance row, long timeNs) {
-    Standing usual = standing(binding, row, timeNs);
+  private Standing standingForReplay(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
+    Standing usual = standing(binding, row, timeNs, marginNs);
     long openedNs = usual.openedNs();
     int minted = row == null ? 0 : shape.mintedMask(row.story().openedTrigger(), openedNs);
     if (row == null
@@ -239,7 +247,7 @@ final class Cases {
                 != 0)) {
       return usual;
     }
-    long fromNs = timeline.firstHiddenNs(0, openedNs);
+    long fromNs = Standing.earlier(timeline.firstHiddenNs(0, openedNs - marginNs), marginNs);
     boolean isUntouched = fromNs > timeNs && (usual.mark() == null || !presumption.isExact());
     return isUntouched || (usual.mark() == null && fromNs > openedNs)
         ? Standing.ofRowOpenedBefore(presumption, row, fromNs, timeNs)
@@ -247,8 +255,18 @@ final class Cases {
   }
 
   Standing standing(Binding binding, @Nullable Instance row, long timeNs) {
+    return standing(binding, row, timeNs, 0);
+  }
+
+  private Standing standing(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
     Mark mark = marks.find(binding, Standing.openedNs(row, timeNs));
-    return Standing.of(shape, presumption, row, mark, timeNs);
+    return Standing.of(shape, presumption, row, mark, timeNs, marginNs);
+  }
+
+  /** When gaps with unknown keys first bore on a binding, or a time after this if they do not. */
+  long doubtFromNs(Binding binding, long timeNs) {
+    Instance row = binding.mask() == shape.version.fullMask() ? rowOf(binding) : null;
+    return standingForReplay(binding, row, timeNs, 0).fromNs();
   }
 
   /** Stores a case after an event at a time, until its next review. */
@@ -262,7 +280,7 @@ final class Cases {
     }
     doubt.touchedNs = timeNs;
     doubt.reviewNs = Value.later(timeNs, Marker.GRACE_NS);
-    if (isExactAndFinished(doubt, timeNs)) {
+    if (!doubt.isSettling(timeNs) && isExactAndFinished(doubt, timeNs)) {
       table.remove(doubt.binding);
     } else {
       // Whether it could be worked out again can be asked only once the rows have caught up.
@@ -305,14 +323,15 @@ final class Cases {
 
   /** Stores or forgets a case that, like the rows, has been brought to this time. */
   void review(Case doubt, long timeNs) {
-    if (isImplied(doubt, timeNs)) {
+    if (!doubt.isSettling(timeNs) && isImplied(doubt, timeNs)) {
       table.remove(doubt.binding);
       return;
     }
     if (doubt.reviewNs <= timeNs) {
       doubt.reviewNs = Value.later(timeNs, Math.max(Marker.GRACE_NS, timeNs - doubt.touchedNs));
     }
-    put(doubt, dueNs(doubt));
+    long settledNs = doubt.isSettling(timeNs) ? doubt.straying.overNs() : Timer.NEVER;
+    put(doubt, Math.min(dueNs(doubt), settledNs));
   }
 
   private boolean isImplied(Case doubt, long timeNs) {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Times;
 import com.dynatrace.hash4j.hashing.Hashing;
 
 /**
@@ -18,6 +19,11 @@ record Cause(long types, long fromNs, long untilNs) {
         ? this
         : new Cause(
             types | other.types, Math.min(fromNs, other.fromNs), Math.max(untilNs, other.untilNs));
+  }
+
+  /** The same events, at times up to so much earlier or later. */
+  Cause widened(long byNs) {
+    return byNs == 0 ? this : new Cause(types, Times.plus(fromNs, -byNs), Times.plus(untilNs, byNs));
   }
 
   long digest() {

@@ -24,6 +24,12 @@ record Decision(
         ruling.kind(), ruling.move().fails(), ruling.message(), ruling.cause(), drops);
   }
 
+  /** The same, where more hidden events may have spared the step. */
+  Decision alsoHeldBy(Cause more) {
+    Ruling.Kind weaker = kind == Ruling.Kind.VIOLATION ? Ruling.Kind.HELD_BACK : kind;
+    return new Decision(weaker, isSuspect, message, cause == null ? more : cause.join(more), drops);
+  }
+
   void write(ByteWriter out) {
     out.writeByte(kind.ordinal());
     out.writeByte(isSuspect ? 1 : 0);

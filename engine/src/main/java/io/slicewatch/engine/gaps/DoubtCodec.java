@@ -36,6 +36,9 @@ final class DoubtCodec {
       writeAll(out, doubt.possible[level].worlds(), DoubtCodec::writeWorld);
     }
     writeAll(out, doubt.drops, DoubtCodec::writeNotice);
+    if (!doubt.straying.equals(Straying.NONE)) {
+      doubt.straying.write(out);
+    }
     return out.toArray();
   }
 
@@ -54,6 +57,7 @@ final class DoubtCodec {
       doubt.possible[level] = new Belief(in.readAll(DoubtCodec::readWorld));
     }
     doubt.drops = in.readAll(DoubtCodec::readStretch);
+    doubt.straying = in.hasMore() ? Straying.read(in) : Straying.NONE;
     return doubt;
   }
 

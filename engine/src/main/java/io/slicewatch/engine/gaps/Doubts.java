@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -53,6 +54,9 @@ public final class Doubts implements GapHooks {
   /** A version that has yet to start must be told of its first event. */
   private static final Interest UNSTARTED = everyEvent();
 
+  private static final Interest FAILURES =
+      new Interest(new boolean[1], new boolean[0][], new boolean[0], Interest.Sieve.ALL, false);
+
   /** A gap of dropped events that has been reported for a rule. */
   private record Told(int rule, long gapId) {}
 
@@ -77,9 +81,15 @@ public final class Doubts implements GapHooks {
   public Interest interest(int rule) {
     if (hasStarted(rule)) {
       Tracker tracker = find(rule);
-      return tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
+      Interest own = tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
+      return own.isIdle() && isGapComing(rule) ? FAILURES : own;
     }
     return UNSTARTED;
+  }
+
+  /** Whether a step that is still to come may fail within its error bound of a gap's start. */
+  private boolean isGapComing(int rule) {
+    return ledger.startsAnyAfter(engine.cutNs(rule));
   }
 
   @Override
@@ -241,7 +251,18 @@ public final class Doubts implements GapHooks {
       @Nullable Route route,
       EventBlock block,
       int event) {
-    Tracker tracker = find(rule);
+    boolean isNearGap =
+        ledger.startsAnyAfter(verdict.timeNs())
+            && !ledger
+                .starting(
+                    engine.program().rule(rule),
+                    verdict.timeNs(),
+                    Value.later(verdict.timeNs(), 2L * Protocol.MAX_ERROR_NS))
+                .isEmpty();
+    if (isNearGap) {
+      reach(engine.program().rule(rule), verdict.timeNs());
+    }
+    Tracker tracker = isNearGap ? tracker(engine.program().rule(rule)) : find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(
           binding,
@@ -310,7 +331,7 @@ public final class Doubts implements GapHooks {
   private Tracker tracker(RuleVersion rule) {
     Tracker tracker = find(rule.index());
     if (tracker == null) {
-      tracker = new Tracker(editions.current(rule.index()), engine, sink, room);
+      tracker = new Tracker(editions.current(rule.index()), engine, sink, room, ledger);
       trackers = Arrays.copyOf(trackers, Math.max(trackers.length, rule.index() + 1));
       trackers[rule.index()] = tracker;
     }

@@ -45,13 +45,15 @@ final class Judge implements Case.TimerListener {
 
   final HeldBack heldBack;
   private final Cases cases;
+  private final Edges edges;
   private final Instances rows;
   private final VerdictSink sink;
   private final ScratchMap<Decision> awaited;
   private final Map<Topic, Wording> wordings = new HashMap<>();
 
-  Judge(Cases cases, Instances rows, VerdictSink sink, Room room) {
+  Judge(Cases cases, Edges edges, Instances rows, VerdictSink sink, Room room) {
     this.cases = cases;
+    this.edges = edges;
     this.rows = rows;
     this.sink = sink;
     this.awaited =
@@ -66,12 +68,7 @@ final class Judge implements Case.TimerListener {
 
   /** Rules on a step that the engine takes too. */
   void stepped(Case doubt, Outcome outcome, Occasion occasion) {
-    doubt.hasInexactTimes |=
-        !doubt.drops.isEmpty() && occasion instanceof Occasion.Event event && event.hasErrorBound();
-    Ruling ruling = Ruling.on(outcome, doubt.reported);
-    if (doubt.hasInexactTimes && !outcome.inRow().fails()) {
-      ruling = ruling.atMostDoubtful();
-    }
+    Ruling ruling = withDrops(Ruling.on(outcome, doubt.reported), doubt, outcome, occasion);
     boolean isSilent = ruling.kind() == Ruling.Kind.SILENT;
     Decision decision = Decision.of(ruling, doubt.drops);
     boolean isReader = occasion instanceof Occasion.Event event && event.route().isReader();
@@ -82,11 +79,64 @@ final class Judge implements Case.TimerListener {
       List<Evidence> evidence = new ArrayList<>();
       doubt.drops.forEach(drop -> evidence.add(Drops.evidence(drop)));
       evidence.add(occasion.evidence(ruling.move()));
-      carryOut(decision, doubt.binding, draft(id, doubt.binding, occasion.timeNs(), evidence));
+      carryOut(decision, doubt.binding, draft(id, doubt.binding, occasion.timeNs(), evidence), edges.sparing(doubt.binding, occasion));
     }
     doubt.reported |= ruling.kind() == Ruling.Kind.DOUBTFUL;
     if (!isReader) {
       drifted(doubt, occasion.timeNs());
+    }
+  }
+
+  /** Weighs what has happened since a case's dropped events, and notes this step with that. */
+  private Ruling withDrops(Ruling ruling, Case doubt, Outcome outcome, Occasion occasion) {
+    boolean followsDrop = outcome.wasAstray();
+    if (occasion instanceof Occasion.Event event) {
+      followsDrop |= !doubt.drops.isEmpty() && event.earliestNs() < doubt.straying.latestNs();
+      if (followsDrop) {
+        noteRace(doubt, event);
+      }
+      if (outcome.wasAstray()) {
+        doubt.strayThrough(event);
+      }
+    } else {
+      doubt.hasInexactTimes |= followsDrop && doubt.straying.hasErrorBounds();
+    }
+    boolean isUnsure = followsDrop && doubt.straying.hasRaced();
+    if (!outcome.inRow().fails()) {
+      Ruling own = isUnsure || doubt.hasInexactTimes ? ruling.atMostDoubtful() : ruling;
+      if (own.kind() == Ruling.Kind.VIOLATION || own.kind() == Ruling.Kind.HELD_BACK) {
+        doubt.straying = doubt.straying.onlyHastened(false);
+      }
+      return own;
+    }
+    Ruling own = isUnsure ? ruling.atMostDoubtful() : ruling;
+    return own.kind() == Ruling.Kind.DOUBTFUL ? ifFailedEarlier(own, doubt, outcome, occasion) : own;
+  }
+
+  /**
+   * A row's failure is a violation after all, if the drops gave one that has not been reported. With
+   * variables, the row's message might show values that no filling has.
+   */
+  private Ruling ifFailedEarlier(Ruling ruling, Case doubt, Outcome outcome, Occasion occasion) {
+    long timeNs = occasion.timeNs();
+    if (rule().variables().count() > 0
+        || (occasion instanceof Occasion.Event event && event.route().isReader())) {
+      return ruling;
+    } else if (doubt.straying.owedFailures() > 0) {
+      doubt.straying = doubt.straying.owing(-1);
+      return Ruling.asInRow(outcome);
+    }
+    Cause any = cases.presumption.causeAt(timeNs);
+    return doubt.straying.isOnlyHastened()
+            && cases.canOnlyHaveHastened(any, timeNs)
+        ? Ruling.asInRow(outcome)
+        : ruling;
+  }
+
+  /** Notes if an event that follows a drop, or is one, may have come in another order. */
+  void noteRace(Case doubt, Occasion.Event event) {
+    if (!doubt.straying.hasRaced() && edges.hasRacer(doubt.binding, event)) {
+      doubt.straying = doubt.straying.raced();
     }
   }
 
@@ -100,9 +150,13 @@ final class Judge implements Case.TimerListener {
     doubt.mayHaveFailed = false;
   }
 
-  /** Reports a binding if a dropped event was named by its state, or would have created it. */
+  /**
+   * Reports a binding if a dropped event was named by its state, or would have created it.
+   *
+   * @param failure what to say if the event fails whatever its fields were, which is a suspect
+   */
   void dropped(
-      Case doubt, @Nullable Instance row, Outcome outcome, Occasion.Event event, Stretch drop) {
+      Case doubt, @Nullable Instance row, Outcome outcome, @Nullable String failure, Occasion.Event event, Stretch drop) {
     int trigger = event.route().trigger();
     Move shown = null;
     for (Move move : outcome.moves()) {
@@ -128,10 +182,13 @@ final class Judge implements Case.TimerListener {
               doubt.binding.toMap(rule()),
               timeNs,
               event.timeNs(),
-              wording.message,
+              failure == null ? wording.message : failure,
               evidence,
               wording.reason,
-              wording.gaps));
+              wording.gaps,
+              failure != null,
+              null,
+              0));
     }
   }
 
@@ -201,14 +258,15 @@ final class Judge implements Case.TimerListener {
   }
 
   /** Takes a violation from the engine. With no ruling, no case says otherwise. */
-  void raised(Binding binding, Verdict violation, boolean owned) {
+  void raised(Binding binding, Verdict violation, boolean owned, Occasion step) {
     Decision decision = awaited.isEmpty() ? null : awaited.remove(key(violation.id()));
-    if (owned && decision == null && !cases.abandoned.has(binding)) {
+    Edges.Sparing sparing = owned ? edges.sparing(binding, step) : null;
+    if (owned && decision == null && sparing == null && !cases.abandoned.has(binding)) {
       sink.accept(violation);
     } else if (owned) {
       Decision exact =
           new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of());
-      carryOut(decision == null ? exact : decision, binding, violation);
+      carryOut(decision == null ? exact : decision, binding, violation, sparing);
     }
   }
 
@@ -238,11 +296,12 @@ final class Judge implements Case.TimerListener {
    * where the gap ends in the same instant.
    */
   void release(long nowNs) {
-    heldBack.release(held -> sink.accept(held.decidedAt(Math.max(nowNs, held.timeNs() + 1))));
+    heldBack.release(cause -> edges.awaitsGap(cause, nowNs), held -> sink.accept(held.decidedAt(Math.max(nowNs, held.timeNs() + 1))));
   }
 
-  private void carryOut(Decision decided, Binding binding, Verdict draft) {
-    Decision decision = decided;
+  private void carryOut(Decision decided, Binding binding, Verdict draft, Edges.@Nullable Sparing sparing) {
+    Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
+    List<Stretch> coming = sparing == null ? List.of() : sparing.coming();
     if (cases.abandoned.has(binding)) {
       List<Stretch> drops = cases.abandoned.drops(binding);
       decision =
@@ -251,6 +310,7 @@ final class Judge implements Case.TimerListener {
     Verdict violation = reworded(draft, decision.message());
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
+            && coming.isEmpty()
             && cases.canOnlyHaveHastened(
                 Objects.requireNonNull(decision.cause()), draft.timeNs()))) {
       sink.accept(violation);
@@ -265,6 +325,7 @@ final class Judge implements Case.TimerListener {
       String note = cases.abandoned.has(binding) ? Explanations.LOST_TOTAL : "";
       if (cause != null) {
         gaps.addAll(cases.timeline.blamedFor(cause, MAX_GAPS_NAMED));
+        coming.stream().limit(MAX_GAPS_NAMED).forEach(gaps::add);
         if (isHeld && gaps.stream().noneMatch(Judge::heldEvents)) {
           heldBack.hold(binding, violation, cause);
         }

@@ -1,5 +1,8 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.Collections;
+import java.util.ArrayList;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
@@ -15,21 +18,27 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
 /**
- * The notices that a rule version which has not started yet may need. They may be given in any
+ * The notices that a rule version which has not started yet may need, and those that lie ahead. They may be given in any
  * order and more than once.
  */
 final class Ledger {
   private static final int LEAST_SIZE_TO_PRUNE = 64;
 
   private final TreeSet<GapNotice> notices = new TreeSet<>(GapNotice.ORDER);
+  private long lastStartNs = Long.MIN_VALUE;
   private int pruneAtSize = LEAST_SIZE_TO_PRUNE;
 
   /** Adds a notice. No rule version can still start at or before {@code passedNs}. */
   void add(GapNotice notice, LongSupplier passedNs) {
-    if (notices.add(notice) && notices.size() >= pruneAtSize) {
+    if (note(notice) && notices.size() >= pruneAtSize) {
       prune(passedNs.getAsLong());
       pruneAtSize = Math.max(LEAST_SIZE_TO_PRUNE, 2 * notices.size());
     }
+  }
+
+  private boolean note(GapNotice notice) {
+    lastStartNs = notice.precedesEvents() ? Math.max(lastStartNs, notice.atNs()) : lastStartNs;
+    return notices.add(notice);
   }
 
   /** Dismissals are few, and stay so that a replayed notice cannot bring their gaps back. */
@@ -42,6 +51,27 @@ final class Ledger {
       }
     }
     notices.removeIf(notice -> !(notice instanceof Dismissed) && over.contains(notice.gapId()));
+  }
+
+  boolean startsAnyAfter(long timeNs) {
+    return lastStartNs > timeNs;
+  }
+
+  /** Returns the gaps that are placed in a stretch, as a rule sees them. */
+  List<Stretch> starting(RuleVersion rule, long afterNs, long untilNs) {
+    List<Stretch> gaps = new ArrayList<>();
+    for (GapNotice notice : notices.tailSet(new Dismissed(afterNs, Long.MAX_VALUE), false)) {
+      long atNs = notice.atNs();
+      if (atNs > untilNs) {
+        break;
+      } else if (notice instanceof Opened opened) {
+        gaps.add(new Stretch(atNs, opened.gap().seenBy(rule, atNs), Timeline.OPEN));
+      } else if (notice instanceof Stretch news) {
+        gaps.add(new Stretch(atNs, news.gap().seenBy(rule, atNs), news.untilNs(), news.lostEvents()));
+      }
+    }
+    gaps.removeIf(gap -> Collections.disjoint(gap.gap().types(), rule.eventNames()));
+    return gaps;
   }
 
   /** Returns the gaps that were announced before a time and last until then or longer. */
@@ -75,6 +105,6 @@ final class Ledger {
   }
 
   void read(ByteReader in) {
-    notices.addAll(in.readAll(DoubtCodec::readNotice));
+    in.readAll(DoubtCodec::readNotice).forEach(this::note);
   }
 }

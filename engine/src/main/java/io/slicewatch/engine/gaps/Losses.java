@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Case.Outcome;
@@ -31,7 +32,7 @@ final class Losses {
       Instance row = cases.rowOf(binding);
       Case plain = cases.fromRows(binding, row, event.timeNs());
       Outcome outcome = plain.attempt(step);
-      judge.dropped(plain, row, outcome, event, drop);
+      judge.dropped(plain, row, outcome, failure(outcome), event, drop);
       if (shape.isWriter(trigger) && !cases.abandoned.addIfListed(binding, drop)) {
         // A case that is abandoned at once need not know what other gaps may have done.
         boolean isHopeless =
@@ -53,19 +54,51 @@ final class Losses {
         false,
         doubt -> {
           tellDrift(doubt, event);
-          judge.dropped(doubt, cases.rowOf(doubt.binding), doubt.attempt(step), event, drop);
+          Outcome outcome = doubt.attempt(step);
+      judge.dropped(doubt, cases.rowOf(doubt.binding), outcome, failure(outcome), event, drop);
           follow(doubt, step, event, drop);
         });
   }
 
   private void follow(Case doubt, Step step, Occasion.Event event, Stretch drop) {
     Belief[] before = doubt.possible;
-    doubt.take(step, false);
+    noteWhetherHastening(doubt, event);
+    doubt.strayThrough(event);
+    Outcome outcome = doubt.take(step, false);
     if (!doubt.isWithin(before) || !doubt.agreesWithRows()) {
-      doubt.hasInexactTimes |= event.hasErrorBound();
+      judge.noteRace(doubt, event);
       doubt.blame(drop);
+      if (Ruling.on(outcome, true).kind() == Ruling.Kind.VIOLATION
+          && !doubt.straying.hasRaced()
+          && !doubt.hasInexactTimes) {
+        doubt.straying = doubt.straying.owing(1);
+      }
     }
     keep(doubt, event);
+  }
+
+  private static @Nullable String failure(Outcome outcome) {
+    return Ruling.on(outcome, true).plainFailure();
+  }
+
+  /** Call this before a case takes a lost or late event. */
+  private void noteWhetherHastening(Case doubt, Occasion.Event event) {
+    RuleShape shape = cases.shape();
+    doubt.straying =
+        doubt.straying.onlyHastened(
+            (doubt.straying.isOnlyHastened() || (doubt.drops.isEmpty() && !doubt.isAstray()))
+                && (shape.typeBit(event.route().trigger()) & shape.savingTypes()) == 0);
+  }
+
+  /** An event that may have come before a late one settles nothing that the late one left open. */
+  void allowForLateEventsAround(Case doubt, Occasion.Event event) {
+    for (Stretch drop : doubt.drops) {
+      if (drop.gap().reason() == Gap.Reason.LATE
+          && event.earliestNs() <= LateNews.widened(drop, 0, 0).untilNs()) {
+        admit(doubt, cases.shape().mask(event.route().trigger()), false);
+        return;
+      }
+    }
   }
 
   /** Takes an event with known keys whose time has already been judged. */
@@ -84,12 +117,15 @@ final class Losses {
         pins,
         doubt -> {
           tellDrift(doubt, event);
-          if (shape.isWriter(trigger)) {
-            admit(doubt, shape.mask(trigger), wasAllowedFor);
+      String failure = failure(doubt.attempt(event.step(shape)));
+      if (shape.isWriter(trigger)) {
+        noteWhetherHastening(doubt, event);
+        doubt.strayThrough(event);
+        admit(doubt, shape.mask(trigger), wasAllowedFor);
             doubt.blame(drop);
           }
           Instance row = cases.rowOf(doubt.binding);
-          judge.dropped(doubt, row, doubt.attempt(event.step(shape)), event, drop);
+          judge.dropped(doubt, row, doubt.attempt(event.step(shape)), failure, event, drop);
           keep(doubt, event);
         });
   }

@@ -39,6 +39,19 @@ sealed interface Occasion {
       return block.earliestNs(index) < block.latestNs(index);
     }
 
+    long earliestNs() {
+      return block.earliestNs(index);
+    }
+
+    long latestNs() {
+      return block.latestNs(index);
+    }
+
+    /** How far its time may be off, either way. */
+    long errorNs() {
+      return Math.max(timeNs() - earliestNs(), latestNs() - timeNs());
+    }
+
     Binding binding() {
       return Binding.of(route, block, index);
     }

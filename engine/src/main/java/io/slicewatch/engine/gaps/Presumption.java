@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.wire.Protocol;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -109,6 +110,7 @@ final class Presumption {
       // Unseen instances die within one lifetime, and the rows that met them within another.
       long lifetimeNs = shape.lifetimeNs();
       long lastNs = Value.later(Value.later(reach().lastHiddenNs, lifetimeNs), lifetimeNs);
+      lastNs = Value.later(lastNs, Protocol.MAX_ERROR_NS);
       endNs = timeline.allows(causeAt(Timer.NEVER)) ? Math.max(lastNs, nowNs) : nowNs;
     }
   }

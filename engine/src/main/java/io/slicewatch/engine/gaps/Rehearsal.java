@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
@@ -68,7 +69,7 @@ public final class Rehearsal {
     Path path = new Path(row);
     Case known = rowsAlone.fromRows(binding, row, engine.cutNs(shape.version.index()) + 1);
     Outcome outcome = play(known, question, path);
-    if (!outcome.inRow().fails() || !isBeyondDoubt(binding, row, path, timeNs, overdue)) {
+    if (!outcome.inRow().fails() || !isBeyondDoubt(binding, row, path, timeNs, overdue, marginNs(row, question.history))) {
       return null;
     }
     List<Evidence> evidence = path.evidence;
@@ -95,7 +96,7 @@ public final class Rehearsal {
    * become gaps. It is not enough that every world fails, since the engine may then know less.
    */
   private boolean isBeyondDoubt(
-      Binding binding, @Nullable Instance row, Path path, long timeNs, Map<String, Long> overdue) {
+      Binding binding, @Nullable Instance row, Path path, long timeNs, Map<String, Long> overdue, long marginNs) {
     long types = 0;
     long fromNs = Long.MAX_VALUE;
     for (Map.Entry<String, Long> late : overdue.entrySet()) {
@@ -104,14 +105,14 @@ public final class Rehearsal {
       fromNs = bits == 0 ? fromNs : Math.min(fromNs, late.getValue() + 1);
     }
     Cases cases = Objects.requireNonNullElse(doubted.get(), rowsAlone);
-    long earliestNs = Standing.openedNs(row, engine.cutNs(shape.version.index()) + 1);
+    long earliestNs = Standing.openedNs(row, engine.cutNs(shape.version.index()) + 1) - marginNs;
     if (cases.concern(binding)
         || cases.abandoned.has(binding)
         || cases.presumption.isBlurredAtOrAfter(earliestNs)
         || cases.marks.find(binding, earliestNs) != null) {
       return false;
     }
-    fromNs = Math.min(fromNs, cases.presumption.doubtFromNs(earliestNs));
+    fromNs = Math.min(fromNs, Standing.earlier(cases.presumption.doubtFromNs(earliestNs), marginNs));
     if (fromNs > timeNs) {
       return true;
     }
@@ -153,6 +154,15 @@ public final class Rehearsal {
         && arrow != null
         && arrow.target() >= 0
         && path.isUnconditional;
+  }
+
+  /** How far the time of any step that the engine will weigh may be off. */
+  private static long marginNs(@Nullable Instance row, EventBlock history) {
+    long marginNs = row == null ? 0 : row.story().worstErrorNs();
+    for (int event = 0; event < history.size(); event++) {
+      marginNs = Math.max(marginNs, ErrorGrade.errorNs(history.errorGrade(event)));
+    }
+    return marginNs;
   }
 
   private Occasion occasion(Question question) {

@@ -51,6 +51,9 @@ final class RuleShape {
   /** Whether no instance ever ends, and no running total is ever set afresh. */
   final boolean keepsTotals;
 
+  /** Whether a line or a deadline computes with the time. */
+  final boolean readsTime;
+
   private final List<Route> mintingRoutes;
   private final int[] maskByTrigger;
   private final long[] bitByTrigger;
@@ -84,6 +87,11 @@ final class RuleShape {
     this.masks = Arrays.stream(maskByTrigger).distinct().toArray();
     this.writers = triggersWith(RuleShape::writes).toArray();
     triggersWith(Line::readsFields).forEach(fieldReaders::set);
+    List<Expr> parts = new ArrayList<>();
+    rule.states().forEach(s -> s.transitions().forEach(line -> line.forEachExpr(parts::add)));
+    this.readsTime =
+        parts.stream().anyMatch(Expr.Time.class::isInstance)
+            || IntStream.range(0, version.stateCount()).anyMatch(s -> version.timer(s).isComputed());
     chooseScopes();
     this.partMasks = Arrays.stream(masks).filter(mask -> mask != version.fullMask()).toArray();
     this.mintingRoutes = version.routes().stream().filter(route -> mintedMask(route) != 0).toList();

@@ -67,6 +67,17 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
         isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false), saving);
   }
 
+  /** The violation of a row that fails. */
+  static Ruling asInRow(Outcome outcome) {
+    Move move = outcome.inRow();
+    return new Ruling(Kind.VIOLATION, move, message(move, List.of(), false), null);
+  }
+
+  /** The message, if the step fails in every plain world. */
+  @Nullable String plainFailure() {
+    return kind == Kind.VIOLATION || kind == Kind.HELD_BACK ? message : null;
+  }
+
   Ruling atMostDoubtful() {
     return kind == Kind.SILENT ? this : new Ruling(Kind.DOUBTFUL, move, message, cause);
   }

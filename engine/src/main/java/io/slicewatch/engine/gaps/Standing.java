@@ -26,15 +26,24 @@ record Standing(
     return row == null ? timeNs : row.story().openedNs();
   }
 
-  /** Finds the standing of a binding with a row, if it is whole and has one, and a mark. */
+  static long earlier(long fromNs, long byNs) {
+    return fromNs == Presumption.NOT_YET ? fromNs : Math.max(Math.min(0, fromNs), fromNs - byNs);
+  }
+
+  /**
+   * Finds the standing of a binding with a row, if it is whole and has one, and a mark.
+   *
+   * @param marginNs how far the times of its steps may be off
+   */
   static Standing of(
       RuleShape shape,
       Presumption presumption,
       @Nullable Instance row,
       @Nullable Mark mark,
-      long timeNs) {
+      long timeNs,
+      long marginNs) {
     long openedNs = openedNs(row, timeNs);
-    long fromNs = presumption.doubtFromNs(openedNs);
+    long fromNs = earlier(presumption.doubtFromNs(openedNs - marginNs), marginNs);
     Deviations unmarked = presumption.unmarked(timeNs);
     if (mark == null && row != null && openedNs < fromNs && fromNs <= timeNs) {
       return ofRowOpenedBefore(presumption, row, fromNs, timeNs);
@@ -47,12 +56,12 @@ record Standing(
     long unseen = mayBeUnseen && fromNs <= openedNs ? unmarked.at(World.ABSENT) : 0;
     Deviations deviations;
     if (isInLife) {
-      deviations = presumption.since(mark.timeNs(), mark.rowState(), mark.states(), timeNs);
+      deviations = presumption.since(mark.timeNs() - marginNs, mark.rowState(), mark.states(), timeNs);
     } else if (hadRow && mark.timeNs() == openedNs) {
       // Nothing says whether this row made the mark, or one that ended in the same instant.
       deviations = presumption.widest(timeNs);
     } else {
-      deviations = presumption.since(mark.timeNs(), World.ABSENT, mark.states() | unseen, timeNs);
+      deviations = presumption.since(mark.timeNs() - marginNs, World.ABSENT, mark.states() | unseen, timeNs);
     }
     return new Standing(
         openedNs, Math.min(fromNs, mark.fromNs()), mark, isInLife, mayBeUnseen, deviations);

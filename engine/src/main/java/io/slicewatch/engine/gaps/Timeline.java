@@ -43,10 +43,32 @@ final class Timeline {
     }
   }
 
-  private final Map<Long, Entry> open = new HashMap<>();
-  private final Map<Long, TreeSet<Entry>> openByTypes = new TreeMap<>();
-  private final List<Entry> closed = new ArrayList<>();
-  private final List<Cause> windows = new ArrayList<>();
+  private final Map<Long, Entry> open;
+  private final Map<Long, TreeSet<Entry>> openByTypes;
+  private final List<Entry> closed;
+  private final long marginNs;
+  private final List<Cause> windows;
+
+  Timeline() {
+    this.open = new HashMap<>();
+    this.openByTypes = new TreeMap<>();
+    this.closed = new ArrayList<>();
+    this.windows = new ArrayList<>();
+    this.marginNs = 0;
+  }
+
+  private Timeline(Timeline exact, long marginNs) {
+    this.open = exact.open;
+    this.openByTypes = exact.openByTypes;
+    this.closed = exact.closed;
+    this.windows = exact.windows.stream().map(window -> window.widened(marginNs)).toList();
+    this.marginNs = marginNs;
+  }
+
+  /** Returns a view, for reading, as steps see it whose times may be off by so much. */
+  Timeline widened(long byNs) {
+    return byNs == 0 ? this : new Timeline(this, byNs);
+  }
 
   boolean has(long gapId) {
     return open.containsKey(gapId) || closed.stream().anyMatch(entry -> entry.id() == gapId);
@@ -177,7 +199,8 @@ final class Timeline {
   }
 
   /** Whether some gap could have held the event that a cause asks for. */
-  boolean allows(Cause cause) {
+  boolean allows(Cause asked) {
+    Cause cause = asked.widened(marginNs);
     for (TreeSet<Entry> sameTypes : openByTypes.values()) {
       if (sameTypes.first().reach.overlaps(cause)) {
         return true;

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -47,9 +48,11 @@ final class Tracker {
   /** The row whose timer was shown last. If that fails, it is still as it was. */
   private @Nullable Instance dueRow;
 
-  Tracker(RuleVersion rule, Instances rows, VerdictSink sink, Room room) {
-    this.cases = new Cases(new RuleShape(rule), rows, room);
-    this.judge = new Judge(cases, rows, sink, room);
+  Tracker(RuleVersion rule, Engine engine, VerdictSink sink, Room room, Ledger ledger) {
+    this.cases = new Cases(new RuleShape(rule), engine, room);
+    this.judge = 
+        new Judge(cases, new Edges(cases, ledger, (binding, event) ->
+            engine.races().hasRacer(rule.index(), binding, event.id(Verdict.Kind.VIOLATION, binding), event.timeNs())), engine, sink, room);
     this.losses = new Losses(cases, judge);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
@@ -166,6 +169,10 @@ final class Tracker {
       ScratchMap<Case> matching = cases.matching(binding, timeNs, opensAll, judge);
       matching.drain((_, doubt) -> {
         judge.stepped(doubt, doubt.take(step, true), event);
+        if (event.hasErrorBound()) {
+          doubt.allowForGapsAround(timeline, event);
+          losses.allowForLateEventsAround(doubt, event);
+        }
         cases.keep(doubt, timeNs);
       });
     }
@@ -234,10 +241,13 @@ final class Tracker {
           judge.saved(binding, violation, owned, saving);
           return;
         }
-        reckon(cases.open(binding, row, timeNs), event);
+        long rowErrorNs = row == null ? 0 : row.story().worstErrorNs();
+        long marginNs = Math.max(rowErrorNs, event == null ? 0 : event.errorNs());
+        reckon(cases.open(binding, row, timeNs, marginNs), event);
       }
     }
-    judge.raised(binding, violation, owned);
+    Occasion step = event != null ? event : new Occasion.Deadline(cases.shape().version, timeNs);
+    judge.raised(binding, violation, owned, step);
   }
 
   private @Nullable Instance rowDueAt(Binding binding, long deadlineNs) {

@@ -78,6 +78,19 @@ final class FailureJudge {
     return false;
   }
 
+  /** See {@link Races#hasRacer}. */
+  boolean hasRacer(RuleRaces races, Binding binding, VerdictId step, long timeNs) {
+    Slice slice = slice(races, binding);
+    List<SliceEvent> events = slice.margins.slice();
+    int index = slice.margins.firstFrom(timeNs);
+    for (; index < events.size() && events.get(index).timeNs() == timeNs; index++) {
+      if (violationId(binding, slice.matches.get(index)).equals(step)) {
+        return slice.margins.hasRival(index);
+      }
+    }
+    return false;
+  }
+
   private Slice slice(RuleRaces races, Binding binding) {
     Key key = new Key(races.rule().index(), binding);
     Slice slice = longSlices.get(key);

@@ -211,8 +211,16 @@ final class Margins {
         .noneMatch(ScenarioSteps::testsVariables);
   }
 
-  /** The sums that change a variable, and that are not known to come before or after an event. */
-  private List<Integer> racers(int index, InstanceState met) {
+  /** Whether an event races with one that can change an instance, to an effect in some state. */
+  boolean hasRival(int index) {
+    int trigger = slice.get(index).trigger();
+    return unordered(index).stream()
+        .map(i -> slice.get(i).trigger())
+        .anyMatch(other -> !steps.commutation.isObserver(other) && !steps.commutation.alwaysCommute(trigger, other));
+  }
+
+  /** The events that are not known to come before or after one. */
+  private List<Integer> unordered(int index) {
     SliceEvent event = slice.get(index);
     List<Integer> racers = new ArrayList<>();
     Proofs earlier = Proofs.before(event);
@@ -228,6 +236,13 @@ final class Margins {
         racers.add(i);
       }
     }
+    return racers;
+  }
+
+  /** Those of them that are sums, and change a variable. */
+  private List<Integer> racers(int index, InstanceState met) {
+    SliceEvent event = slice.get(index);
+    List<Integer> racers = unordered(index);
     racers.removeIf(i ->
         steps.commutation.alwaysCommute(event.trigger(), slice.get(i).trigger())
             || !addsSomething(i, met)

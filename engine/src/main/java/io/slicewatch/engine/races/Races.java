@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -282,6 +283,17 @@ public final class Races implements Lookahead, VerdictSink {
       sink.accept(verdict);
     }
     return true;
+  }
+
+  /**
+   * Whether an event that can change a binding may have come on the other side of one that is being
+   * applied to it.
+   *
+   * @param step the ID that a violation of that event would have
+   */
+  public boolean hasRacer(int rule, Binding binding, VerdictId step, long timeNs) {
+    FailureJudge judge = hasSeenErrors && rule < judges.length ? judges[rule] : null;
+    return judge != null && judge.hasRacer(ofRule(rule), binding, step, timeNs);
   }
 
   /** Returns a judge for a reader ahead of one rule, good until the program changes. */

@@ -171,7 +171,16 @@ final class Inspector {
         byTimer ? Instance.Story.TIMER : Cause.trigger(row.enteredCause),
         Cause.state(row.enteredCause),
         row.changedNs,
-        Cause.trigger(row.changedCause));
+        Cause.trigger(row.changedCause),
+        errorNs(row.enteredNs, row.enteredCause),
+        Math.max(
+            errorNs(row.enteredNs, row.enteredCause),
+            Math.max(
+                errorNs(row.openedNs, row.openedCause), errorNs(row.changedNs, row.changedCause))));
+  }
+
+  private static int errorNs(long timeNs, long cause) {
+    return timeNs == Row.NO_TIME ? 0 : ErrorGrade.errorNs(Cause.grade(cause));
   }
 
   /** Returns the steps that a row remembers, oldest first, in a list that the caller may add to. */

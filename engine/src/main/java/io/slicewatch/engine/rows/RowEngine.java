@@ -176,6 +176,7 @@ public final class RowEngine implements Engine {
   public void apply(GapNotice notice, BitSet rules) {
     requireOpen();
     watchers.hooks.foresee(notice);
+    watchers.reset(runs.length);
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       int index = rule;
       if (interruptions.has(rule) || !notify(rule, notice)) {

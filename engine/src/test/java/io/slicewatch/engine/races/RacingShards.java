@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.BitSet;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
@@ -126,6 +127,7 @@ final class RacingShards {
       this.range = range;
       this.engine = Engine.create(program, range, table, verdicts::add);
       this.inbox = new Inbox(program, table, null);
+      inbox.onNotice(notice -> engine.apply(notice, new BitSet()));
       this.router = new Router(program, List.of(range), names);
       this.next = firstEntry;
     }

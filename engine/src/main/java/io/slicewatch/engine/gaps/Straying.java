@@ -1,0 +1,60 @@
+package io.slicewatch.engine.gaps;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Times;
+import io.slicewatch.wire.Protocol;
+
+/**
+ * How a case has fared since dropped events made it stray from the rows.
+ *
+ * @param latestNs the last step with an error bound that it took astray had happened by then
+ * @param hasRaced whether one of those steps had a racer
+ * @param isOnlyHastened whether the drops can only have brought failures forward, and every
+ *     violation since has been the rows' own
+ * @param owedFailures how many dropped events certainly failed, and have had no violation
+ */
+record Straying(long latestNs, boolean hasRaced, boolean isOnlyHastened, int owedFailures) {
+  static final Straying NONE = new Straying(Long.MIN_VALUE, false, false, 0);
+
+  boolean hasErrorBounds() {
+    return latestNs != Long.MIN_VALUE;
+  }
+
+  /** An event that is stamped from this time on raced with none of those steps. */
+  long overNs() {
+    return Times.plus(latestNs, Protocol.MAX_ERROR_NS + 1L);
+  }
+
+  Straying until(long stepLatestNs) {
+    return new Straying(Math.max(latestNs, stepLatestNs), hasRaced, isOnlyHastened, owedFailures);
+  }
+
+  Straying raced() {
+    return new Straying(latestNs, true, isOnlyHastened, 0);
+  }
+
+  Straying onlyHastened(boolean isSo) {
+    return new Straying(latestNs, hasRaced, isSo, owedFailures);
+  }
+
+  Straying owing(int more) {
+    return new Straying(latestNs, hasRaced, isOnlyHastened, owedFailures + more);
+  }
+
+  /** What a child takes over, whose failures are its own. */
+  Straying inherited() {
+    return new Straying(latestNs, hasRaced, false, 0);
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(latestNs);
+    out.writeByte(hasRaced ? 1 : 0);
+    out.writeByte(isOnlyHastened ? 1 : 0);
+    out.writeVarint(owedFailures);
+  }
+
+  static Straying read(ByteReader in) {
+    return new Straying(in.readLong(), in.readByte() != 0, in.readByte() != 0, in.readCount());
+  }
+}

@@ -1,0 +1,110 @@
+package io.slicewatch.engine.races;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.reference.Finding;
+import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.TraceEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random stamped traces of which some events are dropped, and others hidden in gaps. */
+final class GapsInRacesPropertyTest {
+  static IntStream seeds() {
+    return RandomCase.seeds(200);
+  }
+
+  /** Each gap is the very instant at which its event truly happened. */
+  private static final class Damaged {
+    final RacedTrace trace;
+    final List<TraceEvent> truth;
+    final List<Stamped> logged = new ArrayList<>();
+    final Map<Stamped, Long> dropped = new HashMap<>();
+    final List<GapNotice> gaps = new ArrayList<>();
+
+    Damaged(int seed) {
+      SplittableRandom random = new SplittableRandom(seed);
+      trace = new RacedTrace(seed);
+      truth = trace.someTruth(random);
+      for (int i = 0; i < truth.size(); i++) {
+        Stamped event = trace.stamped.get(i);
+        long trueNs = truth.get(i).timeNs();
+        boolean isHit = random.nextInt(16) == 0;
+        if (isHit && random.nextBoolean()) {
+          Gap gap = new Gap(i + 1, "gone", List.of(event.event().type()), trueNs, Gap.Reason.DIED);
+          gaps.add(new GapNotice.Stretch(trueNs, gap, trueNs));
+        } else {
+          logged.add(event);
+          if (isHit) {
+            dropped.put(event, event.timeNs());
+          }
+        }
+      }
+    }
+
+    RacingShards shards(int entryEvents) {
+      return new RacingShards(
+              trace.given.program, logged, trace.endNs + RacedTrace.RUN_ON_NS, entryEvents)
+          .withGaps(dropped, gaps);
+    }
+
+    List<String> failures(RacingShards shards) {
+      return trace.verdicts(shards).stream()
+          .filter(verdict -> verdict.isViolation() || verdict.suspect())
+          .map(Verdict::toJson)
+          .distinct()
+          .sorted()
+          .toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noBindingHasMoreViolationsThanItTrulyHad(int seed) {
+    Damaged damaged = new Damaged(seed);
+    RacedTrace trace = damaged.trace;
+    List<Finding> truly =
+        Interpreter.check(trace.given.rules, damaged.truth, trace.endNs + RacedTrace.RUN_ON_NS);
+
+    List<Verdict> verdicts = trace.verdicts(damaged.shards(1000).whole());
+
+    Map<String, Long> failures =
+        truly.stream().collect(groupingBy(f -> f.rule() + new TreeMap<>(f.binding()), counting()));
+    verdicts.stream()
+        .filter(Verdict::isViolation)
+        // A gap is taken to hold no overflow.
+        .filter(v -> truly.stream().allMatch(f -> f.isViolation() || !f.rule().equals(v.rule().name())))
+        .collect(groupingBy(v -> v.rule().name() + new TreeMap<>(v.binding()), counting()))
+        .forEach((slice, violations) ->
+            assertThat(violations)
+                .as("%s in %s", slice, trace.given.text)
+                .isLessThanOrEqualTo(failures.getOrDefault(slice, 0L)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void verdictsDoNotDependOnBatchesRestartsOrSplits(int seed) {
+    Damaged damaged = new Damaged(seed);
+    RandomCase given = damaged.trace.given;
+
+    RacingShards shaken =
+        damaged.shards(given.random.nextInt(1, 6)).shaken(given.random, 3 * given.tickNs);
+
+    assertThat(damaged.failures(shaken))
+        .as(given.text)
+        .containsExactlyInAnyOrderElementsOf(damaged.failures(damaged.shards(1000).whole()));
+  }
+}

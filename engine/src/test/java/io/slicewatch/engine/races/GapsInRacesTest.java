@@ -1,0 +1,224 @@
+package io.slicewatch.engine.races;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Steps whose error bounds reach a gap, a dropped event or a late one. */
+final class GapsInRacesTest extends StampedScenarios {
+  private static final String DOOR =
+      """
+      event lock(k: key) event unlock(k: key) event open(k: key)
+      rule locked per k { expect no open after lock until unlock }
+      """;
+  private static final String SHIPPED =
+      """
+      event order(k: key) event ship(k: key)
+      rule shipped per k { expect order followed by ship within 10s }
+      """;
+
+  @Test
+  void aGapThatStartsWithinAFailingEventsBoundMayHaveSparedIt() {
+    emit(0, 1, "guard", "lock");
+    emit(5000, 400, "visitor", "open");
+    gap("unlock", 5100, 5200);
+
+    assertThat(failures(DOOR)).containsExactly("suspect 5000");
+  }
+
+  @Test
+  void ifThatGapProvesEmptyTheViolationFollows() {
+    emit(0, 1, "guard", "lock");
+    emit(5000, 400, "visitor", "open");
+    for (int id = 1; id <= 2; id++) {
+      long fromNs = at(id == 1 ? 4000 : 5100);
+      notice(new GapNotice.Opened(fromNs, new Gap(id, "s" + id, List.of("unlock"), fromNs, Gap.Reason.SILENT)));
+    }
+    notice(new GapNotice.Ended(at(5050), 1, at(5050), true));
+    assertThat(failures(DOOR)).containsExactly("suspect 5000");
+
+    notice(new GapNotice.Ended(at(9000), 2, at(9000), true));
+
+    assertThat(failures(DOOR)).containsExactly("suspect 5000", "violation 5000");
+  }
+
+  @Test
+  void aGapThatStartsWithinADeadlinesBoundMayHaveMetIt() {
+    emit(0, 400, "shop", "order");
+    gap("ship", 10_100, 10_200);
+
+    assertThat(failures(SHIPPED)).containsExactly("suspect 10000");
+  }
+
+  @Test
+  void aGapThatEndsWithinTheBoundOfTheEventThatItCouldUndoMayHaveSparedIt() {
+    gap("unlock", 4700, 4900);
+    emit(5000, 400, "guard", "lock");
+    emit(9000, 1, "visitor", "open");
+
+    assertThat(failures(DOOR)).containsExactly("suspect 9000");
+  }
+
+  @Test
+  void soMayOneThatEndsWithinTheBoundOfAParentsEvent() {
+    gap("unlock", 4700, 4900);
+    emit(5000, 400, "guard", "lock");
+    emit(9000, 1, "visitor", "open");
+
+    assertThat(
+            failures(
+                """
+                event lock(k: key) event unlock(k: key) event open(k: key, j: key)
+                rule locked per k, j { expect no open after lock until unlock }
+                """))
+        .containsExactly("suspect 9000");
+  }
+
+  @Test
+  void aHiddenEventsTimerMayHaveRunUntilAFailingEvent() {
+    gap("login", 0, 1000);
+    emit(6100, 400, "shop", "pay");
+    emit(9000, 400, "shop", "pay");
+
+    assertThat(
+            failures(
+                """
+                event login(k: key) event pay(k: key)
+                rule r per k { expect pay only after login within 5s }
+                """))
+        .containsExactly("suspect 6100", "violation 9000");
+  }
+
+  @Test
+  void gapsThatAreClearOfTheBoundsSpareNothing() {
+    gap("unlock", 0, 900);
+    emit(2000, 400, "guard", "lock");
+    emit(5000, 400, "visitor", "open");
+    gap("unlock", 6100, 6200);
+
+    assertThat(failures(DOOR)).containsExactly("violation 5000");
+  }
+
+  @Test
+  void aGapAndARaceMaySpareABindingTogether() {
+    emit(0, 1, "desk", "request");
+    gap("approve", 1000, 2000);
+    emit(5000, 2, "bank", "pay");
+    emit(5001, 2, "clerk", "sign");
+
+    assertThat(
+            failures(
+                """
+                event request(k: key) event approve(k: key) event sign(k: key) event pay(k: key)
+                rule four_eyes per k {
+                  state start    { on request -> asked }
+                  state asked    { on approve -> approved  on pay fail "early" -> done }
+                  state approved { on sign -> done         on pay fail "early" -> done }
+                }
+                """))
+        .containsExactly("suspect 5000");
+  }
+
+  @Test
+  void anEventThatRacesWithTheOneThatEndsAGapsDoubtIsStillInIt() {
+    emit(0, 1, "guard", "lock");
+    gap("unlock", 1000, 2000);
+    emit(5000, 2, "guard", "lock");
+    emit(5001, 2, "visitor", "open");
+    emit(6000, 2, "visitor", "open");
+
+    assertThat(failures(DOOR)).containsExactly("suspect 5001", "violation 6000");
+  }
+
+  @Test
+  void soIsOneThatRacesWithTheEndOfADropsDoubt() {
+    emit(0, 1, "guard", "lock");
+    emit(1000, 1, "guard", "unlock");
+    lost();
+    emit(5000, 2, "guard", "lock");
+    emit(5001, 2, "visitor", "open");
+    emit(5100, 2, "visitor", "open");
+
+    assertThat(failures(DOOR)).containsExactly("suspect 5001", "violation 5100");
+  }
+
+  @Test
+  void aDroppedEventJustAfterAFailureMayHaveComeFirst() {
+    emit(0, 1, "guard", "lock");
+    emit(1000, 2, "visitor", "open");
+    emit(1001, 2, "guard", "unlock");
+    lost();
+
+    assertThat(failures(DOOR)).containsExactly("suspect 1000");
+  }
+
+  @Test
+  void aLateEventMayHaveFollowedOneThatIsStampedAfterIt() {
+    emit(1020, 1, "bank", "unlock");
+    lateFrom(1000);
+    emit(1050, 100, "guard", "lock");
+    emit(5000, 1, "visitor", "open");
+
+    assertThat(failures(DOOR)).containsExactly("suspect 5000");
+  }
+
+  @Test
+  void aDroppedLockLongBeforeAnOpenIsAViolationAlsoWithErrorBounds() {
+    emit(0, 1, "guard", "lock");
+    lost();
+    emit(5000, 1, "visitor", "open");
+
+    assertThat(failures(DOOR)).containsExactly("violation 5000");
+  }
+
+  @Test
+  void butNotIfTheyRace() {
+    emit(0, 2, "guard", "lock");
+    lost();
+    emit(1, 2, "visitor", "open");
+
+    assertThat(failures(DOOR)).containsExactly("suspect 1");
+  }
+
+  @Test
+  void norIfTheDroppedEventsTimerMayHaveFired() {
+    emit(0, 50, "guard", "lock");
+    lost();
+    emit(4990, 1, "visitor", "open");
+
+    assertThat(
+            failures(
+                "event lock(k: key) event open(k: key) rule r per k { expect no open after lock for 5s }"))
+        .containsExactly("suspect 4990");
+  }
+
+  @Test
+  void aDroppedOrLateEventThatBreaksTheRuleIsASuspect() {
+    emit(0, 0, "guard", "lock");
+    emit(5000, 0, "visitor", "open");
+    lost();
+    emit(7000, 0, "visitor", "open");
+    lateFrom(6000);
+
+    assertThat(failures(DOOR)).containsExactly("suspect 5000", "suspect 6000");
+  }
+
+  @Test
+  void neverBothIsBrokenWhenTheFirstOffenderWasDropped() {
+    emit(0, 1, "a", "capture");
+    emit(1000, 1, "b", "release");
+    lost();
+    emit(2000, 1, "b", "release");
+
+    assertThat(
+            failures(
+                """
+                event capture(k: key) event release(k: key)
+                rule r per k { expect never both capture and release }
+                """))
+        .containsExactly("suspect 1000", "violation 2000");
+  }
+}
