@@ -15,6 +15,7 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
     })
 final class KafkaCommand implements Callable<Integer> {
   private static final String SERVERS = "bootstrap.servers";
+  private static final String DEFAULT_GROUP = "slicewatch";
   private static final long LEAVE_SECONDS = 5;
 
   @Parameters(paramLabel = "TOPIC", arity = "1..*", description = "The topics to read.")
@@ -52,8 +54,8 @@ final class KafkaCommand implements Callable<Integer> {
       names = "--group",
       paramLabel = "NAME",
       description =
-          "The consumer group. A new one starts at the topics' ends. Default: slicewatch.")
-  String group = "slicewatch";
+          "The consumer group. A new one starts at the topics' ends. Default: the cluster's own.")
+  @Nullable String group;
 
   @Option(
       names = "--config",
@@ -61,6 +63,9 @@ final class KafkaCommand implements Callable<Integer> {
       description = "A properties file for Kafka's client, as for TLS or SASL.")
   @Nullable Path config;
 
+  // Keeps other rules from waiting for Kafka, by --max-delay and through its outages. It is off
+  // because a type that is left out is not waited for, and gives false violations. Use it when the
+  // rules also have events from elsewhere. See journal/switches.md.
   @Option(
       names = "--types",
       paramLabel = "EVENT",
@@ -82,11 +87,17 @@ final class KafkaCommand implements Callable<Integer> {
           "How long after its time a record may reach Kafka. Alerts wait as long. Default: 1s.")
   Duration maxDelay = Duration.ofSeconds(1);
 
+  // Makes rules exact from the first start. It is off because an earlier record that does matter
+  // would then give a false violation. Use it for a topic whose keys so far are finished. See
+  // journal/relayed-logs.md.
   @Option(
       names = "--fresh",
       description = "Say that the records from before the first start do not matter: no gap.")
   boolean fresh;
 
+  // Keeps close records of a partition from racing. It is off because it gave 81 false violations
+  // in 200 cases when two producers shared a partition. Use it only if one producer writes each
+  // partition. See journal/switches.md.
   @Option(
       names = "--one-producer",
       description = "Say that a partition's records without a source happened in its order.")
@@ -135,7 +146,16 @@ final class KafkaCommand implements Callable<Integer> {
             eventColumn, timeColumn, sourceColumn, afterColumn, null, timeUnit, zone, false);
     KafkaSettings settings =
         new KafkaSettings(
-            topics, group, client(), layout, types, timeError(), maxDelay, fresh, oneProducer);
+            topics,
+            Objects.requireNonNullElse(group, DEFAULT_GROUP),
+            this::groupId,
+            client(),
+            layout,
+            types,
+            timeError(),
+            maxDelay,
+            fresh,
+            oneProducer);
     CompletableFuture<Void> stop = new CompletableFuture<>();
     CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
     // Leaving the group hands the partitions on at once.
@@ -156,6 +176,11 @@ final class KafkaCommand implements Callable<Integer> {
     } finally {
       left.complete(null);
     }
+  }
+
+  /** Two clusters in one group would each get half of a topic. */
+  private String groupId() {
+    return group != null ? group : DEFAULT_GROUP + "-" + cluster.client().clusterId();
   }
 
   private Duration timeError() {
