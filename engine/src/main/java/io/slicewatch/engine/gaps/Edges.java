@@ -74,7 +74,7 @@ final class Edges {
           (types & shape.savingTypes()) == 0
               && !RuleShape.unsettlesOrder(gap.gap())
               && afterNs < shape.version.drainFromNs();
-      if (types != 0 && !onlyHastens && gap.gap().fromNs() <= untilNs) {
+      if (types != 0 && shape.writers.length > 0 && !onlyHastens && gap.gap().fromNs() <= untilNs) {
         gaps.add(gap);
       }
     }
