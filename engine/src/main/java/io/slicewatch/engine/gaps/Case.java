@@ -1,9 +1,9 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.Timer;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Case {
 
-  /** The moves of the binding's own instance: in the engine's row, and in every world.
+  /**
+   * The moves of the binding's own instance: in the engine's row, and in every world.
    *
    * @param wasAstray whether dropped events had left the plain worlds other than the rows
    */
@@ -57,8 +58,8 @@ final class Case {
   boolean reported;
 
   /**
-   * Whether the errors of clocks may have decided a step since a dropped event. The search for races
-   * follows the rows, so it never sees a failure that only the dropped event leads to.
+   * Whether the errors of clocks may have decided a step since a dropped event. The search for
+   * races follows the rows, so it never sees a failure that only the dropped event leads to.
    */
   boolean hasInexactTimes;
 
@@ -148,9 +149,11 @@ final class Case {
     long timeNs = event.timeNs();
     long types = timeline.hiddenBetween(event.earliestNs(), timeNs);
     if ((types & ~timeline.hiddenBetween(timeNs, timeNs)) != 0) {
-      Belief[] met = new Drift(shape, binding.mask(), types, timeNs, timeNs, timeNs - 1).carry(possible);
+      Belief[] met =
+          new Drift(shape, binding.mask(), types, timeNs, timeNs, timeNs - 1).carry(possible);
       possible = new Belief[met.length];
-      Arrays.setAll(possible, level -> met[level].widened(event.errorNs()).keeping(timeline::allows));
+      Arrays.setAll(
+          possible, level -> met[level].widened(event.errorNs()).keeping(timeline::allows));
     }
   }
 
@@ -294,7 +297,10 @@ final class Case {
   private Outcome attempt(Step step, int level) {
     List<Move> inRows = moves(step, base, level);
     boolean isSame = Arrays.equals(base, 0, level + 1, possible, 0, level + 1);
-    return new Outcome(inRows.getFirst(), isSame ? inRows : moves(step, possible, level), !drops.isEmpty() && isAstray());
+    return new Outcome(
+        inRows.getFirst(),
+        isSame ? inRows : moves(step, possible, level),
+        !drops.isEmpty() && isAstray());
   }
 
   static List<Move> moves(Step step, Belief[] chain, int level) {

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.program.Timer;
-import java.util.Arrays;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -10,6 +8,8 @@ import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.gaps.Case.TimerListener;
 import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
+import io.slicewatch.rules.program.Timer;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -192,7 +192,9 @@ final class Cases {
   Case open(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
-        above == null ? presume(binding, row, timeNs, marginNs) : peek(above, timeNs).extendedTo(binding);
+        above == null
+            ? presume(binding, row, timeNs, marginNs)
+            : peek(above, timeNs).extendedTo(binding);
     for (int mask : shape.partMasks) {
       if (!shape.isScope(mask) && table.hasPart(binding, mask)) {
         Case pin = peek(binding.project(mask), timeNs);
@@ -219,7 +221,8 @@ final class Cases {
   private Case presume(Binding binding, @Nullable Instance given, long timeNs, long marginNs) {
     Case presumed = fromRows(binding, given, timeNs);
     Instance row = binding.mask() == shape.version.fullMask() ? given : null;
-    Standing standing = marker.isNeeded() ? standingForReplay(binding, row, timeNs, marginNs) : null;
+    Standing standing =
+        marker.isNeeded() ? standingForReplay(binding, row, timeNs, marginNs) : null;
     if (standing != null && standing.fromNs() <= timeNs) {
       Replay replay = new Replay(presumption, timeline.widened(marginNs), standing, presumed);
       for (int mask : shape.partMasks) {
@@ -236,7 +239,8 @@ final class Cases {
   }
 
   /** A row whose opening event minted one of its keys owes nothing to the gaps before that. */
-  private Standing standingForReplay(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
+  private Standing standingForReplay(
+      Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
     Standing usual = standing(binding, row, timeNs, marginNs);
     long openedNs = usual.openedNs();
     int minted = row == null ? 0 : shape.mintedMask(row.story().openedTrigger(), openedNs);

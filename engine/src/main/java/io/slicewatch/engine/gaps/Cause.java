@@ -1,7 +1,7 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Times;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.engine.Times;
 
 /**
  * The condition on which a possibility rests: that a gap hid an event of one of some types, at some
@@ -23,7 +23,9 @@ record Cause(long types, long fromNs, long untilNs) {
 
   /** The same events, at times up to so much earlier or later. */
   Cause widened(long byNs) {
-    return byNs == 0 ? this : new Cause(types, Times.plus(fromNs, -byNs), Times.plus(untilNs, byNs));
+    return byNs == 0
+        ? this
+        : new Cause(types, Times.plus(fromNs, -byNs), Times.plus(untilNs, byNs));
   }
 
   long digest() {

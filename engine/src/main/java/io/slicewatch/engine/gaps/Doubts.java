@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -19,6 +18,7 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;

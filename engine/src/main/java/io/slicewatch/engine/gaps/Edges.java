@@ -83,6 +83,7 @@ final class Edges {
 
   private Cause causeIn(Stretch stretch) {
     long fromNs = stretch.gap().fromNs();
-    return new Cause(cases.shape().hiddenBy(stretch.gap()), fromNs, Math.max(fromNs, stretch.atNs()));
+    return new Cause(
+        cases.shape().hiddenBy(stretch.gap()), fromNs, Math.max(fromNs, stretch.atNs()));
   }
 }

@@ -82,7 +82,8 @@ final class HeldBack {
 
   /** Takes out the violations that no gap could have prevented after all, oldest first. */
   void release(Predicate<Cause> isStillHeld, VerdictSink sink) {
-    for (Held held : select(each -> !timeline.allows(each.cause) && !isStillHeld.test(each.cause))) {
+    for (Held held :
+        select(each -> !timeline.allows(each.cause) && !isStillHeld.test(each.cause))) {
       Verdict violation = Verdict.fromBytes(verdictBytes(value(held.key)));
       map.remove(held.key);
       sink.accept(violation);

@@ -79,7 +79,11 @@ final class Judge implements Case.TimerListener {
       List<Evidence> evidence = new ArrayList<>();
       doubt.drops.forEach(drop -> evidence.add(Drops.evidence(drop)));
       evidence.add(occasion.evidence(ruling.move()));
-      carryOut(decision, doubt.binding, draft(id, doubt.binding, occasion.timeNs(), evidence), edges.sparing(doubt.binding, occasion));
+      carryOut(
+          decision,
+          doubt.binding,
+          draft(id, doubt.binding, occasion.timeNs(), evidence),
+          edges.sparing(doubt.binding, occasion));
     }
     doubt.reported |= ruling.kind() == Ruling.Kind.DOUBTFUL;
     if (!isReader) {
@@ -110,12 +114,14 @@ final class Judge implements Case.TimerListener {
       return own;
     }
     Ruling own = isUnsure ? ruling.atMostDoubtful() : ruling;
-    return own.kind() == Ruling.Kind.DOUBTFUL ? ifFailedEarlier(own, doubt, outcome, occasion) : own;
+    return own.kind() == Ruling.Kind.DOUBTFUL
+        ? ifFailedEarlier(own, doubt, outcome, occasion)
+        : own;
   }
 
   /**
-   * A row's failure is a violation after all, if the drops gave one that has not been reported. With
-   * variables, the row's message might show values that no filling has.
+   * A row's failure is a violation after all, if the drops gave one that has not been reported.
+   * With variables, the row's message might show values that no filling has.
    */
   private Ruling ifFailedEarlier(Ruling ruling, Case doubt, Outcome outcome, Occasion occasion) {
     long timeNs = occasion.timeNs();
@@ -127,8 +133,7 @@ final class Judge implements Case.TimerListener {
       return Ruling.asInRow(outcome);
     }
     Cause any = cases.presumption.causeAt(timeNs);
-    return doubt.straying.isOnlyHastened()
-            && cases.canOnlyHaveHastened(any, timeNs)
+    return doubt.straying.isOnlyHastened() && cases.canOnlyHaveHastened(any, timeNs)
         ? Ruling.asInRow(outcome)
         : ruling;
   }
@@ -156,7 +161,12 @@ final class Judge implements Case.TimerListener {
    * @param failure what to say if the event fails whatever its fields were, which is a suspect
    */
   void dropped(
-      Case doubt, @Nullable Instance row, Outcome outcome, @Nullable String failure, Occasion.Event event, Stretch drop) {
+      Case doubt,
+      @Nullable Instance row,
+      Outcome outcome,
+      @Nullable String failure,
+      Occasion.Event event,
+      Stretch drop) {
     int trigger = event.route().trigger();
     Move shown = null;
     for (Move move : outcome.moves()) {
@@ -296,10 +306,13 @@ final class Judge implements Case.TimerListener {
    * where the gap ends in the same instant.
    */
   void release(long nowNs) {
-    heldBack.release(cause -> edges.awaitsGap(cause, nowNs), held -> sink.accept(held.decidedAt(Math.max(nowNs, held.timeNs() + 1))));
+    heldBack.release(
+        cause -> edges.awaitsGap(cause, nowNs),
+        held -> sink.accept(held.decidedAt(Math.max(nowNs, held.timeNs() + 1))));
   }
 
-  private void carryOut(Decision decided, Binding binding, Verdict draft, Edges.@Nullable Sparing sparing) {
+  private void carryOut(
+      Decision decided, Binding binding, Verdict draft, Edges.@Nullable Sparing sparing) {
     Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
     List<Stretch> coming = sparing == null ? List.of() : sparing.coming();
     if (cases.abandoned.has(binding)) {

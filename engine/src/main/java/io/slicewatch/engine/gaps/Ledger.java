@@ -1,14 +1,14 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.program.RuleVersion;
-import java.util.Collections;
-import java.util.ArrayList;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,8 +18,8 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
 /**
- * The notices that a rule version which has not started yet may need, and those that lie ahead. They may be given in any
- * order and more than once.
+ * The notices that a rule version which has not started yet may need, and those that lie ahead.
+ * They may be given in any order and more than once.
  */
 final class Ledger {
   private static final int LEAST_SIZE_TO_PRUNE = 64;
@@ -67,7 +67,8 @@ final class Ledger {
       } else if (notice instanceof Opened opened) {
         gaps.add(new Stretch(atNs, opened.gap().seenBy(rule, atNs), Timeline.OPEN));
       } else if (notice instanceof Stretch news) {
-        gaps.add(new Stretch(atNs, news.gap().seenBy(rule, atNs), news.untilNs(), news.lostEvents()));
+        gaps.add(
+            new Stretch(atNs, news.gap().seenBy(rule, atNs), news.untilNs(), news.lostEvents()));
       }
     }
     gaps.removeIf(gap -> Collections.disjoint(gap.gap().types(), rule.eventNames()));

@@ -1,11 +1,11 @@
 package io.slicewatch.engine.gaps;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one rule's lost and late events, whose keys are known.
@@ -55,7 +55,7 @@ final class Losses {
         doubt -> {
           tellDrift(doubt, event);
           Outcome outcome = doubt.attempt(step);
-      judge.dropped(doubt, cases.rowOf(doubt.binding), outcome, failure(outcome), event, drop);
+          judge.dropped(doubt, cases.rowOf(doubt.binding), outcome, failure(outcome), event, drop);
           follow(doubt, step, event, drop);
         });
   }
@@ -117,11 +117,11 @@ final class Losses {
         pins,
         doubt -> {
           tellDrift(doubt, event);
-      String failure = failure(doubt.attempt(event.step(shape)));
-      if (shape.isWriter(trigger)) {
-        noteWhetherHastening(doubt, event);
-        doubt.strayThrough(event);
-        admit(doubt, shape.mask(trigger), wasAllowedFor);
+          String failure = failure(doubt.attempt(event.step(shape)));
+          if (shape.isWriter(trigger)) {
+            noteWhetherHastening(doubt, event);
+            doubt.strayThrough(event);
+            admit(doubt, shape.mask(trigger), wasAllowedFor);
             doubt.blame(drop);
           }
           Instance row = cases.rowOf(doubt.binding);

@@ -1,12 +1,12 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.wire.Protocol;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.Deviations.Presumed;
 import io.slicewatch.engine.gaps.Deviations.Start;
 import io.slicewatch.rules.program.Timer;
+import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
@@ -69,7 +69,8 @@ public final class Rehearsal {
     Path path = new Path(row);
     Case known = rowsAlone.fromRows(binding, row, engine.cutNs(shape.version.index()) + 1);
     Outcome outcome = play(known, question, path);
-    if (!outcome.inRow().fails() || !isBeyondDoubt(binding, row, path, timeNs, overdue, marginNs(row, question.history))) {
+    if (!outcome.inRow().fails()
+        || !isBeyondDoubt(binding, row, path, timeNs, overdue, marginNs(row, question.history))) {
       return null;
     }
     List<Evidence> evidence = path.evidence;
@@ -96,7 +97,12 @@ public final class Rehearsal {
    * become gaps. It is not enough that every world fails, since the engine may then know less.
    */
   private boolean isBeyondDoubt(
-      Binding binding, @Nullable Instance row, Path path, long timeNs, Map<String, Long> overdue, long marginNs) {
+      Binding binding,
+      @Nullable Instance row,
+      Path path,
+      long timeNs,
+      Map<String, Long> overdue,
+      long marginNs) {
     long types = 0;
     long fromNs = Long.MAX_VALUE;
     for (Map.Entry<String, Long> late : overdue.entrySet()) {
@@ -112,7 +118,8 @@ public final class Rehearsal {
         || cases.marks.find(binding, earliestNs) != null) {
       return false;
     }
-    fromNs = Math.min(fromNs, Standing.earlier(cases.presumption.doubtFromNs(earliestNs), marginNs));
+    fromNs =
+        Math.min(fromNs, Standing.earlier(cases.presumption.doubtFromNs(earliestNs), marginNs));
     if (fromNs > timeNs) {
       return true;
     }

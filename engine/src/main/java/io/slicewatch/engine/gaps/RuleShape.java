@@ -91,7 +91,8 @@ final class RuleShape {
     rule.states().forEach(s -> s.transitions().forEach(line -> line.forEachExpr(parts::add)));
     this.readsTime =
         parts.stream().anyMatch(Expr.Time.class::isInstance)
-            || IntStream.range(0, version.stateCount()).anyMatch(s -> version.timer(s).isComputed());
+            || IntStream.range(0, version.stateCount())
+                .anyMatch(s -> version.timer(s).isComputed());
     chooseScopes();
     this.partMasks = Arrays.stream(masks).filter(mask -> mask != version.fullMask()).toArray();
     this.mintingRoutes = version.routes().stream().filter(route -> mintedMask(route) != 0).toList();

@@ -56,12 +56,14 @@ record Standing(
     long unseen = mayBeUnseen && fromNs <= openedNs ? unmarked.at(World.ABSENT) : 0;
     Deviations deviations;
     if (isInLife) {
-      deviations = presumption.since(mark.timeNs() - marginNs, mark.rowState(), mark.states(), timeNs);
+      deviations =
+          presumption.since(mark.timeNs() - marginNs, mark.rowState(), mark.states(), timeNs);
     } else if (hadRow && mark.timeNs() == openedNs) {
       // Nothing says whether this row made the mark, or one that ended in the same instant.
       deviations = presumption.widest(timeNs);
     } else {
-      deviations = presumption.since(mark.timeNs() - marginNs, World.ABSENT, mark.states() | unseen, timeNs);
+      deviations =
+          presumption.since(mark.timeNs() - marginNs, World.ABSENT, mark.states() | unseen, timeNs);
     }
     return new Standing(
         openedNs, Math.min(fromNs, mark.fromNs()), mark, isInLife, mayBeUnseen, deviations);

@@ -1,11 +1,10 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
@@ -50,9 +49,23 @@ final class Tracker {
 
   Tracker(RuleVersion rule, Engine engine, VerdictSink sink, Room room, Ledger ledger) {
     this.cases = new Cases(new RuleShape(rule), engine, room);
-    this.judge = 
-        new Judge(cases, new Edges(cases, ledger, (binding, event) ->
-            engine.races().hasRacer(rule.index(), binding, event.id(Verdict.Kind.VIOLATION, binding), event.timeNs())), engine, sink, room);
+    this.judge =
+        new Judge(
+            cases,
+            new Edges(
+                cases,
+                ledger,
+                (binding, event) ->
+                    engine
+                        .races()
+                        .hasRacer(
+                            rule.index(),
+                            binding,
+                            event.id(Verdict.Kind.VIOLATION, binding),
+                            event.timeNs())),
+            engine,
+            sink,
+            room);
     this.losses = new Losses(cases, judge);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;

@@ -216,7 +216,9 @@ final class Margins {
     int trigger = slice.get(index).trigger();
     return unordered(index).stream()
         .map(i -> slice.get(i).trigger())
-        .anyMatch(other -> !steps.commutation.isObserver(other) && !steps.commutation.alwaysCommute(trigger, other));
+        .anyMatch(other ->
+            !steps.commutation.isObserver(other)
+                && !steps.commutation.alwaysCommute(trigger, other));
   }
 
   /** The events that are not known to come before or after one. */

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -12,6 +11,7 @@ import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Room;

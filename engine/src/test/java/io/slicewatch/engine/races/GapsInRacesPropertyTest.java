@@ -86,7 +86,8 @@ final class GapsInRacesPropertyTest {
     verdicts.stream()
         .filter(Verdict::isViolation)
         // A gap is taken to hold no overflow.
-        .filter(v -> truly.stream().allMatch(f -> f.isViolation() || !f.rule().equals(v.rule().name())))
+        .filter(
+            v -> truly.stream().allMatch(f -> f.isViolation() || !f.rule().equals(v.rule().name())))
         .collect(groupingBy(v -> v.rule().name() + new TreeMap<>(v.binding()), counting()))
         .forEach((slice, violations) ->
             assertThat(violations)

@@ -35,7 +35,9 @@ final class GapsInRacesTest extends StampedScenarios {
     emit(5000, 400, "visitor", "open");
     for (int id = 1; id <= 2; id++) {
       long fromNs = at(id == 1 ? 4000 : 5100);
-      notice(new GapNotice.Opened(fromNs, new Gap(id, "s" + id, List.of("unlock"), fromNs, Gap.Reason.SILENT)));
+      notice(
+          new GapNotice.Opened(
+              fromNs, new Gap(id, "s" + id, List.of("unlock"), fromNs, Gap.Reason.SILENT)));
     }
     notice(new GapNotice.Ended(at(5050), 1, at(5050), true));
     assertThat(failures(DOOR)).containsExactly("suspect 5000");

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.BitSet;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
@@ -16,6 +15,7 @@ import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
