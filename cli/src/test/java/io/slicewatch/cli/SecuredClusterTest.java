@@ -142,6 +142,28 @@ class SecuredClusterTest {
   }
 
   @Test
+  void sendWithATokenThatMayNotEmitExitsAndSaysSo() throws IOException {
+    startCluster(2);
+    Path rules = Files.writeString(folder.resolve("quiet.rules"), RULES);
+    Path trace =
+        Files.writeString(
+            folder.resolve("trace.jsonl"),
+            "{\"event\":\"alarm\",\"time\":\"2027-01-04T10:00:00Z\",\"room\":\"hall\"}");
+
+    Processes.Ended ended =
+        slicewatch(
+            "send",
+            trace.toString(),
+            "--live",
+            "--rules=" + rules,
+            "--cluster=" + cluster,
+            "--credentials=" + fileOf(Role.READ));
+
+    assertThat(ended.status()).isEqualTo(CommandFailure.BAD_INPUT);
+    assertThat(ended.err()).contains("refuses these credentials");
+  }
+
+  @Test
   void aNodeThatWasDownWhenATokenWasRevokedNeverObeysIt() throws IOException {
     ClusterClient admin = startCluster(3);
     Path stolen = issue("admin");

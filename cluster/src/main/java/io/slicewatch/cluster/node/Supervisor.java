@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.lane.Detours;
 import io.slicewatch.cluster.lane.Lane;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.log.LogActor;
@@ -39,6 +40,8 @@ final class Supervisor {
   private final Set<Address> running = new LinkedHashSet<>();
   private final Set<Address> followers = new LinkedHashSet<>();
   private @Nullable ClusterMap map;
+  private Context.@Nullable Timer sweeper;
+  private Set<Address> kept = Set.of();
   private Set<String> unwanted = Set.of();
 
   Supervisor(Context context, NodeServices services) {
@@ -59,12 +62,22 @@ final class Supervisor {
     }
   }
 
-  void follow(ClusterMap next) {
-    if (map == null) {
-      context.every(SWEEP_PERIOD_NS, this::sweep);
+  /** Removes files but starts nothing, for a node whose disk is too full for it to run. */
+  void tidy(ClusterMap next) {
+    keepFilesOf(wanted(next).keySet());
+  }
+
+  private void keepFilesOf(Set<Address> actors) {
+    if (sweeper == null) {
+      sweeper = context.every(SWEEP_PERIOD_NS, this::sweep);
     }
+    kept = Set.copyOf(actors);
+  }
+
+  void follow(ClusterMap next) {
     map = next;
     Map<Address, Function<Context, Actor>> wanted = wanted(next);
+    keepFilesOf(wanted.keySet());
     MapUpdate update = new MapUpdate(next);
     for (Address actor : List.copyOf(running)) {
       if (wanted.remove(actor) != null) {
@@ -82,10 +95,20 @@ final class Supervisor {
     followers.forEach(follower -> context.send(follower, update));
   }
 
+  /** Stops every actor for good, and leaves all files as they are. */
+  void standDown() {
+    if (sweeper != null) {
+      sweeper.cancel();
+    }
+    running.forEach(context::stop);
+    running.clear();
+  }
+
   private Map<Address, Function<Context, Actor>> wanted(ClusterMap next) {
     Map<Address, Function<Context, Actor>> wanted = new LinkedHashMap<>();
     if (!next.logs().isEmpty() && next.member(self) != null) {
       wanted.put(PostDesk.address(self), own -> new PostDesk(own, services, next));
+      wanted.put(Detours.address(self), own -> new Detours(own, next));
       wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
       wanted.put(VerdictRelay.address(self), own -> new VerdictRelay(own, next));
     }
@@ -123,7 +146,7 @@ final class Supervisor {
   private void sweep(String parent, Address.Kind kind, Set<String> found) {
     for (String name : context.disk().list(parent)) {
       if (name.matches("-?\\d{1,18}")
-          && !running.contains(new Address(self, kind, Long.parseLong(name)))) {
+          && !kept.contains(new Address(self, kind, Long.parseLong(name)))) {
         String folder = parent + "/" + name;
         found.add(folder);
         if (unwanted.contains(folder)) {

@@ -95,6 +95,10 @@ public final class Port implements AutoCloseable {
     return seats.taken();
   }
 
+  public boolean turnsSourcesAway() {
+    return seats.turnsSourcesAway();
+  }
+
   @Override
   public void close() {
     var _ = server.close().awaitUninterruptibly();
