@@ -1,8 +1,8 @@
 package io.slicewatch.server;
 
-import io.slicewatch.server.api.DeliveryProgress;
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.disk.DataFolder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,12 +21,17 @@ import org.jspecify.annotations.Nullable;
  * @param toldOfTroubles a voter's destinations for troubles, as JSON by their keys in the settings
  */
 public record Membership(
-    long clusterId, int node, Map<Integer, String> seeds, Set<String> revokedTokens, Map<String, String> toldOfTroubles) {
+    long clusterId,
+    int node,
+    Map<Integer, String> seeds,
+    Set<String> revokedTokens,
+    Map<String, String> toldOfTroubles) {
   private static final String FILE = "membership";
   private static final String SEED = "seed.";
   private static final String REVOKED = "revoked.";
 
-  public Membership(long clusterId, int node, Map<Integer, String> seeds, Set<String> revokedTokens) {
+  public Membership(
+      long clusterId, int node, Map<Integer, String> seeds, Set<String> revokedTokens) {
     this(clusterId, node, seeds, revokedTokens, Map.of());
   }
 

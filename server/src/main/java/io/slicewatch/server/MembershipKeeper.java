@@ -1,9 +1,9 @@
 package io.slicewatch.server;
 
-import io.slicewatch.server.delivery.Destination;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.server.api.TokenRoutes;
+import io.slicewatch.server.delivery.Destination;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.process.Fatal;
 import java.io.IOException;
@@ -44,7 +44,9 @@ final class MembershipKeeper {
     Set<String> revoked = new TreeSet<>(membership.revokedTokens());
     revoked.addAll(TokenRoutes.revokedIn(map.settings()));
     Map<String, String> told =
-        map.voters().contains(membership.node()) ? Destination.forTroubles(map.settings()) : Map.of();
+        map.voters().contains(membership.node())
+            ? Destination.forTroubles(map.settings())
+            : Map.of();
     Membership newer =
         new Membership(membership.clusterId(), membership.node(), seeds, revoked, told);
     if (!newer.equals(membership)) {

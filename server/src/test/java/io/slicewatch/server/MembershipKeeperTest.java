@@ -1,15 +1,15 @@
 package io.slicewatch.server;
 
-import io.slicewatch.cluster.map.Seat;
-import io.slicewatch.server.delivery.Destination;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Seat;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.server.delivery.Destination;
 import io.slicewatch.server.disk.DataFolder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +61,9 @@ class MembershipKeeperTest {
         Map.of(
             "destination/troubles", json.formatted("troubles"),
             "destination/violations", json.formatted("violations"));
-    ClusterMap map = ClusterMap.empty(Settings.defaults(1).withValues(values)).withSeats(List.of(new Seat(0, 1)));
+    ClusterMap map =
+        ClusterMap.empty(Settings.defaults(1).withValues(values))
+            .withSeats(List.of(new Seat(0, 1)));
     try (DataFolder folder = DataFolder.open(path)) {
       new MembershipKeeper(folder, new Membership(1, 0, Map.of(), Set.of())).follow(map);
 

@@ -1,10 +1,10 @@
 package io.slicewatch.server.delivery;
 
-import java.util.Collection;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.VerdictLog;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;

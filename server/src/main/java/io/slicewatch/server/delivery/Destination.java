@@ -1,7 +1,5 @@
 package io.slicewatch.server.delivery;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.engine.Verdict;
@@ -11,6 +9,8 @@ import io.slicewatch.server.http.Answer;
 import java.net.URI;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
