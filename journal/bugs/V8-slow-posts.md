@@ -12,7 +12,7 @@ State: partly fixed
 
 The same change dates no post before the last answer on its connection. After a stall of the port, posts that followed one another used to race (part of V25).
 
-The sweep waits 10 s for a post with a valid token, and 3 s for a handshake or a head, whose sender is not known yet. Waiting for every open connection was the
+The sweep waits 3 s for a handshake, a head or a body. It first waited 10 s for a body, which caused N30. Waiting for every open connection was the
 first idea. A pool's idle connections would then have delayed every alert.
 
 A line end after a body, which some clients send, first counted as the start of the next request. That would have dated it minutes too early.

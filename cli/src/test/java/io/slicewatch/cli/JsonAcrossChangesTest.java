@@ -127,13 +127,19 @@ class JsonAcrossChangesTest {
         }
         """;
     apply(rules.replace("NAME", "release"), true);
-    post(line("hold", "released") + line("hold", "kept"));
-
+    post(line("hold", "released") + line("hold", "refused") + line("hold", "kept"));
     apply(rules.replace("NAME", "let_go"), true);
-    post(line("release", "released"));
-    post(line("audit", "released") + line("audit", "kept"));
+    post(line("hold", "under-the-second-name"));
 
-    assertThat(judged("r", "kept")).contains("violation kept").doesNotContain("violation released");
+    apply(rules.replace("NAME", "set_free"), true);
+    post(line("release", "released"));
+    String wrong = line("release", "refused") + "{\"event\":\"other\"";
+    assertThat(api.post("/v1/events?on_arrival=true", wrong).status()).isEqualTo(400);
+    post(line("audit", "released") + line("audit", "refused") + line("audit", "kept"));
+
+    assertThat(judged("r", "kept"))
+        .filteredOn(verdict -> verdict.startsWith("violation"))
+        .containsExactly("violation kept");
   }
 
   @Test

@@ -18,7 +18,10 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Posts that a cluster of node processes refuses, or has had before. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RefusedPostsTest {
   /** Each kind of refusal has a rule of its own, since some gaps have no keys. */
   private static final List<String> KINDS =
@@ -42,7 +46,7 @@ class RefusedPostsTest {
           "escaped",
           "percent",
           "space",
-          "head");
+          "head", "packed");
 
   private static final String RULE =
       """
@@ -135,7 +139,9 @@ class RefusedPostsTest {
     assertThat(audit("parameter")).containsExactlyInAnyOrder("a unsure", "b unpaid", "c unpaid");
   }
 
+  /** Its gap is for every posted type, which puts the rules that have been tried in doubt. */
   @Test
+  @Order(Order.DEFAULT + 1)
   void numbersThatLeaveEventsOutLeaveAGapForThoseToo() {
     order("order");
     String path = "/v1/events?source=skipper&incarnation=a&sequence=";
@@ -214,6 +220,17 @@ class RefusedPostsTest {
     assertThat(postRaw(query, baggage, payment("head", "a", "1"))).contains(" 400 ");
 
     assertThat(audit("head")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
+  }
+
+  /** Its gap is for every type, so it comes last. */
+  @Test
+  @Order(Order.DEFAULT + 2)
+  void aCompressedBodyLeavesAGapWhateverItsBytesLookLike() {
+    order("packed");
+
+    assertThat(second.post("/v1/events", "x-no-name", "Content-Encoding", "br").status()).isEqualTo(400);
+
+    assertThat(audit("packed")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
   }
 
   /** Sends what an HTTP client would not, and gives the answer's first line. */

@@ -126,6 +126,17 @@ class RefusedTimesTest {
   }
 
   @Test
+  void aMissingPostMayHaveOtherTypesThanTheOneThatCame() {
+    submit(posted().event("other", "hold", "a").unnumbered(), false);
+
+    submit(posted().event("pay", "beat", "b").numbered(1), false);
+    run(5);
+
+    assertThat(violations()).isEmpty();
+    assertThat(subscriber.verdicts()).anyMatch(verdict -> verdict.binding().containsValue("a"));
+  }
+
+  @Test
   void aTagOfCoarseTimesProvesNothingAboutItsSourcesLaterEvents() {
     Post.OwnTimes coarse = new Post.OwnTimes(SECOND / 2, startNs - 1, false);
     Post first = at(posted(), "hold", "other", 0).as(Post.Numbering.CLIENT, 1, 0, coarse);

@@ -63,12 +63,16 @@ final class RefusedPost {
   /** The source, if it should have sent other events before this post. */
   final @Nullable Source skipping;
 
+  /** The types that those may have. */
+  final List<String> skippedTypes;
+
   /**
    * Reads a post.
    *
    * @param promisedNs a time that its source's missing events are later than, unless they are late
    */
-  RefusedPost(Post post, @Nullable Source skipping, long promisedNs, long nowNs) {
+  RefusedPost(Post post, @Nullable Source skipping, List<String> skippedTypes, long promisedNs, long nowNs) {
+    this.skippedTypes = skippedTypes;
     this.first = post.parts().getFirst().withoutLines();
     this.skipping = skipping;
     this.refusedNs = nowNs;
@@ -104,7 +108,7 @@ final class RefusedPost {
   }
 
   Set<String> types() {
-    Set<String> types = new TreeSet<>(skipping == null ? List.of() : skipping.declarations.names);
+    Set<String> types = new TreeSet<>(skippedTypes);
     events.keySet().forEach(event -> types.add(event.type));
     return types;
   }

@@ -65,7 +65,12 @@ final class RefusedPosts {
    * @param skipping its source, if the post's numbers leave out events
    */
   void add(Post post, @Nullable Source skipping, long nowNs) {
-    RefusedPost refused = new RefusedPost(post, skipping, promisedNs(post), nowNs);
+    Set<String> skipped = new TreeSet<>(skipping == null ? List.of() : skipping.declarations.names);
+    if (skipping != null && post.parts().getFirst().ownTimes() == null) {
+      // Such a source lists no types, so it may have sent any that is posted without times.
+      skipped.addAll(draft.state().postedNs().keySet());
+    }
+    RefusedPost refused = new RefusedPost(post, skipping, List.copyOf(skipped), promisedNs(post), nowNs);
     if (waiting.stream().noneMatch(other -> isRepeat(refused, other))) {
       waiting.add(refused);
     }
@@ -178,7 +183,7 @@ final class RefusedPosts {
       return;
     }
     if (post.skipping != null && post.skipping.nextSequence < post.first.firstSequence()) {
-      stretch(source, post.skipping.declarations.names, post.fromNs, post.untilNs);
+      stretch(source, post.skippedTypes, post.fromNs, post.untilNs);
     }
     Set<String> keyless = new TreeSet<>();
     Span unplaced = null;

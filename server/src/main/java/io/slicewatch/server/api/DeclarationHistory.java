@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Works out how JSON must be read so that every rule version that can get an event finds its
@@ -50,7 +51,7 @@ final class DeclarationHistory {
 
   /** By spelling, the declarations to try. They have one name. */
   private record Choices(
-      Map<String, List<EventDeclaration>> read, Map<String, List<EventDeclaration>> outspelt) {}
+      Map<String, List<EventDeclaration>> read, List<Map<String, List<EventDeclaration>>> outspelt) {}
 
   private final Program program;
   private final UnaryOperator<EventDeclaration> spelt;
@@ -92,10 +93,13 @@ final class DeclarationHistory {
 
   /**
    * The events that a version still needs, but whose spelling has gone to another event. A line is
-   * logged under one name, so for these it can only be a gap.
+   * logged under one name, so for these it can only be a gap. Those of one spelling are in different lists.
    */
-  List<TypeReading> outspelt() {
-    return join(Choices::outspelt);
+  List<List<TypeReading>> outspelt() {
+    int most = choices.stream().mapToInt(each -> each.outspelt.size()).max().orElse(0);
+    return IntStream.range(0, most)
+        .mapToObj(i -> join(each -> i < each.outspelt.size() ? each.outspelt.get(i) : Map.of()))
+        .toList();
   }
 
   private void findStretches(long pendingNs, boolean isRecent) {
@@ -124,7 +128,7 @@ final class DeclarationHistory {
   }
 
   private Choices choose(Stretch stretch) {
-    Choices chosen = new Choices(new LinkedHashMap<>(), new LinkedHashMap<>());
+    Choices chosen = new Choices(new LinkedHashMap<>(), new ArrayList<>());
     for (EventDeclaration event : stretch.declared.sequencedValues().reversed()) {
       List<EventType> running =
           program.typesNamed(event.name()).stream()
@@ -134,7 +138,11 @@ final class DeclarationHistory {
         List<EventDeclaration> tries = tries(event, running);
         String spelling = tries.getFirst().spelling();
         if (chosen.read.putIfAbsent(spelling, tries) != null && !running.isEmpty()) {
-          chosen.outspelt.putIfAbsent(spelling, tries);
+          int rank = (int) chosen.outspelt.stream().filter(all -> all.containsKey(spelling)).count();
+          if (rank == chosen.outspelt.size()) {
+            chosen.outspelt.add(new LinkedHashMap<>());
+          }
+          chosen.outspelt.get(rank).put(spelling, tries);
         }
       }
     }

@@ -113,17 +113,15 @@ final class EventRoutes {
     } catch (HttpFailure refusal) {
       RefusedBody body = refusedBody(call, options, rules);
       if (!body.linesBySource().isEmpty()) {
-        answerOf(passOn(call, submission(call, options, body, rules.change(), again)));
+        passOn(call, options, rules, submission(call, options, body, rules.change(), again));
       }
       throw refusal;
     }
     if (events.size() == 0 && options.ownTimes() == null) {
       return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null));
     }
-    CompletableFuture<Message> gap = leaveGapForOutspelt(call, options, rules);
     Message reply =
-        answerOf(passOn(call, submission(call, options, events, rules.change(), again)));
-    answerOf(gap);
+        passOn(call, options, rules, submission(call, options, events, rules.change(), again));
     if (reply instanceof Post.Conflict conflict) {
       return explain(conflict);
     }
@@ -149,7 +147,8 @@ final class EventRoutes {
   private static RefusedBody refusedBody(Call call, PostOptions options, Readings rules) {
     RefusedBody body = new RefusedBody(rules.posted, options.source());
     List<String> types = options.types();
-    return call.hasBody()
+    String encoding = call.headers().get("Content-Encoding", "identity");
+    return call.hasBody() && encoding.equalsIgnoreCase("identity")
         ? body.read(call.body())
         : body.unread(
             rules.present.values().stream()
@@ -158,16 +157,27 @@ final class EventRoutes {
   }
 
   /** Lines that an old version needs under another name are, for it, refused. */
-  private CompletableFuture<Message> leaveGapForOutspelt(
+  private List<CompletableFuture<Message>> leaveGapsForOutspelt(
       Call call, PostOptions options, Readings rules) {
-    if (!rules.outspelt.isEmpty()) {
-      Declarations declared = Declarations.of(rules.outspelt, TraceOptions.DEFAULT);
-      RefusedBody body = new RefusedBody(declared, options.source()).read(call.body());
-      if (!body.linesBySource().isEmpty()) {
-        return submit(submission(call, options, body, Integer.MAX_VALUE, null));
-      }
+    return rules.outspelt.stream()
+        .map(others -> Declarations.of(others, TraceOptions.DEFAULT))
+        .map(declared -> new RefusedBody(declared, options.source()).read(call.body()))
+        .filter(body -> !body.linesBySource().isEmpty())
+        .map(body -> submit(submission(call, options, body, Integer.MAX_VALUE, null)))
+        .toList();
+  }
+
+  /** Passes a post on, with the gaps that it is for old versions, and gives the post's answer. */
+  private Message passOn(Call call, PostOptions options, Readings rules, PostDesk.Submit post)
+      throws Outdated {
+    List<CompletableFuture<Message>> gaps = leaveGapsForOutspelt(call, options, rules);
+    CompletableFuture<Message> reply = submit(post);
+    call.arrival().passedOn();
+    Message answer = answerOf(reply);
+    for (CompletableFuture<Message> gap : gaps) {
+      answerOf(gap);
     }
-    return CompletableFuture.completedFuture(new Post.Noted());
+    return answer;
   }
 
   private static PostDesk.Submit submission(
@@ -184,12 +194,6 @@ final class EventRoutes {
         call.arrival().readNs(),
         change,
         again);
-  }
-
-  private CompletableFuture<Message> passOn(Call call, PostDesk.Submit submit) {
-    CompletableFuture<Message> reply = submit(submit);
-    call.arrival().passedOn();
-    return reply;
   }
 
   CompletableFuture<Message> submit(PostDesk.Submit submit) {

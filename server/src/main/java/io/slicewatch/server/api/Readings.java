@@ -26,7 +26,7 @@ final class Readings {
   final List<TypeReading> plain;
 
   /** See {@link DeclarationHistory#outspelt}. */
-  final List<TypeReading> outspelt;
+  final List<List<TypeReading>> outspelt;
 
   /** {@link #spelt}, for posts. */
   final Declarations posted;
@@ -53,7 +53,7 @@ final class Readings {
                 program, pendingNs, isRecent, event -> Declarations.plain(event.schema()))
             .readings();
     posted = Declarations.of(spelt, TraceOptions.DEFAULT);
-    Stream.concat(spelt.stream(), outspelt.stream())
+    Stream.concat(spelt.stream(), outspelt.stream().flatMap(List::stream))
         .filter(reading -> reading.untilNs() == Long.MAX_VALUE)
         .forEach(reading -> present.putIfAbsent(reading.type().name(), reading.type().schema()));
   }

@@ -40,8 +40,12 @@ final class RefusedBody implements PostLines {
 
   private static final Pattern ONE_OBJECT_A_LINE = Pattern.compile("\\A[^{\\[]*\\{ *[^\\r\\n]");
 
-  /** Compressed data and UTF-16 have control characters among their first bytes. */
-  private static final Pattern NOT_TEXT = Pattern.compile("(?s).{0,15}[\\x00-\\x08\\x0e-\\x1f]");
+  /** Compressed data and UTF-16 have a control character among their first bytes, or many. */
+  private static final Pattern CONTROL = Pattern.compile("[\\x00-\\x08\\x0e-\\x1f]");
+
+  private static final int FIRST_BYTES = 16;
+  private static final int SAMPLE_BYTES = 1024;
+  private static final int MOST_CONTROLS = 3;
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\{1,7}+(?:u(\\p{XDigit}{4})|([/\"]))");
   private static final int MAX_SOURCES = 1000;
@@ -63,7 +67,7 @@ final class RefusedBody implements PostLines {
   RefusedBody read(byte[] body) {
     // This character set maps bytes one to one, so pieces can be cut out and put back exactly.
     String text = new String(body, ISO_8859_1);
-    if (NOT_TEXT.matcher(text).lookingAt()) {
+    if (controlsIn(text, FIRST_BYTES) > 0 || controlsIn(text, SAMPLE_BYTES) > MOST_CONTROLS) {
       return unread(declared.schemas());
     }
     if (ONE_OBJECT_A_LINE.matcher(text).find()) {
@@ -72,6 +76,10 @@ final class RefusedBody implements PostLines {
       readObjects(body, text);
     }
     return this;
+  }
+
+  private static long controlsIn(String text, int bytes) {
+    return CONTROL.matcher(text).region(0, Math.min(bytes, text.length())).results().count();
   }
 
   /** Adds any number of events of these types, of which nothing else is known. */

@@ -81,8 +81,8 @@ final class RelayedEvents {
         backlogNs = Math.min(backlogNs, Math.min(timeNs, records.get(i).timeNs()));
       }
     }
-    if (layout != null && !rules.outspelt.isEmpty()) {
-      loseOutspelt(records, Declarations.of(rules.outspelt, layout));
+    if (layout != null) {
+      rules.outspelt.forEach(others -> loseOutspelt(records, Declarations.of(others, layout)));
     }
   }
 

@@ -37,17 +37,16 @@ public final class Arrivals {
   /** A refusal is reported for this long, since on a node that is starting nobody hears it yet. */
   private static final long TURNED_AWAY_NS = 1_500_000_000;
 
-  /** No client waits longer for one node. A post that takes longer counts as turned away. */
-  private static final long POST_PATIENCE_NS = 10_000_000_000L;
+  /** No client waits longer for one node. */
+  private static final long CLIENT_PATIENCE_NS = 10_000_000_000L;
 
-  /** How long the sweep waits for a client whose token has not been seen yet. */
-  private static final long STRANGER_PATIENCE_NS = 3_000_000_000L;
+  /** How long the sweep waits for the rest of a post. Every posted type's alerts wait with it. */
+  private static final long SWEEP_PATIENCE_NS = 3_000_000_000L;
 
   /** The request that is coming in on one connection. */
   final class Incoming {
     private final Channel channel;
     private boolean hasBegun;
-    private boolean isAdmitted;
     private long beganNs;
 
     /** Bytes that are read next came after this, as far as the connection itself shows. */
@@ -69,7 +68,6 @@ public final class Arrivals {
       readNs = System.nanoTime();
       boolean mayHaveWaited = isSuspended || readNs - resumedNs < TICK_NS;
       chunkNs = mayHaveWaited ? floorNs : later(floorNs, earliestNs(channel, readNs));
-      chunkNs = earlier(chunkNs, greetings.take(channel).orElse(chunkNs));
     }
 
     /** Nothing more is read for now, so the next bytes may come at any time until it resumes. */
@@ -85,7 +83,7 @@ public final class Arrivals {
 
     /** The next request has begun with the bytes that were read last, unless it had before. */
     void begin(boolean mayBePost) {
-      beganNs = hasBegun ? beganNs : chunkNs;
+      beganNs = hasBegun ? beganNs : earlier(chunkNs, greetings.take(channel).orElse(chunkNs));
       hasBegun = true;
       if (mayBePost) {
         incoming.add(this);
@@ -94,7 +92,6 @@ public final class Arrivals {
 
     /** Its head has been read. Only a post whose events the cluster stamps is waited for now. */
     void admit(boolean isAwaited) {
-      isAdmitted = isAwaited;
       if (!isAwaited) {
         incoming.remove(this);
       }
@@ -102,7 +99,7 @@ public final class Arrivals {
 
     /** Whether its last bytes may have waited for so long that their sender has given up. */
     boolean mayBeAbandoned() {
-      return System.nanoTime() - chunkNs > POST_PATIENCE_NS;
+      return System.nanoTime() - chunkNs > CLIENT_PATIENCE_NS;
     }
 
     /** An answer is being written. A client that had sent nothing more has waited for it. */
@@ -114,7 +111,6 @@ public final class Arrivals {
     void end() {
       incoming.remove(this);
       hasBegun = false;
-      isAdmitted = false;
     }
   }
 
@@ -131,19 +127,26 @@ public final class Arrivals {
   /** When one post arrived. Any thread may use it. */
   public static final class Arrival {
     private final long earliestNs;
+    private final long wholeNs;
     private final long readNs;
     private final long backlogEndNs;
     private volatile boolean passedOn;
 
-    private Arrival(long earliestNs, long readNs, long backlogEndNs) {
+    private Arrival(long earliestNs, long wholeNs, long readNs, long backlogEndNs) {
+      this.wholeNs = wholeNs;
       this.earliestNs = earliestNs;
       this.readNs = readNs;
       this.backlogEndNs = backlogEndNs;
     }
 
-    /** The last moment at which it had not arrived. */
+    /** The last moment at which it had not begun to arrive. */
     public long earliestNs() {
       return earliestNs;
+    }
+
+    /** The last moment at which its end had not arrived. Any wait since is the node's own. */
+    public long wholeNs() {
+      return wholeNs;
     }
 
     public long readNs() {
@@ -193,7 +196,7 @@ public final class Arrivals {
   Arrival read(Incoming post) {
     long nowNs = System.nanoTime();
     noticeStall(nowNs);
-    Arrival arrival = new Arrival(post.beganNs, nowNs, backlogEndNs);
+    Arrival arrival = new Arrival(post.beganNs, post.chunkNs, nowNs, backlogEndNs);
     unanswered.add(arrival);
     return arrival;
   }
@@ -249,14 +252,10 @@ public final class Arrivals {
     tickBeforeNs = tickNs;
     tickNs = nowNs;
     long untilNs = nowNs - backlogEndNs < 0 ? stallStartNs : tickBeforeNs;
-    untilNs = greetings.earliestNs(nowNs - STRANGER_PATIENCE_NS, untilNs);
-    for (Incoming request : List.copyOf(incoming)) {
-      long patienceNs = request.isAdmitted ? POST_PATIENCE_NS : STRANGER_PATIENCE_NS;
-      if (nowNs - request.beganNs < patienceNs) {
-        untilNs = earlier(untilNs, request.beganNs);
-      } else if (incoming.remove(request) && request.isAdmitted) {
-        turnedAwayUntilNs = nowNs + TURNED_AWAY_NS;
-      }
+    untilNs = greetings.earliestNs(nowNs - SWEEP_PATIENCE_NS, untilNs);
+    incoming.removeIf(request -> nowNs - request.beganNs >= SWEEP_PATIENCE_NS);
+    for (Incoming request : incoming) {
+      untilNs = earlier(untilNs, request.beganNs);
     }
     for (Arrival arrival : unanswered) {
       untilNs =

@@ -55,6 +55,20 @@ class ArrivalsTest {
   }
 
   @Test
+  void aPostThatNeverEndsIsSoonPassedAndTurnsNobodyAway() throws Exception {
+    try (TestNode node = start(null);
+        Socket client = node.connect()) {
+      send(client, POST.substring(0, POST.length() - 1));
+      long beganNs = pauseFromTheMiddle();
+      while (node.sweptNs - beganNs < 0) {
+        LockSupport.parkNanos(PAUSE_NS / 10);
+      }
+
+      assertThat(node.hasTurnedAway).isFalse();
+    }
+  }
+
+  @Test
   void aPipelinedPostIsDatedFromWhenItCameAndNotFromItsTurn() throws Exception {
     try (TestNode node = start(null);
         Socket client = node.connect()) {

@@ -41,6 +41,8 @@ final class TestNode implements AutoCloseable {
   /** Every post that had reached the port by then has been passed on. */
   volatile long sweptNs = System.nanoTime();
 
+  volatile boolean hasTurnedAway;
+
   private final FileDisk disk;
 
   TestNode(
@@ -62,7 +64,12 @@ final class TestNode implements AutoCloseable {
             disk,
             guard,
             (_, cause) -> failures.add(cause));
-    Arrivals arrivals = new Arrivals(port.greetings(), (untilNs, _) -> sweptNs = untilNs);
+    Arrivals arrivals = new Arrivals(port.greetings(), (untilNs, turnedAway) -> {
+ if (turnedAway) {
+hasTurnedAway = true;
+}
+ sweptNs = untilNs;
+});
     arrivals.start(port.loop());
     port.serve(
         new Port.Services(

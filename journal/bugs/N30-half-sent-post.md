@@ -1,0 +1,19 @@
+# N30: one client's half-sent post held up every posted type for 24 s
+
+State: partly fixed
+
+**Found by** a model that was asked to break the fix of [V8](V8-slow-posts.md), which caused it. No release has it.
+
+**How it showed.** A client sent half of a post and went quiet. Another client's alerts came up to 24 s late, and 38 of its 40 violations were only suspects.
+
+**Cause.** The node held its sweep for 10 s for the rest of the post, and then counted the post as turned away. So retries were awaited for as long again, and
+whatever anyone posted meanwhile was a gap. I had thought only of the slow client's own events.
+
+**Fix.** The sweep waits 3 s for an unfinished request, and then passes it without counting it as turned away. If the post does end later, it is dated from its first
+byte, and is a gap for its own types.
+
+**Test.** `ArrivalsTest.aPostThatNeverEndsIsSoonPassedAndTurnsNobodyAway`.
+
+**Cost.** A half-sent post still delays the alerts of types without times by up to 3 s.
+
+**Left.** A body that takes over 1 s to arrive makes the lane await retries, which puts other clients' posts in doubt.
