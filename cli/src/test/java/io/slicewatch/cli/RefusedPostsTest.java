@@ -21,8 +21,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -46,7 +46,8 @@ class RefusedPostsTest {
           "escaped",
           "percent",
           "space",
-          "head", "packed");
+          "head",
+          "packed");
 
   private static final String RULE =
       """
@@ -228,7 +229,8 @@ class RefusedPostsTest {
   void aCompressedBodyLeavesAGapWhateverItsBytesLookLike() {
     order("packed");
 
-    assertThat(second.post("/v1/events", "x-no-name", "Content-Encoding", "br").status()).isEqualTo(400);
+    assertThat(second.post("/v1/events", "x-no-name", "Content-Encoding", "br").status())
+        .isEqualTo(400);
 
     assertThat(audit("packed")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
   }

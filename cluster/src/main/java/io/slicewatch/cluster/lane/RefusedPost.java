@@ -71,7 +71,12 @@ final class RefusedPost {
    *
    * @param promisedNs a time that its source's missing events are later than, unless they are late
    */
-  RefusedPost(Post post, @Nullable Source skipping, List<String> skippedTypes, long promisedNs, long nowNs) {
+  RefusedPost(
+      Post post,
+      @Nullable Source skipping,
+      List<String> skippedTypes,
+      long promisedNs,
+      long nowNs) {
     this.skippedTypes = skippedTypes;
     this.first = post.parts().getFirst().withoutLines();
     this.skipping = skipping;

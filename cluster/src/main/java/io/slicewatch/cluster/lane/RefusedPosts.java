@@ -70,7 +70,8 @@ final class RefusedPosts {
       // Such a source lists no types, so it may have sent any that is posted without times.
       skipped.addAll(draft.state().postedNs().keySet());
     }
-    RefusedPost refused = new RefusedPost(post, skipping, List.copyOf(skipped), promisedNs(post), nowNs);
+    RefusedPost refused =
+        new RefusedPost(post, skipping, List.copyOf(skipped), promisedNs(post), nowNs);
     if (waiting.stream().noneMatch(other -> isRepeat(refused, other))) {
       waiting.add(refused);
     }

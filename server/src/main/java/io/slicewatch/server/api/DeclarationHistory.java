@@ -51,7 +51,8 @@ final class DeclarationHistory {
 
   /** By spelling, the declarations to try. They have one name. */
   private record Choices(
-      Map<String, List<EventDeclaration>> read, List<Map<String, List<EventDeclaration>>> outspelt) {}
+      Map<String, List<EventDeclaration>> read,
+      List<Map<String, List<EventDeclaration>>> outspelt) {}
 
   private final Program program;
   private final UnaryOperator<EventDeclaration> spelt;
@@ -93,7 +94,8 @@ final class DeclarationHistory {
 
   /**
    * The events that a version still needs, but whose spelling has gone to another event. A line is
-   * logged under one name, so for these it can only be a gap. Those of one spelling are in different lists.
+   * logged under one name, so for these it can only be a gap. Those of one spelling are in
+   * different lists.
    */
   List<List<TypeReading>> outspelt() {
     int most = choices.stream().mapToInt(each -> each.outspelt.size()).max().orElse(0);
@@ -138,7 +140,8 @@ final class DeclarationHistory {
         List<EventDeclaration> tries = tries(event, running);
         String spelling = tries.getFirst().spelling();
         if (chosen.read.putIfAbsent(spelling, tries) != null && !running.isEmpty()) {
-          int rank = (int) chosen.outspelt.stream().filter(all -> all.containsKey(spelling)).count();
+          int rank =
+              (int) chosen.outspelt.stream().filter(all -> all.containsKey(spelling)).count();
           if (rank == chosen.outspelt.size()) {
             chosen.outspelt.add(new LinkedHashMap<>());
           }

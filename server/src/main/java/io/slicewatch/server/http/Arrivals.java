@@ -10,7 +10,6 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import io.slicewatch.server.net.Greetings;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 

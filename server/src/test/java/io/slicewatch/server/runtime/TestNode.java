@@ -64,12 +64,15 @@ final class TestNode implements AutoCloseable {
             disk,
             guard,
             (_, cause) -> failures.add(cause));
-    Arrivals arrivals = new Arrivals(port.greetings(), (untilNs, turnedAway) -> {
- if (turnedAway) {
-hasTurnedAway = true;
-}
- sweptNs = untilNs;
-});
+    Arrivals arrivals =
+        new Arrivals(
+            port.greetings(),
+            (untilNs, turnedAway) -> {
+              if (turnedAway) {
+                hasTurnedAway = true;
+              }
+              sweptNs = untilNs;
+            });
     arrivals.start(port.loop());
     port.serve(
         new Port.Services(
