@@ -78,6 +78,7 @@ final class ProcessKeeper implements Actor {
         runtime.disk().usedBytes(),
         runtime.disk().freeBytes(),
         port.connections(),
+        port.turnsSourcesAway(),
         traffic.sentBytes(),
         traffic.receivedBytes(),
         runtime.droppedMessages());

@@ -50,6 +50,7 @@ final class Leader {
   private final LoadHistory history = new LoadHistory();
   private final LaneLeveller lanes = new LaneLeveller();
   private final Changes changes = new Changes();
+  private final Shunning shunning;
   private final Upkeep upkeep;
   private final Requests requests;
   private Context.@Nullable Timer ticks;
@@ -65,8 +66,10 @@ final class Leader {
     this.feed = new MapFeed(context, map);
     this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
     this.liveness = new Liveness(map, context.monotonicNs());
+    this.shunning = new Shunning(self, liveness);
     this.upkeep = new Upkeep(self, liveness, checkpoints, history);
-    this.requests = new Requests(context, draft, liveness, checkpoints, history, changes, upkeep);
+    this.requests =
+        new Requests(context, draft, liveness, shunning, checkpoints, history, changes, upkeep);
     LOG.info("node {} leads the controller, at map {}", self, map.version());
   }
 
@@ -101,6 +104,8 @@ final class Leader {
   void receive(Address from, Message message) {
     ClusterMap map = draft.map();
     switch (message) {
+      case Heartbeat heartbeat when !heartbeat.ancestry().agreesWith(feed.map().ancestry()) ->
+          feed.call(from.node(), leadership());
       case Heartbeat heartbeat -> hear(from, heartbeat);
       case Forward forward when forward.token() == token ->
           requests.take(from, forward, consensus.term());
@@ -151,14 +156,17 @@ final class Leader {
         RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);
         keeper.count(member.id(), heartbeat.clock(), trip, feed.map().voters());
       }
-      admit(member, heartbeat.node().withState(true, member.draining()));
+      admit(
+          member,
+          heartbeat.node().withState(true, member.draining()).withShunned(member.shunned()));
+      shunning.record(member.id(), heartbeat.health());
       for (CopyCheckpointed report : heartbeat.checkpoints()) {
         draft.set(checkpoints.record(draft.map(), report));
       }
       heartbeat.shards().forEach(load -> history.record(draft.map(), load));
       heartbeat.lanes().forEach(history::record);
       heartbeat.lanes().forEach(lanes::record);
-      history.recordRoom(member.id(), heartbeat.roomBytes());
+      history.recordRoom(member.id(), heartbeat.health().roomBytes());
     }
     long clusterNs = clock.isSet() ? clock.nowNs() : 0;
     context.send(
@@ -187,9 +195,9 @@ final class Leader {
       return;
     }
     draft.set(draft.map().with(now));
+    followReboot(known.machine(), now);
     if (now.bootId() != known.bootId()) {
       checkpoints.forget(draft.map(), now.id());
-      followReboot(known.machine(), now);
       if (draft.map().voters().contains(now.id())) {
         draft.set(upkeep.seatVoters(draft.map()));
       }
@@ -215,7 +223,12 @@ final class Leader {
   private void tick() {
     long nowNs = context.monotonicNs();
     keeper.tick(nowNs);
-    draft.set(upkeep.run(liveness.review(draft.map(), nowNs, TICK_NS)));
+    feed.callMissing(leadership());
+    ClusterMap reviewed = liveness.review(draft.map(), nowNs, TICK_NS);
+    if (history.lowDisks().isEmpty()) {
+      checkpoints.forgiveLaggards();
+    }
+    draft.set(upkeep.run(shunning.review(reviewed, checkpoints.laggards(reviewed))));
     for (LaneLeveller.Order order : lanes.advance(feed.map())) {
       context.send(feed.map().log(order.lane()).primary(), order.shed());
     }

@@ -39,6 +39,7 @@ final class Requests {
   private final Context context;
   private final Draft draft;
   private final Liveness liveness;
+  private final Shunning shunning;
   private final Checkpoints checkpoints;
   private final LoadHistory history;
   private final Changes changes;
@@ -52,6 +53,7 @@ final class Requests {
       Context context,
       Draft draft,
       Liveness liveness,
+      Shunning shunning,
       Checkpoints checkpoints,
       LoadHistory history,
       Changes changes,
@@ -59,6 +61,7 @@ final class Requests {
     this.context = context;
     this.draft = draft;
     this.liveness = liveness;
+    this.shunning = shunning;
     this.checkpoints = checkpoints;
     this.history = history;
     this.changes = changes;
@@ -239,13 +242,12 @@ final class Requests {
             node, new NodeLoad(node, load.cpuCores(), 0, 0, load.connections()), NodeLoad::plus);
       }
     }
+    List<ControllerStatus.Wait> waits = new ArrayList<>(shunning.waits(map));
+    waits.addAll(
+        Waits.of(
+            map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven));
     return new ControllerStatus(
-        context.self().node(),
-        term,
-        Waits.of(map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven),
-        List.copyOf(nodes.values()),
-        upkeep.notes(),
-        0);
+        context.self().node(), term, waits, List.copyOf(nodes.values()), upkeep.notes(), 0);
   }
 
   private static Reply noSuchNode(int node) {
