@@ -2,6 +2,7 @@ package io.slicewatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.emitter.Credentials;
 import io.slicewatch.server.api.CompactPage;
 import io.slicewatch.server.security.ClusterKey;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
@@ -149,8 +151,19 @@ final class ClusterClient {
 
   /** Whether one node says now that events can be accepted. */
   boolean isReady(String endpoint) {
+    return saysOfItself(endpoint, answer -> answer.status() == 200);
+  }
+
+  /** The same, or that it is no longer a member. */
+  boolean isReadyOrDrained(String endpoint) {
+    return saysOfItself(
+        endpoint,
+        answer -> answer.status() == 200 || errorIn(answer).endsWith(Reply.NodeView.DRAINED));
+  }
+
+  private boolean saysOfItself(String endpoint, Predicate<Answer> wanted) {
     try {
-      return once(endpoint, "GET", "/readyz", null, 5 * PROMPT_MS).status() == 200;
+      return wanted.test(once(endpoint, "GET", "/readyz", null, 5 * PROMPT_MS));
     } catch (IOException notYet) {
       return false;
     }

@@ -15,6 +15,7 @@ import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +127,7 @@ final class RacingShards {
       this.range = range;
       this.engine = Engine.create(program, range, table, verdicts::add);
       this.inbox = new Inbox(program, table, null);
+      inbox.onNotice(notice -> engine.apply(notice, new BitSet()));
       this.router = new Router(program, List.of(range), names);
       this.next = firstEntry;
     }

@@ -204,6 +204,11 @@ final class ActorContext implements Context {
   }
 
   @Override
+  public void setBranch(long branch) {
+    runtime.peers().setBranch(branch);
+  }
+
+  @Override
   public Runnable listen(int lane, ClientListener listener) {
     if (!(thread instanceof IoLoop loop)) {
       throw new IllegalStateException(self + " has no socket loop to listen on");
