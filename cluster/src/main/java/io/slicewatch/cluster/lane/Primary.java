@@ -120,7 +120,9 @@ final class Primary implements ClientListener {
     posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
     marks = new ChangeMarks(context, services, lane);
-    feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
+    feed =
+        new Feed(
+            context, services, map, lane, log, new CommittedEntries(committed), gaps::reliefNs);
     admission =
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
@@ -153,6 +155,7 @@ final class Primary implements ClientListener {
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
+      case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
       case LaneMessage.AskPast _ ->
           context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
       case LaneMessage.Shed shed -> shedder.plan(shed);
@@ -320,6 +323,7 @@ final class Primary implements ClientListener {
     prompter.tick();
     rollback.tick(map);
     shedder.advise(this::move);
+    admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 
     boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;

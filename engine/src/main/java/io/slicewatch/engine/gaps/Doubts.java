@@ -18,6 +18,7 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -53,6 +54,9 @@ public final class Doubts implements GapHooks {
   /** A version that has yet to start must be told of its first event. */
   private static final Interest UNSTARTED = everyEvent();
 
+  private static final Interest FAILURES =
+      new Interest(new boolean[1], new boolean[0][], new boolean[0], Interest.Sieve.ALL, false);
+
   /** A gap of dropped events that has been reported for a rule. */
   private record Told(int rule, long gapId) {}
 
@@ -77,9 +81,15 @@ public final class Doubts implements GapHooks {
   public Interest interest(int rule) {
     if (hasStarted(rule)) {
       Tracker tracker = find(rule);
-      return tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
+      Interest own = tracker == null ? Interest.IDLE : Editions.interestOf(tracker);
+      return own.isIdle() && isGapComing(rule) ? FAILURES : own;
     }
     return UNSTARTED;
+  }
+
+  /** Whether a step that is still to come may fail within its error bound of a gap's start. */
+  private boolean isGapComing(int rule) {
+    return ledger.startsAnyAfter(engine.cutNs(rule));
   }
 
   @Override
@@ -244,7 +254,18 @@ public final class Doubts implements GapHooks {
       @Nullable Route route,
       EventBlock block,
       int event) {
-    Tracker tracker = find(rule);
+    boolean isNearGap =
+        ledger.startsAnyAfter(verdict.timeNs())
+            && !ledger
+                .starting(
+                    engine.program().rule(rule),
+                    verdict.timeNs(),
+                    Value.later(verdict.timeNs(), 2L * Protocol.MAX_ERROR_NS))
+                .isEmpty();
+    if (isNearGap) {
+      reach(engine.program().rule(rule), verdict.timeNs());
+    }
+    Tracker tracker = isNearGap ? tracker(engine.program().rule(rule)) : find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(
           binding,
@@ -274,8 +295,28 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
+  public void abandoned(int index, long checkedNs) {
+    RuleVersion rule = engine.program().rule(index);
+    tracker(rule).close();
+    trackers[index] = null;
+    started.set(index);
+    long fromNs = Math.max(Math.max(checkedNs + 1, rule.fromNs()), Presumption.BEGINNING_NS);
+    long id = (rule.key() - fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
+    List<String> types = List.copyOf(rule.eventNames());
+    Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, types, fromNs, Gap.Reason.ABANDONED);
+    Stretch endless = new Stretch(fromNs, gap, Timeline.OPEN);
+    Tracker tracker = tracker(rule);
+    tracker.cases.timeline.add(endless, Cause.ALL_TYPES);
+    tracker.judge.gap(endless, fromNs);
+  }
+
+  @Override
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
     Tracker tracker = find(rule);
+    if (tracker != null && engine.cutNs(rule) == Engine.ABANDONED) {
+      boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
+      return Explanations.describe(isInForce ? gapsOf(tracker) : List.of());
+    }
     return tracker == null
         ? List.of()
         : Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
@@ -313,7 +354,7 @@ public final class Doubts implements GapHooks {
   private Tracker tracker(RuleVersion rule) {
     Tracker tracker = find(rule.index());
     if (tracker == null) {
-      tracker = new Tracker(editions.current(rule.index()), engine, sink, room);
+      tracker = new Tracker(editions.current(rule.index()), engine, sink, room, ledger);
       trackers = Arrays.copyOf(trackers, Math.max(trackers.length, rule.index() + 1));
       trackers[rule.index()] = tracker;
     }
@@ -398,11 +439,14 @@ public final class Doubts implements GapHooks {
   @Override
   public boolean hasLocalGap(int rule) {
     Tracker tracker = find(rule);
-    Cause ever = new Cause(Cause.ALL_TYPES, Long.MIN_VALUE, Long.MAX_VALUE);
     return tracker != null
         && !holdsNothing(rule)
-        && tracker.cases.timeline.blamedFor(ever, Integer.MAX_VALUE).stream()
-            .anyMatch(stretch -> stretch.gap().isLocal());
+        && gapsOf(tracker).stream().anyMatch(stretch -> stretch.gap().isLocal());
+  }
+
+  private static List<Stretch> gapsOf(Tracker tracker) {
+    Cause ever = new Cause(Cause.ALL_TYPES, Long.MIN_VALUE, Long.MAX_VALUE);
+    return tracker.cases.timeline.blamedFor(ever, Integer.MAX_VALUE);
   }
 
   @Override

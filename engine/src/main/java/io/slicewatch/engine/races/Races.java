@@ -11,6 +11,7 @@ import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Room;
@@ -72,8 +73,8 @@ public final class Races implements Lookahead, VerdictSink {
    */
   private @Nullable FailureJudge[] judges = {};
 
-  private final Overlaps overlaps = new Overlaps();
-  private final DueKeys dueKeys = new DueKeys();
+  private Overlaps overlaps = new Overlaps();
+  private DueKeys dueKeys = new DueKeys();
   private final BitSet judging = new BitSet();
   private @Nullable Program program;
   private @Nullable KeyChains chains;
@@ -217,6 +218,14 @@ public final class Races implements Lookahead, VerdictSink {
     }
   }
 
+  @Override
+  public void dropArrays() {
+    chains = null;
+    kinds = new ChainKinds(this::ofRule);
+    overlaps = new Overlaps();
+    dueKeys = new DueKeys();
+  }
+
   /** Forgets what the rule's rows have gone past. */
   private void tidy(RuleRaces races, long cutNs) {
     if (races.isEmpty()) {
@@ -282,6 +291,17 @@ public final class Races implements Lookahead, VerdictSink {
       sink.accept(verdict);
     }
     return true;
+  }
+
+  /**
+   * Whether an event that can change a binding may have come on the other side of one that is being
+   * applied to it.
+   *
+   * @param step the ID that a violation of that event would have
+   */
+  public boolean hasRacer(int rule, Binding binding, VerdictId step, long timeNs) {
+    FailureJudge judge = hasSeenErrors && rule < judges.length ? judges[rule] : null;
+    return judge != null && judge.hasRacer(ofRule(rule), binding, step, timeNs);
   }
 
   /** Returns a judge for a reader ahead of one rule, good until the program changes. */
@@ -385,6 +405,12 @@ public final class Races implements Lookahead, VerdictSink {
   /** Returns about how much memory is held. */
   public long bytes() {
     return room.usedBytes();
+  }
+
+  /** Frees what is held for one rule. */
+  public void forget(int rule) {
+    followProgram();
+    ofRule(rule).clear();
   }
 
   /** Frees what is held. */

@@ -51,6 +51,7 @@ public final class KafkaRelay {
           "heartbeat.interval.ms", "500",
           "partition.assignment.strategy", CooperativeStickyAssignor.class.getName(),
           "metadata.max.age.ms", "5000",
+          "request.timeout.ms", "5000",
           "fetch.max.wait.ms", "50",
           "max.poll.records", "20000");
 

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
   private static final long AWAKE = -1;
 
+  /** Null on a host that follows no map, such as a subscriber's. */
+  @Nullable Long branch;
+
+  boolean full;
+
   private final World world;
   private final int id;
   private final String endpoint;
@@ -158,7 +163,13 @@ public final class Host {
     }
     running = true;
     life++;
+    branch = null;
     world.network().resetConnectionsOf(this);
+  }
+
+  /** Makes a node refuse new connections to lanes, as one does that is out of open files. */
+  public void setFull(boolean isFull) {
+    full = isFull;
   }
 
   public void pause() {
