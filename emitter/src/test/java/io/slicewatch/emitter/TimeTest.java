@@ -160,6 +160,22 @@ class TimeTest {
   }
 
   @Test
+  void aBridgesOverflowBeforeItsFirstContactCoversItsTimesAndMovesNoLaterOne() {
+    Emitter emitter = host.start(Holds.source().ownTimes().knownDrops(0));
+    long ownNs = host.trueTimeNs() - 60_000 * MS;
+    for (int i = 0; i < 5000; i++) {
+      hold(emitter, "filler").at(ownNs + i).emit();
+    }
+    host.run(2000);
+    hold(emitter, "next").at(ownNs + MS).emit();
+
+    List<Long> times = times();
+    assertThat(host.lane.only().texts()).anyMatch(text -> text.startsWith("OVERFLOW x"));
+    assertThat(times).last().isEqualTo(ownNs + MS);
+    assertThat(host.lane.only().records).anyMatch(taken -> taken.untilNs() == ownNs + 4999);
+  }
+
+  @Test
   void ownTimesAreKeptExactlyAndABrokenPromiseIsRefused() {
     Emitter emitter = host.connect(Holds.source().ownTimes());
     long baseNs = emitter.clusterTimeNs() - 10_000 * MS;

@@ -218,7 +218,7 @@ final class Outbox {
           record.advance()) {
         sealer.convert(record);
       }
-      clock.settle();
+      clock.settle(reader.isBlind());
     }
   }
 
@@ -226,8 +226,9 @@ final class Outbox {
    * Returns a time that every record from {@link #nextSequence} on truly happened after, or will.
    */
   long promiseNs() {
-    // The clock is read before the tail: whatever is claimed after that look is sealed above it.
+    // These are read before the tail: whatever is claimed after that look comes after them.
     long monotonicNs = time.monotonicNs();
+    long ownPromiseNs = clock.ownPromiseNs();
     long activity = ring == null ? 0 : ring.activity();
     long earliestNs;
     if (next.hasRecord()) {
@@ -236,7 +237,7 @@ final class Outbox {
       }
       earliestNs = sealer.earliestFrom(next);
     } else if (ring != null && next.isAtTail()) {
-      earliestNs = sealer.earliestAfterAll(monotonicNs, activity);
+      earliestNs = sealer.earliestAfterAll(monotonicNs, ownPromiseNs, activity);
     } else {
       earliestNs = spool.earliestNs();
     }

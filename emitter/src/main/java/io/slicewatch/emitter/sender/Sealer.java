@@ -185,11 +185,11 @@ final class Sealer {
    * Returns a time that no record can truly be earlier than, if all so far are sealed.
    *
    * @param monotonicNs a moment from before the ring was seen to hold no more
-   * @param activity the ring's at that moment
+   * @param ownPromiseNs the application's promise, and {@code activity} the ring's, at that moment
    */
-  long earliestAfterAll(long monotonicNs, long activity) {
+  long earliestAfterAll(long monotonicNs, long ownPromiseNs, long activity) {
     if (ownTimes) {
-      long promisedNs = Math.min(clock.ownPromiseNs(), time.nowNs() + Protocol.MAX_AHEAD_NS / 2);
+      long promisedNs = Math.min(ownPromiseNs, time.nowNs() + Protocol.MAX_AHEAD_NS / 2);
       return Math.max(promisedNs + 1 - Records.roundUp(spool.ownErrorNs()), spool.earliestNs());
     }
     clock.quietSince(lastSealedNs, activity);

@@ -241,8 +241,15 @@ public final class SourceClock {
     return gaveGuessedTag;
   }
 
-  /** Ends provisional stamps, once those made so far have been converted. */
-  void settle() {
+  /**
+   * Ends provisional stamps, once those made so far have been converted.
+   *
+   * @param isBlind whether events were dropped with no record, whose stretch must cover their times
+   */
+  void settle(boolean isBlind) {
+    if (ownTimes && isBlind) {
+      raise(aheadNs, Math.min(guessedNs.get(), time.nowNs() + Protocol.MAX_AHEAD_NS));
+    }
     if (gaveGuessedTag && !ownTimes) {
       raise(taggedNs, aheadNs.get());
     }
