@@ -15,6 +15,6 @@ State: partly fixed
 Silencing every emitter whose wall clock had gained was the first idea. It loses the witnesses just when all wall clocks were set, which is what they are for.
 [Cluster time](../cluster-time.md) has the other options.
 
-**Cost.** An emitter's `Time` has two more fields. Nodes take the old form too, but older nodes do not take the new one, so upgrade nodes first. The file `clock` gains two members, which read as 0.
+**Cost.** An emitter's `Time` has two more fields, which makes its protocol version 4. Nodes take 2 and 3 too, and older nodes refuse 4, so upgrade nodes first. The file `clock` gains two members, which read as 0.
 
 **Left.** A paused virtual machine whose uptime stops too, while every other node restarts, if it goes on leading. Emitters of earlier releases still testify after a suspension.

@@ -54,6 +54,12 @@ class ProtocolTest {
   private final Random random = new Random(Long.getLong("fuzz.seed", 1));
 
   @Test
+  void nodesTakeTheEmittersOfEveryRelease() {
+    assertThat(List.of(0x89535702, 0x89535703, 0x89535704)).allMatch(Protocol::isEmitter);
+    assertThat(Protocol.isEmitter(0x89535705)).isFalse();
+  }
+
+  @Test
   void everyMessageComesBack() {
     for (Request request : REQUESTS) {
       byte[] bytes = request.encode();
