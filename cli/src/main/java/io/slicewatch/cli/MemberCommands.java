@@ -95,7 +95,7 @@ final class MemberCommands {
       name = "vouch",
       description = {
         "Declare that a restarted node's disk is not an old copy.",
-        "The logs that wait for its missing partner then go on. If the disk is an old copy after all, accepted events are lost."
+        "The logs that wait for its missing partner then go on. If the disk is an old copy after all, accepted events are lost with no gap."
       })
   static final class Vouch implements Runnable {
     @Mixin ClusterOption cluster;
@@ -105,9 +105,11 @@ final class MemberCommands {
         description = "The ID of the node that survives, as status names it.")
     int node;
 
+ @Option(names = "--restored", description = "The disk is or may be an old copy. What it lacks is a gap.") boolean restored;
+
     @Override
     public void run() {
-      cluster.client().order("/v1/nodes/vouch", Map.of("node", node));
+      cluster.client().order("/v1/nodes/vouch", Map.of("node", node, "restored", restored));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Parcel;
@@ -111,7 +112,7 @@ final class Requests {
       case Request.Join join -> join(map, join);
       case Request.ChangeRules rules -> changeRules(map, rules);
       case Request.Drain drain -> drain(map, drain);
-      case Request.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch.node()) : null;
+      case Request.Vouch vouch -> liveness.hasListened() ? vouch(map, vouch) : null;
       case Request.SetValue set -> setValue(map, set);
       case Request.CatchUp _ -> new Reply.Done("the node is up to date");
       case Request.Shuffle shuffle -> shuffle(map, shuffle);
@@ -170,18 +171,24 @@ final class Requests {
   /**
    * A word that outlasted its occasion would cover a later restart, so only waiting logs get it.
    */
-  private Reply vouch(ClusterMap before, int node) {
-    if (before.member(node) == null) {
+  private Reply vouch(ClusterMap before, Request.Vouch vouch) {
+    int node = vouch.node();
+    Member member = before.member(node);
+    if (member == null) {
       return noSuchNode(node);
     }
+    if (!liveness.heardLately(node)) {
+      return refuse("node " + node + " is not running. Vouch for the node that has restarted");
+    }
+    Voucher voucher = new Voucher(node, member.bootId(), vouch.restored());
     ClusterMap map = before;
     for (LogChain log : before.logs()) {
       if (log.open().holders().stream().anyMatch(h -> h != node && !liveness.heardLately(h))) {
-        map = map.with(new LogCommand.Vouch(log.id(), log.open().epoch(), node).applyTo(log));
+        map = map.with(new LogCommand.Vouch(log.id(), log.open().epoch(), voucher).applyTo(log));
       }
     }
     draft.set(map);
-    return new Reply.Done("whatever waited for a missing node now trusts the disk of node " + node);
+    return new Reply.Done("whatever waited for a missing node now trusts the disk of node " + node + (vouch.restored() ? ", and what that lacks is a gap" : ""));
   }
 
   private Reply setValue(ClusterMap map, Request.SetValue set) {

@@ -38,7 +38,7 @@ final class Waits {
         reason
             + ", because "
             + nodes(impasse.restarted())
-            + " restarted and may have an old disk. Vouch for a disk only if you know it is not",
+            + " restarted and may have an old disk. Unless you know that it is not, vouch with --restored",
         impasse.restarted().stream()
             .map(node -> "slicewatch node vouch " + node)
             .collect(Collectors.joining("; ")));

@@ -66,6 +66,11 @@ final class Rollback {
     }
   }
 
+  /** Call this before the first entry of a log that goes on from a restored disk. */
+  void coverLostEntries(ClusterMap map) {
+    logGapOfAllTypes(map, Gap.Reason.VANISHED);
+  }
+
   private void logGapOfAllTypes(ClusterMap map, Gap.Reason reason) {
     List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
     long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;

@@ -25,7 +25,10 @@ public interface Log {
   /** Whether the backup still follows this primary, as of half a second ago. */
   boolean isInTouch();
 
-  /** The offset after the last committed entry. */
+  /** Whether the log goes on from a restored disk, and nothing has been committed since. */
+ default boolean mayHaveLostEntries() { return false; }
+
+ /** The offset after the last committed entry. */
   long committedEnd();
 
   /**

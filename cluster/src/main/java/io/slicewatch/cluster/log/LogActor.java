@@ -82,7 +82,7 @@ public final class LogActor implements Actor {
       int logId,
       Function<ClusterMap, LogOwner> owners) {
     this.context = context;
-    this.site = new LogSite(context, services.diskBudget(), map, logId, owners);
+    this.site = new LogSite(context, services, map, logId, owners);
     this.reader = new LogReader(site);
     this.auditor = new Auditor(site, reader, this::committedEnd);
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.log;
 
+import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 /** What the parts of one log actor share: the newest map, the files, and the way to other nodes. */
 final class LogSite {
   private final Context context;
-  private final DiskBudget budget;
+  private final NodeServices services;
   private final LogFolder folder;
   private final Function<ClusterMap, LogOwner> owners;
   private final Unrest unrest;
@@ -23,11 +24,10 @@ final class LogSite {
 
   LogSite(
       Context context,
-      DiskBudget budget,
-      ClusterMap map,
+      NodeServices services, ClusterMap map,
       int log,
       Function<ClusterMap, LogOwner> owners) {
-    this.budget = budget;
+    this.services = services;
     this.context = context;
     this.folder = new LogFolder(context.disk(), log);
     this.owners = owners;
@@ -42,10 +42,12 @@ final class LogSite {
 
   /** The free space on this node, less what its checkpoints need. */
   long roomBytes() {
-    return budget.roomForLogs(context.disk().freeBytes());
+    return services.diskBudget().roomForLogs(context.disk().freeBytes());
   }
 
-  LogFolder folder() {
+  long bootId() { return services.bootId(); }
+
+ LogFolder folder() {
     return folder;
   }
 

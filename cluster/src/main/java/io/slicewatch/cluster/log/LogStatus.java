@@ -7,7 +7,7 @@ import io.slicewatch.cluster.runtime.Message;
  *
  * @param epoch the newest segment that the node knows of
  * @param waitingFor the absent node while {@link Role#WAITING}, and otherwise -1. An operator ends
- *     the wait with {@code LogCommand.Vouch(log, epoch, node)}
+ *     the wait with {@code LogCommand.Vouch}
  * @param committedEnd the offset after the last entry that this node knows to be committed
  * @param storedBytes the size of the log's files on this node
  * @param repairedEntries entries that were damaged or missing here, and came from another copy

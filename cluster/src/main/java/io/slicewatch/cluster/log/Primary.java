@@ -108,7 +108,9 @@ final class Primary extends Replica implements Log {
     return !fenced && watch.hearsPeer();
   }
 
-  @Override
+  @Override public boolean mayHaveLostEntries() { return tail.committed() < copy.segment().doubtfulEnd(); }
+
+ @Override
   public long committedEnd() {
     return tail.committed();
   }

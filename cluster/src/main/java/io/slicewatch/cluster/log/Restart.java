@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.log;
 
+import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.log.LogMessage.Fenced;
 import org.jspecify.annotations.Nullable;
 
@@ -7,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A copy of the open segment that an earlier process wrote.
  *
  * <p>Its disk may be an old one, and nothing on that disk can tell. So it never takes another entry
- * in this segment, and it seals the segment only if the other copy is no longer, or if an operator
- * vouches for it.
+ * in this segment, and it seals the segment only if the other copy is no longer, or if that is silent and an
+ * operator has vouched for this very process.
  */
 final class Restart {
   private static final int ABSENT_TICKS = 10;
@@ -57,7 +58,11 @@ final class Restart {
 
   /** What to seal the segment with, or null while this copy may lack a committed entry. */
   @Nullable Remains trusted() {
-    boolean longest = remains != null && remains.tail().end() >= peerEnd;
-    return longest || site.chain().vouched() == site.node() ? remains : null;
+    if (remains == null || remains.tail().end() >= peerEnd) {
+      return remains;
+    }
+    Voucher voucher = site.chain().voucher();
+    if (voucher == null || voucher.node() != site.node() || voucher.bootId() != site.bootId() || !missesPeer()) { return null; }
+ return new Remains(remains.head(), remains.tail(), voucher.restored());
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.map;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  * @param candidates the pair that the controller wants, and then spares. The log moves itself to
  *     that pair, and after a fault it picks a new one from this list
  * @param releases how often a node has been released from the log, and so has deleted its files
- * @param vouched the node whose disk an operator has vouched for, or {@link #NOBODY}
+ * @param voucher lets one restarted copy seal the open segment alone
  */
 public record LogChain(
     int id,
@@ -25,8 +26,7 @@ public record LogChain(
     long trimOffset,
     List<Segment> segments,
     List<Integer> candidates,
-    long releases,
-    int vouched) {
+    long releases, @Nullable Voucher voucher) {
   /** The ID of the verdict log. */
   public static final int VERDICTS = -2;
 
@@ -35,7 +35,7 @@ public record LogChain(
   /** A log without entries. It needs one candidate, and opens itself once it has two. */
   public static LogChain create(int id, long fromNs, List<Integer> candidates) {
     Segment founding = new Segment(Segment.FOUNDING, 0, List.of(candidates.getFirst()), List.of());
-    return new LogChain(id, fromNs, 0, List.of(founding), List.copyOf(candidates), 0, NOBODY);
+    return new LogChain(id, fromNs, 0, List.of(founding), List.copyOf(candidates), 0, null);
   }
 
   public Segment open() {
@@ -73,26 +73,26 @@ public record LogChain(
 
   /** Raises the trim point, and forgets the segments that lie below it. */
   public LogChain trimmedTo(long offset) {
-    return offset <= trimOffset ? this : with(offset, segments, candidates, vouched);
+    return offset <= trimOffset ? this : with(offset, segments, candidates, voucher);
   }
 
   /** Asks the log to move to this pair. */
   public LogChain movedTo(int primary, int backup) {
-    return with(trimOffset, segments, inFront(List.of(primary, backup)), vouched);
+    return with(trimOffset, segments, inFront(List.of(primary, backup)), voucher);
   }
 
   /** Ends the open segment where the next one starts. */
   public LogChain continuedBy(Segment next) {
     List<Segment> longer = new ArrayList<>(segments);
     longer.add(next);
-    return with(trimOffset, longer, inFront(next.holders()), NOBODY);
+    return with(trimOffset, longer, inFront(next.holders()), null);
   }
 
   private List<Integer> inFront(List<Integer> pair) {
     return Stream.concat(pair.stream(), candidates.stream()).distinct().toList();
   }
 
-  LogChain with(long trim, List<Segment> all, List<Integer> wanted, int vouchedNode) {
+  LogChain with(long trim, List<Segment> all, List<Integer> wanted, @Nullable Voucher word) {
     List<Segment> needed = new ArrayList<>();
     for (int i = 0; i < all.size() - 1; i++) {
       if (all.get(i + 1).firstOffset() > Math.max(trim, all.get(i).firstOffset())) {
@@ -102,9 +102,9 @@ public record LogChain(
     needed.add(all.getLast());
     List<Segment> kept = List.copyOf(needed);
     List<Integer> order = List.copyOf(wanted);
-    LogChain next = new LogChain(id, fromNs, trim, kept, order, releases, vouchedNode);
+    LogChain next = new LogChain(id, fromNs, trim, kept, order, releases, word);
     return next.nodes().containsAll(nodes())
         ? next
-        : new LogChain(id, fromNs, trim, kept, order, releases + 1, vouchedNode);
+        : new LogChain(id, fromNs, trim, kept, order, releases + 1, word);
   }
 }

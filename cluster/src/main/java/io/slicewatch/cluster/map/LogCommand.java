@@ -32,7 +32,7 @@ public interface LogCommand extends Command {
         return chain;
       }
       List<Segment> segments = chain.segments().stream().map(this::promote).toList();
-      return chain.with(chain.trimOffset(), segments, chain.candidates(), chain.vouched());
+      return chain.with(chain.trimOffset(), segments, chain.candidates(), chain.voucher());
     }
 
     private Segment promote(Segment segment) {
@@ -45,12 +45,9 @@ public interface LogCommand extends Command {
     }
   }
 
-  /** An operator declares that a restarted node's disk holds all that it synced of a segment. */
-  record Vouch(int log, long epoch, int node) implements LogCommand {
-    @Override
-    public LogChain applyTo(LogChain chain) {
-      return chain.open().epoch() == epoch && chain.open().holders().contains(node)
-          ? chain.with(chain.trimOffset(), chain.segments(), chain.candidates(), node)
+  /** An operator lets a restarted node seal a segment with what its disk holds. */
+  record Vouch(int log, long epoch, Voucher voucher) implements LogCommand { @Override public LogChain applyTo(LogChain chain) { return chain.open().epoch() == epoch && chain.open().holders().contains(voucher.node())
+          ? chain.with(chain.trimOffset(), chain.segments(), chain.candidates(), voucher)
           : chain;
     }
   }

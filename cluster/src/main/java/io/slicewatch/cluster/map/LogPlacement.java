@@ -63,7 +63,7 @@ public final class LogPlacement {
       segments.add(placement.tend(sealed, ranked, candidates));
     }
     segments.add(chain.open());
-    return chain.with(chain.trimOffset(), segments, candidates, chain.vouched());
+    return chain.with(chain.trimOffset(), segments, candidates, chain.voucher());
   }
 
   private Segment tend(Segment sealed, List<Integer> usable, List<Integer> candidates) {

@@ -24,7 +24,7 @@ final class NodeRoutes {
 
   record Drain(@Nullable Integer node, boolean cancel) {}
 
-  record Vouch(@Nullable Integer node) {}
+  record Vouch(@Nullable Integer node, boolean restored) {}
 
   record Gone(@Nullable List<Integer> nodes) {}
 
@@ -72,7 +72,7 @@ final class NodeRoutes {
   }
 
   private Answer vouch(Vouch vouch) {
-    return carryOut(new Request.Vouch(Call.required(vouch.node(), "node")));
+    return carryOut(new Request.Vouch(Call.required(vouch.node(), "node"), vouch.restored()));
   }
 
   private Answer carryOut(Request request) {

@@ -170,7 +170,7 @@ final class Waits {
     String name = log.log() == LogChain.VERDICTS ? "the verdict log" : "lane " + log.log();
     if (log.role() == LogStatus.Role.WAITING) {
       String reason =
-          "%s waits for node %d, because node %d has restarted and its disk might be an old copy"
+          "%s waits for node %d, because node %d has restarted and its disk might be an old copy. If it is one, vouch with --restored"
               .formatted(name, log.waitingFor(), log.node());
       waits.add(
           Wait.onNodes(reason, List.of(log.waitingFor()), "slicewatch node vouch " + log.node()));

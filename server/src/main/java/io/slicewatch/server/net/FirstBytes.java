@@ -186,6 +186,9 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     if (hello != null && guard == null && LocalUser.atOtherEndOf(channel) != LocalUser.TRUSTED) {
       services.peers().warn(channel.remoteAddress() + " is not a process of this node's user");
       refuse(channel, Unpooled.EMPTY_BUFFER);
+    } else if (hello != null && services.peers().isSecondProcess(hello)) {
+      services.peers().warn(hello.endpoint() + " is a second node " + hello.from());
+      refuse(channel, Unpooled.wrappedBuffer(new byte[] {PeerHello.ID_IS_TAKEN}));
     } else if (hello != null) {
       seats.reserve(channel);
       IoLoop loop = services.peers().admit(hello);

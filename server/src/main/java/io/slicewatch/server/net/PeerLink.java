@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import io.netty.util.ReferenceCountUtil;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -225,6 +226,15 @@ final class PeerLink {
       if (context.channel().isWritable()) {
         drain();
       }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      // Only a connection that has been greeted is known to end at a node.
+      if (context.channel().equals(channel) && message instanceof ByteBuf bytes && bytes.isReadable() && bytes.readByte() == PeerHello.ID_IS_TAKEN) {
+        peers.displaced(hello.to());
+      }
+      ReferenceCountUtil.release(message);
     }
 
     @Override

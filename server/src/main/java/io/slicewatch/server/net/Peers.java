@@ -1,5 +1,7 @@
 package io.slicewatch.server.net;
 
+import java.util.stream.Stream;
+import java.util.function.Consumer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.slicewatch.cluster.map.Member;
@@ -35,6 +37,22 @@ public final class Peers implements AutoCloseable {
 
   private record LinkId(int node, Traffic traffic) {}
 
+  /** A link that another process has opened to this one. */
+  private static final class Incoming {
+    final Channel channel;
+    final String endpoint;
+    volatile long heardNs = System.nanoTime();
+
+    Incoming(Channel channel, String endpoint) {
+      this.channel = channel;
+      this.endpoint = endpoint;
+    }
+
+    boolean isLive() {
+      return channel.isActive() && System.nanoTime() - heardNs < LIVE_FOR_NS;
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final long MAX_QUEUED_CONTROL_BYTES = MAX_QUEUED_BYTES * 5 / 4;
@@ -44,7 +62,8 @@ public final class Peers implements AutoCloseable {
   private static final long MAX_KEPT_BYTES = 2 << 20;
   private static final long ALL_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private static final long WARNING_PAUSE_NS = 10_000_000_000L;
+  private static final long LIVE_FOR_NS = 4_000_000_000L;
+ private static final long WARNING_PAUSE_NS = 10_000_000_000L;
 
   final AtomicLong queuedBytes = new AtomicLong();
   final LongAdder sentBytes = new LongAdder();
@@ -53,19 +72,19 @@ public final class Peers implements AutoCloseable {
   private final long clusterId;
   private final Member self;
   private final @Nullable Guard guard;
-  private final Receiver receiver;
+  private final Receiver receiver; private final Consumer<String> onDisplaced;
   private final IoLoop controlLoop;
   private final List<IoLoop> dataLoops = new ArrayList<>();
   private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
   private final Map<Integer, String> told = new ConcurrentHashMap<>();
   private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
   private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
-  private final Map<LinkId, Channel> incoming = new ConcurrentHashMap<>();
+  private final Map<LinkId, Incoming> incoming = new ConcurrentHashMap<>();
   private volatile long branch;
   private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
 
-  public Peers(
-      long clusterId, Member self, @Nullable Guard guard, IoLoop controlLoop, Receiver receiver) {
+  /** {@code onDisplaced} hears that another process is this node, and must not let it go on. */
+ public Peers(long clusterId, Member self, @Nullable Guard guard, IoLoop controlLoop, Receiver receiver, Consumer<String> onDisplaced) { this.onDisplaced = onDisplaced;
     this.clusterId = clusterId;
     this.self = self;
     this.guard = guard;
@@ -151,6 +170,31 @@ public final class Peers implements AutoCloseable {
     return guard;
   }
 
+  /**
+   * Whether a hello comes from a second process with the ID of one that is being heard, as when a
+   * machine returns after another has taken its place.
+   */
+  boolean isSecondProcess(PeerHello hello) {
+    return hello.clusterId() == clusterId
+        && (hello.from() == self.id()
+            ? !hello.endpoint().equals(self.endpoint())
+            : othersWithIdOf(hello).anyMatch(Incoming::isLive));
+  }
+
+  private Stream<Incoming> othersWithIdOf(PeerHello hello) {
+    return Stream.of(Traffic.values())
+        .map(traffic -> incoming.get(new LinkId(hello.from(), traffic)))
+        .filter(link -> link != null && !link.endpoint.equals(hello.endpoint()));
+  }
+
+  /** Another node has found this one to be such a second process. */
+  void displaced(int by) {
+    onDisplaced.accept(
+        ("%s hears another process that is node %d. If that has replaced this one, empty this folder"
+                + " and join again. Otherwise stop it first")
+            .formatted(endpointOf(by), self.id()));
+  }
+
   /** The loop that reads an incoming link, or null if the link is meant for some other node. */
   @Nullable IoLoop admit(PeerHello hello) {
     if (hello.clusterId() != clusterId || (hello.to() >= 0 && hello.to() != self.id())) {
@@ -161,7 +205,8 @@ public final class Peers implements AutoCloseable {
                   : " expects node " + hello.to() + " here"));
       return null;
     }
-    setEndpoint(hello.from(), hello.endpoint());
+    othersWithIdOf(hello).forEach(link -> Sockets.abort(link.channel));
+ setEndpoint(hello.from(), hello.endpoint());
     return loopFor(new LinkId(hello.from(), hello.traffic()));
   }
 
@@ -170,10 +215,12 @@ public final class Peers implements AutoCloseable {
     PeerHello hello = greeting.with(greeting.branch(), self.id());
     // A node may call this one both by its ID and by its address alone.
     int caller = greeting.to() < 0 ? -1 - hello.from() : hello.from();
-    Channel before = incoming.put(new LinkId(caller, hello.traffic()), channel);
+    Incoming link = new Incoming(channel, hello.endpoint());
+    Incoming before = incoming.put(new LinkId(caller, hello.traffic()), link);
     if (before != null) {
-      Sockets.abort(before);
+      Sockets.abort(before.channel);
     }
+    Sockets.when(channel.closeFuture(), _ -> doubtEndpoint(hello));
     return new FramePipe(
         new FrameSplitter(IoLoop.of(channel), Envelope.MAX_BYTES, HALF_READ) {
           @Override
@@ -189,7 +236,7 @@ public final class Peers implements AutoCloseable {
 
           @Override
           void frame(byte[] bytes, int offset, int length) {
-            receivedBytes.add(Integer.BYTES + length);
+            receivedBytes.add(Integer.BYTES + length); link.heardNs = System.nanoTime();
             if (hello.traffic() != Traffic.CONTROL) {
               if (hello.branch() != branch) {
                 return;
@@ -202,6 +249,18 @@ public final class Peers implements AutoCloseable {
             }
           }
         });
+  }
+
+  /** An address that only a hello gave holds while that process has a link open. */
+  private void doubtEndpoint(PeerHello closed) {
+    String mapped = told.get(closed.from());
+    boolean stillThere =
+        Stream.of(closed.from(), -1 - closed.from())
+            .flatMap(caller -> Stream.of(Traffic.values()).map(traffic -> incoming.get(new LinkId(caller, traffic))))
+            .anyMatch(link -> link != null && link.channel.isActive());
+    if (mapped != null && !stillThere) {
+      setEndpoint(closed.from(), mapped);
+    }
   }
 
   void warn(String problem) {

@@ -155,6 +155,28 @@ class PeersTest {
   }
 
   @Test
+  void aSecondProcessWithTheIdOfOneThatIsHeardIsStoppedButASuccessorIsNot() throws Exception {
+    try (TestNode echo = node(CLUSTER, 1, 0, null)) {
+      try (TestNode first = node(CLUSTER, 0, 0, null);
+          TestNode second = new TestNode(folder.resolve("other"), CLUSTER, 0, 0, null, List.of())) {
+        connect(first, echo);
+        second.runtime.peers().setEndpoints(Map.of(1, echo.endpoint()));
+        for (int i = 0; i < 100 && second.failures.isEmpty(); i++) {
+          assertThat(answers(first, TestNode.PATIENCE)).isTrue();
+          assertThat(answers(second, Duration.ofMillis(200))).isFalse();
+        }
+
+        assertThat(second.failures.peek()).hasMessageContaining("another process that is node 0");
+        assertThat(first.failures).isEmpty();
+      }
+      try (TestNode moved = node(CLUSTER, 0, 0, null)) {
+        moved.runtime.peers().setEndpoints(Map.of(1, echo.endpoint()));
+        assertThat(IntStream.range(0, 300).anyMatch(_ -> answers(moved, Duration.ofMillis(200)))).isTrue();
+      }
+    }
+  }
+
+  @Test
   void anActorThatThrowsFailsTheNode() throws Exception {
     try (TestNode node = node(CLUSTER, 0, 0, null)) {
       node.spawnEcho(

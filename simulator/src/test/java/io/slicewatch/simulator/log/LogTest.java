@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.log;
 
+import io.slicewatch.cluster.map.Voucher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.log.LogMessage;
@@ -171,11 +172,7 @@ class LogTest {
     rig.run(5_000);
     assertThat(rig.generation()).isEqualTo(1);
 
-    rig.change(new LogCommand.Vouch(0, rig.chain().open().epoch(), survivor.id())::applyTo);
-    rig.run(1_000);
-    assertCommits();
-    assertThat(ledger.readsBack(rig.world, 0)).isTrue();
-  }
+    rig.change(new LogCommand.Vouch(0, rig.chain().open().epoch(), new Voucher(survivor.id(), 0, false))::applyTo); rig.run(1_000); assertCommits(); assertThat(ledger.readsBack(rig.world, 0)).isTrue(); }
 
   @Test
   void rebuildsALostCopySoThatTheOtherCanBeLostToo() {
