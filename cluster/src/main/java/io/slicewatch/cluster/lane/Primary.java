@@ -120,7 +120,9 @@ final class Primary implements ClientListener {
     posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
     marks = new ChangeMarks(context, services, lane);
-    feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
+    feed =
+        new Feed(
+            context, services, map, lane, log, new CommittedEntries(committed), gaps::reliefNs);
     admission =
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
@@ -320,6 +322,7 @@ final class Primary implements ClientListener {
     prompter.tick();
     rollback.tick(map);
     shedder.advise(this::move);
+    admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 
     boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;
