@@ -105,7 +105,10 @@ final class MemberCommands {
         description = "The ID of the node that survives, as status names it.")
     int node;
 
- @Option(names = "--restored", description = "The disk is or may be an old copy. What it lacks is a gap.") boolean restored;
+    @Option(
+        names = "--restored",
+        description = "The disk is or may be an old copy. What it lacks is a gap.")
+    boolean restored;
 
     @Override
     public void run() {

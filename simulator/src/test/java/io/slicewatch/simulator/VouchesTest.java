@@ -33,7 +33,8 @@ class VouchesTest {
 
   private final World world = new World(1);
   private final SimulatedCluster cluster =
-      new SimulatedCluster(world, new Shape(3, 2, 1, 1, 1L << 30, Duration.ofSeconds(3)), Map.of("all", RULES));
+      new SimulatedCluster(
+          world, new Shape(3, 2, 1, 1, 1L << 30, Duration.ofSeconds(3)), Map.of("all", RULES));
   private final Subscriber subscriber = new Subscriber(cluster);
   private final Operator operator = new Operator(cluster);
 
@@ -78,17 +79,26 @@ class VouchesTest {
 
     assertThat(cluster.map().log(0).open().holders()).contains(survivor.id());
     assertThat(subscriber.violations()).isEmpty();
-    assertThat(subscriber.verdicts().stream().map(Verdict::binding).anyMatch(Map.of("case", "c")::equals)).isEqualTo(restored);
+    assertThat(
+            subscriber.verdicts().stream()
+                .map(Verdict::binding)
+                .anyMatch(Map.of("case", "c")::equals))
+        .isEqualTo(restored);
     assertThat(subscriber.verdicts().isEmpty()).isEqualTo(!restored);
   }
 
   private Host laneHolderBesideNodeOne() {
     world.runFor(Duration.ofSeconds(10));
-    return world.host(cluster.map().log(0).open().holders().stream().filter(node -> node != 1).findAny().orElseThrow());
+    return world.host(
+        cluster.map().log(0).open().holders().stream()
+            .filter(node -> node != 1)
+            .findAny()
+            .orElseThrow());
   }
 
   private void emit(String type) {
-    Application source = new Application(cluster, type, List.of(RuleSet.compile(RULES).event(type)), 1 << 20, 100);
+    Application source =
+        new Application(cluster, type, List.of(RuleSet.compile(RULES).event(type)), 1 << 20, 100);
     assertThat(world.runUntil(source::isWatched, Duration.ofSeconds(30))).isTrue();
     source.emit(type, Map.of("case", "c"));
     source.close();
@@ -103,7 +113,9 @@ class VouchesTest {
   }
 
   private void vouch(Host host, boolean restored) {
-    assertThat(operator.await(new Request.Vouch(host.id(), restored))).get().isInstanceOf(Reply.Done.class);
+    assertThat(operator.await(new Request.Vouch(host.id(), restored)))
+        .get()
+        .isInstanceOf(Reply.Done.class);
     world.runFor(Duration.ofSeconds(25));
   }
 

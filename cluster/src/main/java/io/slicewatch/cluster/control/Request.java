@@ -76,11 +76,14 @@ public sealed interface Request extends Message {
   /**
    * Declares that a restarted node's disk is not an old copy, so that the logs that wait for its
    * missing partner go on. Answered with {@link Reply.Done}.
- *
- * @param restored declares instead that it is one, which makes a gap from where its logs end
+   *
+   * @param restored declares instead that it is one, which makes a gap from where its logs end
    */
   record Vouch(int node, boolean restored) implements Request {
- public Vouch(int node) { this(node, false); } }
+    public Vouch(int node) {
+      this(node, false);
+    }
+  }
 
   /**
    * Gives up on the voters that are missing, and restarts the controller from the newest state that

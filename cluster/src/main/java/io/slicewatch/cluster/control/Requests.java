@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Parcel;
@@ -16,6 +15,7 @@ import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.ShardLoad;
@@ -188,7 +188,10 @@ final class Requests {
       }
     }
     draft.set(map);
-    return new Reply.Done("whatever waited for a missing node now trusts the disk of node " + node + (vouch.restored() ? ", and what that lacks is a gap" : ""));
+    return new Reply.Done(
+        "whatever waited for a missing node now trusts the disk of node "
+            + node
+            + (vouch.restored() ? ", and what that lacks is a gap" : ""));
   }
 
   private Reply setValue(ClusterMap map, Request.SetValue set) {

@@ -106,7 +106,10 @@ final class Primary implements ClientListener {
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
-    rollback = new Rollback(services, draft, gaps); if (log.mayHaveLostEntries()) { rollback.coverLostEntries(map); }
+    rollback = new Rollback(services, draft, gaps);
+    if (log.mayHaveLostEntries()) {
+      rollback.coverLostEntries(map);
+    }
     if (!newLane) {
       rollback.coverGuessedTime(map, lane);
     }

@@ -44,7 +44,8 @@ final class Failover {
   private final LogSite site;
   private final LogReader reader;
   private final long epoch;
-  private final Tail tail; private final boolean restored;
+  private final Tail tail;
+  private final boolean restored;
   private final Map<Long, Attempt> attempts = new HashMap<>();
   private @Nullable Head head;
   private @Nullable LogOwner replaying;
@@ -63,7 +64,8 @@ final class Failover {
     this.site = site;
     this.reader = reader;
     this.epoch = site.chain().open().epoch();
-    this.tail = remains.tail(); this.restored = remains.restored();
+    this.tail = remains.tail();
+    this.restored = remains.restored();
     this.head = remains.head();
     this.pair = pair;
     replay();
@@ -204,7 +206,7 @@ final class Failover {
     LogChain chain = site.chain();
     long nextEpoch = Segment.epochAfter(epoch, site.context().random().nextInt());
     long doubtfulEnd = restored ? tail.end() + 1 : chain.open().doubtfulEnd();
- Segment next = new Segment(nextEpoch, head.offset(), pair, List.of(), doubtfulEnd);
+    Segment next = new Segment(nextEpoch, head.offset(), pair, List.of(), doubtfulEnd);
     LogCommand.Seal seal = new LogCommand.Seal(chain.id(), epoch, chain.releases(), next);
     attempts.put(nextEpoch, new Attempt(seal, new HashSet<>()));
     Prepare prepare = new Prepare(next, chain.releases(), head, tail.entries());

@@ -26,9 +26,11 @@ public interface Log {
   boolean isInTouch();
 
   /** Whether the log goes on from a restored disk, and nothing has been committed since. */
- default boolean mayHaveLostEntries() { return false; }
+  default boolean mayHaveLostEntries() {
+    return false;
+  }
 
- /** The offset after the last committed entry. */
+  /** The offset after the last committed entry. */
   long committedEnd();
 
   /**

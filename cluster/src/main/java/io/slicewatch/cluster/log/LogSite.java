@@ -1,12 +1,11 @@
 package io.slicewatch.cluster.log;
 
-import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Segment;
-import io.slicewatch.cluster.node.DiskBudget;
+import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import java.util.List;
@@ -24,7 +23,8 @@ final class LogSite {
 
   LogSite(
       Context context,
-      NodeServices services, ClusterMap map,
+      NodeServices services,
+      ClusterMap map,
       int log,
       Function<ClusterMap, LogOwner> owners) {
     this.services = services;
@@ -45,9 +45,11 @@ final class LogSite {
     return services.diskBudget().roomForLogs(context.disk().freeBytes());
   }
 
-  long bootId() { return services.bootId(); }
+  long bootId() {
+    return services.bootId();
+  }
 
- LogFolder folder() {
+  LogFolder folder() {
     return folder;
   }
 

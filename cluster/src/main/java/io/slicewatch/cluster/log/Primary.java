@@ -108,9 +108,12 @@ final class Primary extends Replica implements Log {
     return !fenced && watch.hearsPeer();
   }
 
-  @Override public boolean mayHaveLostEntries() { return tail.committed() < copy.segment().doubtfulEnd(); }
+  @Override
+  public boolean mayHaveLostEntries() {
+    return tail.committed() < copy.segment().doubtfulEnd();
+  }
 
- @Override
+  @Override
   public long committedEnd() {
     return tail.committed();
   }

@@ -8,4 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param head its newest head, or null if that is missing or damaged
  */
 record Remains(@Nullable Head head, Tail tail, boolean restored) {
-  Remains(@Nullable Head head, Tail tail) { this(head, tail, false); } }
+  Remains(@Nullable Head head, Tail tail) {
+    this(head, tail, false);
+  }
+}

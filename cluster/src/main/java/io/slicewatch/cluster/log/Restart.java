@@ -1,15 +1,15 @@
 package io.slicewatch.cluster.log;
 
-import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.log.LogMessage.Fenced;
+import io.slicewatch.cluster.map.Voucher;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of the open segment that an earlier process wrote.
  *
  * <p>Its disk may be an old one, and nothing on that disk can tell. So it never takes another entry
- * in this segment, and it seals the segment only if the other copy is no longer, or if that is silent and an
- * operator has vouched for this very process.
+ * in this segment, and it seals the segment only if the other copy is no longer, or if that is
+ * silent and an operator has vouched for this very process.
  */
 final class Restart {
   private static final int ABSENT_TICKS = 10;
@@ -62,7 +62,12 @@ final class Restart {
       return remains;
     }
     Voucher voucher = site.chain().voucher();
-    if (voucher == null || voucher.node() != site.node() || voucher.bootId() != site.bootId() || !missesPeer()) { return null; }
- return new Remains(remains.head(), remains.tail(), voucher.restored());
+    if (voucher == null
+        || voucher.node() != site.node()
+        || voucher.bootId() != site.bootId()
+        || !missesPeer()) {
+      return null;
+    }
+    return new Remains(remains.head(), remains.tail(), voucher.restored());
   }
 }

@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.map;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A two-copy log: a lane, or the verdict log.
@@ -26,7 +26,8 @@ public record LogChain(
     long trimOffset,
     List<Segment> segments,
     List<Integer> candidates,
-    long releases, @Nullable Voucher voucher) {
+    long releases,
+    @Nullable Voucher voucher) {
   /** The ID of the verdict log. */
   public static final int VERDICTS = -2;
 

@@ -46,7 +46,10 @@ public interface LogCommand extends Command {
   }
 
   /** An operator lets a restarted node seal a segment with what its disk holds. */
-  record Vouch(int log, long epoch, Voucher voucher) implements LogCommand { @Override public LogChain applyTo(LogChain chain) { return chain.open().epoch() == epoch && chain.open().holders().contains(voucher.node())
+  record Vouch(int log, long epoch, Voucher voucher) implements LogCommand {
+    @Override
+    public LogChain applyTo(LogChain chain) {
+      return chain.open().epoch() == epoch && chain.open().holders().contains(voucher.node())
           ? chain.with(chain.trimOffset(), chain.segments(), chain.candidates(), voucher)
           : chain;
     }

@@ -11,13 +11,17 @@ import java.util.List;
  * @param joining the nodes that are asked to make a copy
  * @param doubtfulEnd 0, or one more than the length at which the log went on from a restored disk
  */
-public record Segment(long epoch, long firstOffset, List<Integer> holders, List<Integer> joining, long doubtfulEnd) { /** The epoch that a log starts with. Nothing is ever written in it. */
+public record Segment(
+    long epoch, long firstOffset, List<Integer> holders, List<Integer> joining, long doubtfulEnd) {
+  /** The epoch that a log starts with. Nothing is ever written in it. */
   public static final long FOUNDING = 0;
 
   /** A segment of a log that has lost nothing. */
- public Segment(long epoch, long firstOffset, List<Integer> holders, List<Integer> joining) { this(epoch, firstOffset, holders, joining, 0); }
+  public Segment(long epoch, long firstOffset, List<Integer> holders, List<Integer> joining) {
+    this(epoch, firstOffset, holders, joining, 0);
+  }
 
- /** How many segments the log had before the one with this epoch. */
+  /** How many segments the log had before the one with this epoch. */
   public static int generation(long epoch) {
     return (int) (epoch >>> Integer.SIZE);
   }
@@ -31,6 +35,7 @@ public record Segment(long epoch, long firstOffset, List<Integer> holders, List<
   }
 
   Segment heldBy(List<Integer> newHolders, List<Integer> newJoining) {
-    return new Segment(epoch, firstOffset, List.copyOf(newHolders), List.copyOf(newJoining), doubtfulEnd);
+    return new Segment(
+        epoch, firstOffset, List.copyOf(newHolders), List.copyOf(newJoining), doubtfulEnd);
   }
 }

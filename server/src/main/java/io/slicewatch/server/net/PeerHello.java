@@ -24,9 +24,9 @@ record PeerHello(long clusterId, long branch, int from, int to, Traffic traffic,
   static final int BEFORE_TLS = 0x8B535701;
 
   /** The only answer that a hello can get: another process has the sender's ID. */
- static final byte ID_IS_TAKEN = (byte) 0x8C;
+  static final byte ID_IS_TAKEN = (byte) 0x8C;
 
- private static final int FIXED_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES + 1;
+  private static final int FIXED_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES + 1;
   private static final int MAX_BYTES = 512;
 
   PeerHello with(long newBranch, int newTo) {

@@ -1,6 +1,5 @@
 package io.slicewatch.server.net;
 
-import io.netty.util.ReferenceCountUtil;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -14,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.ReferenceCountUtil;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.LocalUser;
 import java.net.InetSocketAddress;
@@ -231,7 +231,10 @@ final class PeerLink {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       // Only a connection that has been greeted is known to end at a node.
-      if (context.channel().equals(channel) && message instanceof ByteBuf bytes && bytes.isReadable() && bytes.readByte() == PeerHello.ID_IS_TAKEN) {
+      if (context.channel().equals(channel)
+          && message instanceof ByteBuf bytes
+          && bytes.isReadable()
+          && bytes.readByte() == PeerHello.ID_IS_TAKEN) {
         peers.displaced(hello.to());
       }
       ReferenceCountUtil.release(message);

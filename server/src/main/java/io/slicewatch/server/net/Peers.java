@@ -1,7 +1,5 @@
 package io.slicewatch.server.net;
 
-import java.util.stream.Stream;
-import java.util.function.Consumer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.slicewatch.cluster.map.Member;
@@ -13,6 +11,8 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +63,7 @@ public final class Peers implements AutoCloseable {
   private static final long ALL_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   private static final long LIVE_FOR_NS = 4_000_000_000L;
- private static final long WARNING_PAUSE_NS = 10_000_000_000L;
+  private static final long WARNING_PAUSE_NS = 10_000_000_000L;
 
   final AtomicLong queuedBytes = new AtomicLong();
   final LongAdder sentBytes = new LongAdder();
@@ -72,7 +72,8 @@ public final class Peers implements AutoCloseable {
   private final long clusterId;
   private final Member self;
   private final @Nullable Guard guard;
-  private final Receiver receiver; private final Consumer<String> onDisplaced;
+  private final Receiver receiver;
+  private final Consumer<String> onDisplaced;
   private final IoLoop controlLoop;
   private final List<IoLoop> dataLoops = new ArrayList<>();
   private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
@@ -84,7 +85,14 @@ public final class Peers implements AutoCloseable {
   private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
 
   /** {@code onDisplaced} hears that another process is this node, and must not let it go on. */
- public Peers(long clusterId, Member self, @Nullable Guard guard, IoLoop controlLoop, Receiver receiver, Consumer<String> onDisplaced) { this.onDisplaced = onDisplaced;
+  public Peers(
+      long clusterId,
+      Member self,
+      @Nullable Guard guard,
+      IoLoop controlLoop,
+      Receiver receiver,
+      Consumer<String> onDisplaced) {
+    this.onDisplaced = onDisplaced;
     this.clusterId = clusterId;
     this.self = self;
     this.guard = guard;
@@ -206,7 +214,7 @@ public final class Peers implements AutoCloseable {
       return null;
     }
     othersWithIdOf(hello).forEach(link -> Sockets.abort(link.channel));
- setEndpoint(hello.from(), hello.endpoint());
+    setEndpoint(hello.from(), hello.endpoint());
     return loopFor(new LinkId(hello.from(), hello.traffic()));
   }
 
@@ -236,7 +244,8 @@ public final class Peers implements AutoCloseable {
 
           @Override
           void frame(byte[] bytes, int offset, int length) {
-            receivedBytes.add(Integer.BYTES + length); link.heardNs = System.nanoTime();
+            receivedBytes.add(Integer.BYTES + length);
+            link.heardNs = System.nanoTime();
             if (hello.traffic() != Traffic.CONTROL) {
               if (hello.branch() != branch) {
                 return;
@@ -256,7 +265,9 @@ public final class Peers implements AutoCloseable {
     String mapped = told.get(closed.from());
     boolean stillThere =
         Stream.of(closed.from(), -1 - closed.from())
-            .flatMap(caller -> Stream.of(Traffic.values()).map(traffic -> incoming.get(new LinkId(caller, traffic))))
+            .flatMap(caller ->
+                Stream.of(Traffic.values())
+                    .map(traffic -> incoming.get(new LinkId(caller, traffic))))
             .anyMatch(link -> link != null && link.channel.isActive());
     if (mapped != null && !stillThere) {
       setEndpoint(closed.from(), mapped);

@@ -55,7 +55,14 @@ public final class NodeRuntime implements AutoCloseable {
     this.disk = disk;
     this.onFailure = onFailure;
     this.workers = new Workers(self.cores());
-    this.peers = new Peers(clusterId, self, guard, workers.control(), this::receive, why -> onFailure.accept("its ID is in use", new IllegalStateException(why)));
+    this.peers =
+        new Peers(
+            clusterId,
+            self,
+            guard,
+            workers.control(),
+            this::receive,
+            why -> onFailure.accept("its ID is in use", new IllegalStateException(why)));
   }
 
   public int node() {

@@ -171,7 +171,8 @@ class PeersTest {
       }
       try (TestNode moved = node(CLUSTER, 0, 0, null)) {
         moved.runtime.peers().setEndpoints(Map.of(1, echo.endpoint()));
-        assertThat(IntStream.range(0, 300).anyMatch(_ -> answers(moved, Duration.ofMillis(200)))).isTrue();
+        assertThat(IntStream.range(0, 300).anyMatch(_ -> answers(moved, Duration.ofMillis(200))))
+            .isTrue();
       }
     }
   }

@@ -1,12 +1,12 @@
 package io.slicewatch.simulator.log;
 
-import io.slicewatch.cluster.map.Voucher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.log.LogStatus.Role;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
@@ -172,7 +172,13 @@ class LogTest {
     rig.run(5_000);
     assertThat(rig.generation()).isEqualTo(1);
 
-    rig.change(new LogCommand.Vouch(0, rig.chain().open().epoch(), new Voucher(survivor.id(), 0, false))::applyTo); rig.run(1_000); assertCommits(); assertThat(ledger.readsBack(rig.world, 0)).isTrue(); }
+    rig.change(
+        new LogCommand.Vouch(0, rig.chain().open().epoch(), new Voucher(survivor.id(), 0, false))
+            ::applyTo);
+    rig.run(1_000);
+    assertCommits();
+    assertThat(ledger.readsBack(rig.world, 0)).isTrue();
+  }
 
   @Test
   void rebuildsALostCopySoThatTheOtherCanBeLostToo() {
