@@ -107,6 +107,9 @@ final class Primary implements ClientListener {
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
     rollback = new Rollback(services, draft, gaps);
+    if (log.mayHaveLostEntries()) {
+      rollback.coverLostEntries(map);
+    }
     if (!newLane) {
       rollback.coverGuessedTime(map, lane);
     }

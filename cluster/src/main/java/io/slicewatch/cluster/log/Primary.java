@@ -109,6 +109,11 @@ final class Primary extends Replica implements Log {
   }
 
   @Override
+  public boolean mayHaveLostEntries() {
+    return tail.committed() < copy.segment().doubtfulEnd();
+  }
+
+  @Override
   public long committedEnd() {
     return tail.committed();
   }
