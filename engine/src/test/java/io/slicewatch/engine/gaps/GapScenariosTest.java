@@ -12,6 +12,7 @@ import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,16 @@ class GapScenariosTest extends Scenarios {
             "early 30 neither captured nor released",
             "late 50 inconclusive",
             "other 51 neither captured nor released");
+  }
+
+  @Test
+  @KnownBug("V21")
+  void aDelayedGapWithVeryManyKeysLeavesOtherKeysExact() {
+    Gap delay = new Gap(GAP, "http", List.of("hold"), at(5), Gap.Reason.DELAYED);
+    trace.hold(0, "a", "h").notice(new Stretch(at(5), delay, at(10)));
+    trace.notice(new GapNotice.Narrowed(at(20), GAP, new KeyHashes(IntStream.range(0, 100_000))));
+
+    assertThat(verdicts(SETTLED)).contains("h 30 neither captured nor released");
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,21 @@ class PeersTest {
       sender.runtime.spawn(Address.log(0, 0), context -> counter(context, order, done));
       done.orTimeout(TestNode.PATIENCE.toSeconds(), SECONDS).join();
       assertThat(order).isEqualTo(LongStream.range(0, 5000).boxed().toList());
+    }
+  }
+
+  @Test
+  void aMessageThatIsLongerThanAFrameIsDroppedAndStopsNobody() throws IOException {
+    try (TestNode sender = node(CLUSTER, 0, 0, null);
+        TestNode echo = node(CLUSTER, 1, 0, null)) {
+      connect(sender, echo);
+      Publish tooLong = new Publish(0, new byte[65 << 20]);
+
+      assertThat(sender.runtime.ask(ECHO, tooLong, Duration.ofSeconds(1)))
+          .failsWithin(TestNode.PATIENCE)
+          .withThrowableThat()
+          .withCauseInstanceOf(TimeoutException.class);
+      assertThat(answers(sender, TestNode.PATIENCE)).isTrue();
     }
   }
 

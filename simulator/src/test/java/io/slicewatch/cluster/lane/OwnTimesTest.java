@@ -289,6 +289,22 @@ class OwnTimesTest {
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
   }
 
+  @Test
+  void aLogKeepsItsBookmarkAndItsHostThroughAFailover() {
+    Post plain = relayed(new Posted(RULES), 5, rig.nowNs(), false);
+    Post.Relay relay = new Post.Relay(5, 0, true, List.of(), Set.of(), "gone", 7L);
+    send(new Post(plain.schemas(), plain.parts(), plain.values(), null, relay));
+    rig.failOver(100);
+    send(relayed(new Posted(RULES), -1, 0, false));
+    rig.run(3000);
+    rig.tell(new LaneMessage.Retire(Set.of(), Set.of("alive")));
+    rig.run(200);
+
+    assertThat(rig.answers().getLast())
+        .isEqualTo(new Post.Conflict(Post.Conflict.Cause.OUT_OF_SEQUENCE, 5, 7L));
+    assertThat(rig.toAgent).contains(new LaneMessage.Retired(List.of(""), List.of()));
+  }
+
   private void promise(long promiseNs, boolean closes) {
     Post.Part part = part(new Post.OwnTimes(0, promiseNs, closes), 0);
     send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));
