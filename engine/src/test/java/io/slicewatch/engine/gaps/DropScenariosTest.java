@@ -114,12 +114,19 @@ class DropScenariosTest extends Scenarios {
 
   @Test
   void dismissingAllLeavesADropThatWasLoggedLaterAtAnEarlierPlace() {
-    trace.hold(0, "a", "h").capture(5, "h", 1).lost();
-    trace.notice(new Dismissed(at(10), Gap.ALL, at(4), Map.of()));
+    String rule =
+        """
+        event hold(account: key, hold: key, amount: int)
+        rule total per account {
+          var sum: int = 0
+          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    trace.hold(0, "a", "h").hold(1, "a", "h").lost().hold(2, "a", "h");
+    trace.notice(new Dismissed(at(4), Gap.ALL, at(0), Map.of())).hold(5, "a", "h");
 
-    assertThat(verdicts(SETTLED))
-        .contains("h 30 inconclusive")
-        .allMatch(v -> v.endsWith("inconclusive"));
+    assertThat(verdicts("total")).contains("a 5 inconclusive").doesNotContain("a 5 over");
   }
 
   @Test

@@ -1,0 +1,17 @@
+# H16: one large record ended `kafka` at every start
+
+State: fixed
+
+**Found by** a model, testing the connectors on real processes.
+
+**How it showed.** On nodes of 512m, a valid record of 2 MB got 413. The command exited with 2, and all its partitions stopped.
+
+**Cause.** Any refusal was fatal.
+
+**Fix.** After a 413 the batch is halved. A record that is too much by itself is sent as a bad one, which is a gap. The promise of the refused batch is taken back.
+
+The command also stopped for `request.timeout.ms=30000` in `--config` (part of H11). The admin client now keeps its own timeouts.
+
+**Tests.** `PartitionTest`, `KafkaFaultsTest`.
+
+**Cost.** Such a record is a gap where a larger node would have taken it. A node still charges for each `{`, which overstates nested records.

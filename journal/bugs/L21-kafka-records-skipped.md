@@ -1,0 +1,21 @@
+# L21: Kafka records were skipped with no gap
+
+State: fixed
+
+**Found by** a model, in a review of the feeds that it then reproduced on real brokers. A tester of real processes found the last row.
+
+| Records were skipped, and gave false violations, when | Cause | Fix |
+|---|---|---|
+| A topic was deleted and made again | Its ID was checked only when an offset was out of range | Every look at the end also describes the topic, and a record is sent only after a look that began once it was fetched. The old topic's sources close with a gap |
+| Kafka lost the end of a log, and used the offsets again | A position was a bare offset | The cluster keeps the leader's epoch with it, and Kafka's client checks the two. The command exits with 2, as documented |
+| Compaction removed them unread | Holes in the offsets were ignored | On a compacted topic, holes in a backlog are a gap |
+| `--fresh` met an added partition, or two commands started together | Each process chose its own time to start at | The first command stores that time in the cluster, as the position of a log with the topic's name, and registers every partition |
+
+Checking the ID after sending would have counted the new topic's records twice.
+
+**Tests.** `KafkaFaultsTest`, `PartitionTest`, `OwnTimesTest`. All 16 of the reviewer's cases were run on real brokers, and pass.
+
+**Cost.** Records wait up to 100 ms longer, and a partition moves at most about 20 MB/s. Each look asks the brokers for the topic too. A compacted topic with transactions gets a gap after each stop of over 2 s, because markers leave the
+same holes. A batch and its receipt have a new optional member.
+
+**Left.** Without `DescribeConfigs` on a topic the command warns, and takes it not to be compacted. A position from an earlier release has no epoch until its next record.

@@ -1,0 +1,35 @@
+# L6: keys, source names and lists of types filled lanes and shards
+
+State: partly fixed
+
+**Found by** models, in reviews of the cluster's and the server's code and of what the docs admit. Each part was then reproduced on real processes or in a unit test.
+
+**Cause.** Every pair of an `Idempotency-Key` and a source name, and every producer name of a Kafka topic, became a whole source of its lane. Events in the log named it
+by number, so it had to stay, with its types, until the log was trimmed. Nothing counted that.
+
+| How it showed | Fix |
+|---|---|
+| After 405 posts of 1,000 sources the head took 86 MB, or the heap was full, and no node started again | A post's entry spells out its types and sources (`Note.Types`, `Note.Passing`), so reading it needs no state. One source stands for the numbers of a whole post, and goes to the receipts without waiting for a trim |
+| After 7,188 batches of mixed types, or 9,000 producers, a lane answered 429 for ever | That source knows types only by name, and only if its client numbers its events. Of a relayed log's producers the lane keeps only the last times that the frontier has not passed |
+| A retry was applied twice after 600 other keys, or after 560,000 in five minutes | One receipt for each key. A receipt is dropped only when it is over 10 minutes old and 500,000 are newer. At a million young ones, new keys get 429 |
+| Shards kept a table as long as the lane's greatest number, 300 MB after three days, and the number overflowed | A batch names a post's sources itself. So it does for emitters past the 1,048,576th, whose numbers may therefore come round again |
+| Each instance that a keyed post opened pinned 300 bytes of heap | A keyed post borrows its node's incarnation, as a plain one does. Its receipt keeps the tag for a retry |
+
+A head over 16 MiB is compressed, so that a lane that an earlier release has filled fits in a message. Its first start still needs the heap for those sources.
+
+**Tests.** `ManySourcesTest`, `RetriesTest`, `RouterTest`. The nine scripts that showed it pass. No test opens a folder whose head an earlier release had filled: the test builds that head in memory.
+
+**Designs that were dropped.** Backpressure on the number of ended sources needs a trim to end it, and a Kafka partition that is held back can be what prevents the trim. Numbering
+keyed posts as plain ones loses the key, which `RefusedPosts` and `wasOvertaken` need. So the part keeps the key, and the loan travels beside it. A post that was refused and comes again gets no loan: it may
+be older than others that had it.
+
+Forgetting idle sources must be the same in every replay, because later notes name those that stay. It is therefore done when a frontier is applied, and not by the primary.
+
+**Cost.** Entries and heads are version 4, and batches version 5. Each post logs its used types again, about 25 bytes a field. A lane takes at most about 1,700 new keys a second for long. Receipts take up to 10 MiB,
+twice on a primary. Emitters past a lane's first million are named in every batch. Speed was not measured.
+
+**Left.**
+
+- A key that is used again with another first `source` gets 200, not 422. Both bodies are applied once, and retries of each are repeats. The first source chooses the lane, so a check needs a second lane and a second commit, or moves
+  old receipts out of reach across an upgrade. This was reasoned about, and not tried. `RetriesTest` has the case, marked as open.
+- Source names that are all different, or a new numbered incarnation for each request, still pin about 200 bytes of heap for each live instance that they opened, which no budget counts.
