@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -177,6 +178,7 @@ public final class Simulation {
     history.accept("all is judged up to " + untilNs);
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
+    TrueTime.check(cluster, verdicts);
     for (Tenant tenant : tenants) {
       tally = tally.plus(Oracle.judge(tenant, cluster, limits, verdicts, untilNs));
     }

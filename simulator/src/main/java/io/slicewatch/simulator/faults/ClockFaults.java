@@ -48,7 +48,7 @@ final class ClockFaults {
   void jump(Host host) {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
     host.setWallError(error);
-    tenants.forEach(Tenant::noteWrongNodeClock);
+    tenants.forEach(tenant -> tenant.noteWrongNodeClock(error.abs()));
     schedule.undoWithin(
         LONGEST,
         "CLOCK_JUMP of node " + host.id() + " by " + error,
@@ -60,12 +60,12 @@ final class ClockFaults {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-60, -5, 5, 60)));
     schedule.note("every node's wall clock jumps by " + error);
     cluster.hosts().forEach(host -> host.setWallError(error));
-    tenants.forEach(Tenant::noteWrongNodeClock);
+    tenants.forEach(tenant -> tenant.noteWrongNodeClock(error.abs()));
   }
 
   /** Every source may take its time from a node, so all may find their clocks wrong. */
   void suspendNode(String what, Host node) {
-    tenants.forEach(Tenant::noteWrongNodeClock);
+    tenants.forEach(tenant -> tenant.noteWrongNodeClock(Duration.ZERO));
     suspend(
         what,
         node,
@@ -81,7 +81,7 @@ final class ClockFaults {
   private void suspend(
       String what, Host host, Duration longest, Duration mostError, List<Client> misled) {
     Duration length = schedule.lengthWithin(longest);
-    List<Runnable> ends = misled.stream().map(Client::beginWrongClock).toList();
+    List<Runnable> ends = misled.stream().map(client -> client.beginWrongClock(length)).toList();
     host.suspend();
     schedule.undoAfter(
         length,

@@ -22,8 +22,6 @@ import java.util.Set;
 
 /** Compares what every copy publishes under an ID with what the first did. */
 public final class SameVerdictEverywhere implements Network.Observer {
-  private static final Set<String> TOLD_LATE = Set.of("clock", "late", "delayed");
-
   private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
   private final Set<VerdictId> contradictions = new HashSet<>();
   private final Programs programs = new Programs();
@@ -44,17 +42,9 @@ public final class SameVerdictEverywhere implements Network.Observer {
         Invariant.SAME_VERDICT_EVERYWHERE.require(
             findingOf(first).equals(findingOf(verdict)) && first.gaps().equals(verdict.gaps()),
             () -> "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson());
-        if (!hangsOnLateNews(verdict)) {
-          requireNoContradiction(verdict);
-        }
+        requireNoContradiction(verdict);
       }
     }
-  }
-
-  /** Such a suspect may follow a violation of the same step, which a scout had already read. */
-  private static boolean hangsOnLateNews(Verdict verdict) {
-    return verdict.suspect()
-        && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.load;
 
+import java.time.Duration;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
@@ -40,8 +41,8 @@ public interface Client {
   /** Notes that it may go unheard for longer than the cluster waits, until the task is run. */
   Runnable beginSilence();
 
-  /** Notes that the clock that stamps its events may be found wrong, until the task is run. */
-  Runnable beginWrongClock();
+  /** Notes that the clock that stamps its events may be this wrong, until the task is run. */
+  Runnable beginWrongClock(Duration error);
 
   /** Notes what a fault of the cluster may cost it, which for an emitter is nothing. */
   default void noteFaultOfCluster() {}

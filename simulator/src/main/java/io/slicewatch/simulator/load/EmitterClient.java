@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.load;
 
+import java.time.Duration;
 import io.slicewatch.simulator.load.History.Cause;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
@@ -150,8 +151,8 @@ public final class EmitterClient implements Client {
   }
 
   @Override
-  public Runnable beginWrongClock() {
-    history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
+  public Runnable beginWrongClock(Duration error) {
+    allowGap(Cause.LOSS, error);
     return beginSilence();
   }
 
@@ -183,6 +184,10 @@ public final class EmitterClient implements Client {
   }
 
   private void allowGap(Cause cause) {
+    allowGap(cause, Duration.ZERO);
+  }
+
+  private void allowGap(Cause cause, Duration reach) {
     Emission after = answered == 0 ? null : kept.get(answered - 1);
     // A new source with its own times may bring events from before the last source's.
     boolean mayReachBack =
@@ -190,7 +195,7 @@ public final class EmitterClient implements Client {
             && after != null
             && !after.source().equals(application.incarnation());
     history.allowGap(
-        new History.PossibleGap(typeNames(), mayReachBack ? null : after, bornNs, cause));
+        new History.PossibleGap(typeNames(), mayReachBack ? null : after, bornNs, cause, reach.toNanos()));
   }
 
   private void allowLossOfUnanswered() {

@@ -15,13 +15,10 @@ public final class History {
    *
    * @param after an event of that client that was answered for before the fault, if there is one
    * @param bornNs the true time at which the client started
+   * @param reachNs how far the gap may reach back, since a clock's error counts both ways
    */
-  public record PossibleGap(Set<String> types, @Nullable Emission after, long bornNs, Cause cause) {
-    /** A clock's error counts both ways, so this reaches back before the fault. */
-    static PossibleGap ofWrongClock(Set<String> types) {
-      return new PossibleGap(types, null, 0, Cause.LOSS);
-    }
-  }
+  public record PossibleGap(
+      Set<String> types, @Nullable Emission after, long bornNs, Cause cause, long reachNs) {}
 
   /** Why there may be a gap. */
   public enum Cause {

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.load;
 
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.lane.Post;
@@ -163,8 +164,8 @@ final class Poster implements Client {
   }
 
   @Override
-  public Runnable beginWrongClock() {
-    history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
+  public Runnable beginWrongClock(Duration error) {
+    allowGap(Cause.LOSS, error);
     return () -> {};
   }
 
@@ -314,6 +315,10 @@ final class Poster implements Client {
   }
 
   private void allowGap(Cause cause) {
-    history.allowGap(new History.PossibleGap(typeNames(), lastTaken, bornNs, cause));
+    allowGap(cause, Duration.ZERO);
+  }
+
+  private void allowGap(Cause cause, Duration reach) {
+    history.allowGap(new History.PossibleGap(typeNames(), lastTaken, bornNs, cause, reach.toNanos()));
   }
 }

@@ -176,11 +176,11 @@ public final class Tenant {
   }
 
   /** Notes that a node's clock is wrong. Emitters have clocks of their own, but posts have none. */
-  public void noteWrongNodeClock() {
+  public void noteWrongNodeClock(Duration error) {
     history.noteWrongNodeClocks();
     clients.stream()
         .filter(Poster.class::isInstance)
-        .forEach(poster -> poster.beginWrongClock().run());
+        .forEach(poster -> poster.beginWrongClock(error).run());
   }
 
   /** Sends nothing more. */

@@ -57,7 +57,7 @@ final class RuleJudge {
     this.verdicts = verdicts.stream().filter(verdict -> !verdict.binding().isEmpty()).toList();
     this.gapReports = verdicts.stream().filter(verdict -> verdict.binding().isEmpty()).toList();
     this.untilNs = untilNs;
-    this.scale = new TimeScale(trace.events());
+    this.scale = new TimeScale(trace.events(), tenant.history());
     history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));
     this.types = triggers.stream().map(Trigger::event).collect(Collectors.toSet());
     this.events =
@@ -103,9 +103,7 @@ final class RuleJudge {
       BindingJudge judge =
           new BindingJudge(binding, slice, scale, gaps, reported.getOrDefault(binding, List.of()));
       judge.checkAgainstAccepted(stamped.getOrDefault(binding, List.of()));
-      judge.checkViolationsAreTrue(
-          truth.getOrDefault(binding, List.of()),
-          overflows(truth, binding) || hasUnknownTime(slice));
+      judge.checkViolationsAreTrue(truth.getOrDefault(binding, List.of()), overflows(truth, binding));
       judge.checkWithdrawals();
       judge.checkConclusive(history, untilNs, mayDoubtDates);
       tally = tally.plus(judge.tally());
@@ -153,8 +151,8 @@ final class RuleJudge {
         // A gap starts at the last promise in the log, which may be older than the last answer.
         Emission after = gap.after();
         long bornNs = tenant.isJudgedInTrueTime() ? gap.bornNs() - COVER_NS : 0;
-        firstNs =
-            Math.min(firstNs, after == null ? bornNs : trace.of(after).earliestNs() - COVER_NS);
+        long fromNs = after == null ? bornNs : trace.of(after).earliestNs() - COVER_NS;
+        firstNs = Math.min(firstNs, fromNs - gap.reachNs());
       }
     }
     return firstNs;
@@ -199,13 +197,6 @@ final class RuleJudge {
     }
     inside.forEach(inner -> found.addAll(indexes.getOrDefault(inner, List.of())));
     return new Slice(found.stream().map(events::get).toList(), tenant.isJudgedInTrueTime());
-  }
-
-  /** An event that is refused as too far ahead has no effective time that could be its true one. */
-  private boolean hasUnknownTime(Slice slice) {
-    return !tenant.isJudgedInTrueTime()
-        && tenant.history().hadWrongNodeClocks()
-        && slice.firstLossNs() != Long.MAX_VALUE;
   }
 
   /** Whether an overflow froze the binding's instance, or one that it could have copied. */

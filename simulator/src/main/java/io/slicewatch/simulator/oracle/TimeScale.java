@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import io.slicewatch.simulator.load.History;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -7,17 +8,17 @@ import java.util.TreeMap;
 
 /**
  * Converts between the scale of the true trace and the cluster's time, by the accepted events whose
- * stamps were not lifted far. Rough answers are enough here: they decide only where a gap begins
+ * stamps were not lifted far, nor made around a fault of their source. Rough answers are enough here: they decide only where a gap begins
  * and where the judged time ends.
  */
 final class TimeScale {
   private final TreeMap<Long, Long> aheadByTruth = new TreeMap<>();
   private final TreeMap<Long, Long> aheadByStamp = new TreeMap<>();
 
-  TimeScale(List<TrueEvent> trace) {
+  TimeScale(List<TrueEvent> trace, History history) {
     for (TrueEvent event : trace) {
       long earlyNs = event.timeNs() - event.earliestNs();
-      if (event.isAccepted() && event.latestNs() - event.timeNs() <= earlyNs) {
+      if (event.isAccepted() && !history.mayBeLost(event.emission()) && event.latestNs() - event.timeNs() <= earlyNs) {
         aheadByTruth.put(event.timeNs(), event.stampNs() - event.timeNs());
         aheadByStamp.put(event.stampNs(), event.stampNs() - event.timeNs());
       }

@@ -135,11 +135,6 @@ final class TrueTrace {
       errorNs += SIGNING_NS;
     }
     long earliestNs = Math.min(emission.readingNs(), timeNs) - errorNs;
-    if (stampNs == TrueEvent.NOT_ACCEPTED && history.hadWrongNodeClocks()) {
-      // A time that the cluster finds too far ahead is not adopted, and the gap is where it
-      // arrived.
-      earliestNs = Math.min(earliestNs, previous == null ? 0 : previous.earliestNs());
-    }
     return new TrueEvent(
         emission, timeNs, earliestNs, timeNs + errorNs, stampNs, causeStampNs(emission));
   }
