@@ -55,6 +55,18 @@ final class ClockFaults {
         () -> host.setWallError(Duration.ZERO));
   }
 
+  /** A post that arrives just then seems to have waited for as long. */
+  void jumpMonotonic(Host host) {
+    Duration ahead = Duration.ofMillis(schedule.pick(List.of(120, 800, 5_000, 30_000)));
+    host.jumpMonotonicClock(ahead);
+    tenants.forEach(tenant -> tenant.noteWrongNodeClock(ahead));
+    schedule.undoAfter(
+        Duration.ZERO,
+        "MONOTONIC_JUMP of node " + host.id() + " by " + ahead,
+        Duration.ZERO,
+        () -> {});
+  }
+
   /** Makes every node's wall clock wrong by the same amount, until another fault sets it. */
   void jumpAll() {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-60, -5, 5, 60)));

@@ -26,6 +26,8 @@ public enum Fault {
   /** A monotonic clock runs fast or slow from now on. */
   CLOCK_DRIFT,
   CLOCK_JUMP,
+  /** A node's monotonic clock jumps ahead. */
+  MONOTONIC_JUMP,
   /** A node is paused, and its monotonic clock stops. */
   SUSPENSION,
   /** Every node loses power, and all return with their wall clocks wrong alike. */

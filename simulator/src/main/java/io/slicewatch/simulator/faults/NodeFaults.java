@@ -100,6 +100,7 @@ final class NodeFaults {
       case ONE_WAY_DELAY -> clocks.delayOneWay();
       case CLOCK_DRIFT -> clocks.drift();
       case CLOCK_JUMP -> clocks.jump(host);
+      case MONOTONIC_JUMP -> clocks.jumpMonotonic(host);
       case SUSPENSION -> clocks.suspendNode(what, host);
       case OUTAGE_WITH_CLOCK_JUMP -> {
         losePower(fault, _ -> true);

@@ -37,7 +37,11 @@ public enum Invariant {
   /** Once the faults are over, every event is accepted and all has two copies again. */
   PROGRESS,
   /** No actor throws. */
-  NO_CRASH;
+  NO_CRASH,
+  /** No step that the scout calls a violation is a suspect too, for a gap that was told late. */
+  SCOUT_AGREES,
+  /** Every copy doubts the same failures of rules that read dates. */
+  DATES_AGREE;
 
   /** A run has broken an invariant. */
   public static final class Broken extends RuntimeException {

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.invariants;
 
+import java.util.EnumMap;
 import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
@@ -20,8 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Compares what every copy publishes under an ID with what the first did. */
+/**
+ * Compares what every copy publishes under an ID with what the first did. Two kinds of disagreement
+ * are thrown only at the end of a run, so that they hide no other fault.
+ */
 public final class SameVerdictEverywhere implements Network.Observer {
+  private static final Set<String> TOLD_LATE = Set.of("clock", "late", "delayed");
+
+  private final Map<Invariant, String> deferred = new EnumMap<>(Invariant.class);
   private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
   private final Set<VerdictId> contradictions = new HashSet<>();
   private final Programs programs = new Programs();
@@ -35,13 +42,14 @@ public final class SameVerdictEverywhere implements Network.Observer {
   public void sent(Address from, Address to, Message message) {
     if (message instanceof VerdictMessage.Publish publish) {
       for (Verdict verdict : Subscriber.decode(publish.batch())) {
-        if (doubtsTheDate(verdict)) {
-          continue;
-        }
         Verdict first = published.computeIfAbsent(verdict.id(), _ -> verdict);
-        Invariant.SAME_VERDICT_EVERYWHERE.require(
-            findingOf(first).equals(findingOf(verdict)) && first.gaps().equals(verdict.gaps()),
-            () -> "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson());
+        if (!findingOf(first).equals(findingOf(verdict)) || !first.gaps().equals(verdict.gaps())) {
+          disagree(
+              "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson(),
+              doubtsTheDate(first) || doubtsTheDate(verdict)
+                  ? Invariant.DATES_AGREE
+                  : Invariant.SAME_VERDICT_EVERYWHERE);
+        }
         requireNoContradiction(verdict);
       }
     }
@@ -70,12 +78,24 @@ public final class SameVerdictEverywhere implements Network.Observer {
       contradictions.add(doubts.getLast());
     }
     for (VerdictId doubt : doubts) {
-      Invariant.SAME_VERDICT_EVERYWHERE.require(
-          !contradictions.contains(doubt) || !published.containsKey(doubt),
-          () ->
-              "a step is both a violation and inconclusive: decided at %d %s"
-                  .formatted(verdict.decidedNs(), verdict.toJson()));
+      if (contradictions.contains(doubt) && published.get(doubt) instanceof Verdict other) {
+        disagree("a step is both a violation and inconclusive: " + other.toJson(), hangsOnLateNews(other) ? Invariant.SCOUT_AGREES : Invariant.SAME_VERDICT_EVERYWHERE);
+      }
     }
+  }
+
+  private void disagree(String detail, Invariant kind) {
+    Invariant.SAME_VERDICT_EVERYWHERE.require(kind != Invariant.SAME_VERDICT_EVERYWHERE, () -> detail);
+    deferred.putIfAbsent(kind, detail);
+  }
+
+  public void checkDeferred() {
+    deferred.forEach((invariant, detail) -> invariant.require(false, () -> detail));
+  }
+
+  private static boolean hangsOnLateNews(Verdict verdict) {
+    return verdict.suspect()
+        && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause()));
   }
 
   public void checkStoredOnce(List<Verdict> stored) {

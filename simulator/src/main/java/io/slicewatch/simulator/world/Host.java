@@ -30,6 +30,7 @@ public final class Host {
   private long wallErrorNs;
   private long poweredAtNs;
   private long sleptNs;
+  private long uptimeAheadNs;
   private long suspendedAtNs = AWAKE;
   private long life;
   private boolean running = true;
@@ -75,13 +76,25 @@ public final class Host {
     monotonicOriginNs += beforeNs - monotonicNs();
   }
 
+  /** Makes the monotonic clock jump ahead. Timers keep to true time. */
+  public void jumpMonotonicClock(Duration ahead) {
+    monotonicOriginNs += ahead.toNanos();
+  }
+
+  /** Makes the wall clock and the uptime jump with it, as when their one counter does. */
+  public void jumpEveryClock(Duration ahead) {
+    jumpMonotonicClock(ahead);
+    wallErrorNs += ahead.toNanos();
+    uptimeAheadNs += ahead.toNanos();
+  }
+
   public long wallNs() {
     return world.trueTimeNs() + wallErrorNs;
   }
 
   /** Starts again from 0 after a loss of power. */
   Uptime uptime() {
-    long elapsedNs = world.elapsedNs() - poweredAtNs;
+    long elapsedNs = world.elapsedNs() - poweredAtNs + uptimeAheadNs;
     return new Uptime(id + "@" + poweredAtNs, elapsedNs - elapsedNs % Uptime.GRAIN_NS);
   }
 

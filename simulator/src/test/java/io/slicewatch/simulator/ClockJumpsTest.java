@@ -1,0 +1,157 @@
+package io.slicewatch.simulator;
+
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.lane.LaneMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One node's monotonic clock jumps ahead, alone or with its machine's other clocks. */
+class ClockJumpsTest {
+  private static final String RULES =
+      """
+      event order(id: key) event settle(id: key)
+      rule settled per id { expect order followed by settle within 90s }
+      """;
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          world, new Shape(3, 3, 3, 2, 1L << 30, Duration.ofSeconds(30)), Map.of("all", RULES));
+  private final Subscriber subscriber = new Subscriber(cluster);
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, false", "800, false", "20000, false", "800, true", "20000, true"})
+  void aLeadersJumpShortensNoTimerAndMakesNoGap(int jumpMs, boolean everyClock) {
+    long dueNs = orderAndLeave();
+    jump(node(0), jumpMs, everyClock);
+    settleOneJustInTime(dueNs);
+    assertOnlyTheUnsettledOneIsReported();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void ofTwoNodesTheOneWhoseOwnClocksDisagreeIsWrong(int afterLeader) {
+    long dueNs = orderAndLeave();
+    node(2).kill();
+    run(25_000);
+    jump(node(afterLeader), 800, false);
+    settleOneJustInTime(dueNs);
+    assertOnlyTheUnsettledOneIsReported();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void aJumpThatNothingCanTellFromTheOtherNodesStopIsAGap(int afterLeader) {
+    long dueNs = orderAndLeave();
+    node(2).kill();
+    run(25_000);
+    jump(node(afterLeader), 800, true);
+    settleOneJustInTime(dueNs);
+    assertThat(subscriber.violations()).isEmpty();
+    assertThat(subscriber.verdicts())
+        .flatExtracting(Verdict::gaps)
+        .extracting(Verdict.Gap::cause)
+        .containsOnly("clock");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void noLaneJudgesTheFuture(int afterLeader, boolean everyClock) {
+    var _ = orderAndLeave();
+    jump(node(afterLeader), 30_000, everyClock);
+    run(6000);
+    assertThat(IntStream.range(0, 3).mapToObj(this::frontierNs))
+        .allSatisfy(
+            frontierNs ->
+                assertThat(Duration.ofNanos(world.trueTimeNs() - frontierNs))
+                    .isBetween(Duration.ZERO, Duration.ofSeconds(5)));
+  }
+
+  private long frontierNs(int index) {
+    var status =
+        new Operator(cluster)
+            .await(
+                cluster.map().lanes().get(index).primary(),
+                new LaneMessage.Query(false),
+                Duration.ofSeconds(1));
+    return ((LaneStatus) status.orElseThrow()).frontier().commonNs();
+  }
+
+  private static void jump(Host host, int jumpMs, boolean everyClock) {
+    if (everyClock) {
+      host.jumpEveryClock(Duration.ofMillis(jumpMs));
+    } else {
+      host.jumpMonotonicClock(Duration.ofMillis(jumpMs));
+    }
+  }
+
+  /** Leaves no emitter that could report the jump. Returns the true time of the deadlines. */
+  private long orderAndLeave() {
+    Application shop = connect("order");
+    long dueNs = world.trueTimeNs() + Duration.ofSeconds(90).toNanos();
+    shop.emit("order", Map.of("id", "settled"));
+    shop.emit("order", Map.of("id", "unsettled"));
+    shop.close();
+    run(2000);
+    shop.kill();
+    return dueNs;
+  }
+
+  private void settleOneJustInTime(long dueNs) {
+    world.runFor(Duration.ofNanos(dueNs - world.trueTimeNs()).minusSeconds(10));
+    Application bank = connect("settle");
+    world.runFor(Duration.ofNanos(dueNs - world.trueTimeNs()).minusMillis(50));
+    bank.emit("settle", Map.of("id", "settled"));
+    run(5000);
+  }
+
+  private void assertOnlyTheUnsettledOneIsReported() {
+    assertThat(subscriber.verdicts())
+        .singleElement()
+        .matches(Verdict::isViolation)
+        .extracting(Verdict::binding)
+        .isEqualTo(Map.of("id", "unsettled"));
+  }
+
+  private Host node(int afterLeader) {
+    var status = new Operator(cluster).await(new Request.GetStatus()).orElseThrow();
+    int leader = ((ControllerStatus) status).leader();
+    List<Host> running = cluster.hosts().stream().filter(Host::running).toList();
+    return running.get((running.indexOf(world.host(leader)) + afterLeader) % running.size());
+  }
+
+  private Application connect(String type) {
+    Application application =
+        new Application(cluster, type, List.of(RuleSet.compile(RULES).event(type)), 1 << 20, 100);
+    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(8))).isTrue();
+    run(1000);
+    return application;
+  }
+
+  private void run(int ms) {
+    world.runFor(Duration.ofMillis(ms));
+  }
+}
