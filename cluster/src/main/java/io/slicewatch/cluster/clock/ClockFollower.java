@@ -7,7 +7,8 @@ import java.time.Duration;
  * Keeps a node's clock on the leader's. Each round trip proves that the offset is in an interval,
  * and the node keeps the intersection of them all, so a slow one does no harm.
  *
- * <p>A clock that stops only ever falls behind. So a leader that is ahead is believed at once. One
+ * <p>A clock that stops only ever falls behind. So a leader that is ahead is believed at once: it
+ * does not answer while it may have jumped. One
  * that is behind is given time to catch up, which this node's probes make it do.
  */
 public final class ClockFollower {
@@ -27,7 +28,7 @@ public final class ClockFollower {
   }
 
   public ClockMessage.Probe probe(long nowNs) {
-    return new ClockMessage.Probe(bootId, nowNs, clock.isSet() ? nowNs + clock.lowOffsetNs() : 0);
+    return new ClockMessage.Probe(bootId, nowNs, clock.isSet() ? nowNs + clock.lowOffsetNs() : 0, clock.leapNs());
   }
 
   /** Takes the leader's answer, which has just arrived. */
@@ -37,6 +38,7 @@ public final class ClockFollower {
     }
     clock.setCalendarSkew(reading.calendarSkewNs());
     clock.noteGuess(reading.guessedAtNs());
+    clock.confirm(reading.clusterNs() - reading.errorNs());
     long tripNs = nowNs - reading.sentNs();
     long errorNs = reading.errorNs() + Protocol.driftNs(tripNs);
     long lowNs = reading.clusterNs() - errorNs - nowNs;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * One that has only now started holds a {@link ClockElection}.
  *
  * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks. If the
- * leader's clock stops, the others' probes show it to be behind, and it catches up. No wall clock
+ * leader's clock stops, the others' probes show it to be behind, and it catches up. If it
+ * may have jumped, there is a {@link LeapTrial}. No wall clock
  * is believed: time leans towards their median so slowly that even a wrong majority does no harm.
  */
 public final class ClockKeeper {
@@ -44,13 +45,15 @@ public final class ClockKeeper {
   static final long LONGEST_REVIEW_NS = Duration.ofMinutes(1).toNanos();
 
   /** The least offset that a node's last probe allows. */
-  private record Claim(long lowOffsetNs, long atNs) {}
+  private record Claim(long lowOffsetNs, long leapNs, long atNs) {}
 
   private final SlewedClock clock;
   private final int self;
   private final ClockElection election;
   private final Map<Integer, Claim> claims = new TreeMap<>();
   private final ClockRates rates = new ClockRates();
+  private final LeapTrial trial;
+  private int jumpsTakenOut;
 
   /** What cluster time gains on this node's clock, as a share of the time that passes. */
   private double gain;
@@ -68,6 +71,7 @@ public final class ClockKeeper {
   public ClockKeeper(SlewedClock clock, int self, long nowNs) {
     this.clock = clock;
     this.self = self;
+    this.trial = new LeapTrial(clock);
     this.election = new ClockElection(self, nowNs);
     this.leanedNs = nowNs;
     this.probedNs = nowNs;
@@ -78,8 +82,10 @@ public final class ClockKeeper {
   public void count(int node, ClockVote vote, RoundTrip trip, Collection<Integer> voters) {
     long notBeforeNs = trip.earliestAnswerNs();
     long nowNs = trip.returnedNs();
+    forgetWhatAJumpSpoiled();
     if (node != self) {
       rates.record(node, trip);
+      goBack(trial.hear(node, vote, trip), nowNs);
     }
     election.count(node, vote, notBeforeNs, nowNs);
     clock.noteGuess(vote.guessedAtNs());
@@ -105,6 +111,25 @@ public final class ClockKeeper {
     }
   }
 
+  private void forgetWhatAJumpSpoiled() {
+    if (jumpsTakenOut != clock.jumpsTakenOut()) {
+      jumpsTakenOut = clock.jumpsTakenOut();
+      claims.clear();
+      election.forget();
+    }
+  }
+
+  /** The others get the right time from now on, while this node's clock slows down to meet it. */
+  private void goBack(long aheadNs, long nowNs) {
+    if (aheadNs > 0) {
+      keep(nowNs, 0);
+      clock.aimAt(clock.targetOffsetNs() - aheadNs);
+      clock.confirm(nowNs + clock.targetOffsetNs());
+      errorNs = Math.max(errorNs, ERROR_AFTER_CATCHING_UP_NS);
+      keep(nowNs, 0);
+    }
+  }
+
   /**
    * Timers that span an outage are wrong by as much as the election was. So its error is stated
    * until a vote comes promptly, and the clock then moves to what that node had known all along.
@@ -124,27 +149,35 @@ public final class ClockKeeper {
     uncheckedShiftNs = 0;
   }
 
-  /** Answers another node's probe, or returns null while this one has no time. */
+  /** Answers another node's probe, or returns null while this one is not sure of the time. */
   public ClockMessage.@Nullable Reading answer(
       int node, ClockMessage.Probe probe, long nowNs, int members) {
     if (!clock.isSet()) {
       return null;
     }
     probedNs = nowNs;
+    forgetWhatAJumpSpoiled();
+    if (probe.earliestNs() != 0) {
+      clock.confirm(probe.earliestNs());
+      if (trial.isOpen(nowNs)) {
+        return null;
+      }
+    }
     followMedianRate(nowNs);
     long periodNs = ClockMessage.probePeriodNs(members);
     if (probe.earliestNs() != 0) {
-      claims.put(node, new Claim(probe.earliestNs() - nowNs, nowNs));
+      claims.put(node, new Claim(probe.earliestNs() - nowNs, probe.leapNs(), nowNs));
       if (probe.earliestNs() - nowNs > clock.targetOffsetNs()) {
         catchUp(nowNs, PROBES_THAT_A_CLAIM_LASTS * periodNs);
       }
     }
     keep(nowNs, periodNs);
+    long slewingNs = clock.farAheadNs();
     return new ClockMessage.Reading(
         probe.bootId(),
         probe.sentNs(),
-        clock.nowNs(),
-        clock.errorNs(),
+        clock.nowNs() - slewingNs,
+        Math.max(errorNs, clock.errorNs() - slewingNs),
         clock.calendarSkewNs(),
         clock.guessedAtNs());
   }
@@ -166,6 +199,11 @@ public final class ClockKeeper {
             .toList();
     long behindNs = ClockElection.median(lows) - clock.targetOffsetNs();
     if (behindNs > 0) {
+      boolean isUnproved =
+          behindNs - clock.stoppedNs() > SlewedClock.AGREEING_NS
+              && claims.size() == 1
+              && claims.values().stream().allMatch(claim -> claim.leapNs() > 0);
+      clock.noteGuess(isUnproved ? clock.nowNs() + behindNs : 0);
       keep(nowNs, ABSENCE_NS);
       clock.aimAt(clock.targetOffsetNs() + behindNs);
       errorNs = Math.max(errorNs, Math.min(behindNs, ERROR_AFTER_CATCHING_UP_NS));
@@ -179,13 +217,14 @@ public final class ClockKeeper {
     if (!clock.isSet()) {
       return;
     }
+    forgetWhatAJumpSpoiled();
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
     long skewNs = clock.calendarSkewNs();
     if (Math.abs(skewNs) > CLOSE_TO_WALL_NS) {
       clock.aimAt(clock.targetOffsetNs() - Math.clamp(skewNs, -reachNs, reachNs));
     }
-    if (nowNs - probedNs > SURELY_LEADING_NS) {
+    if (!trial.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {
       keep(nowNs, ABSENCE_NS / 2);
     }
   }

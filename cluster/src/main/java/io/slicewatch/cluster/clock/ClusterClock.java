@@ -8,6 +8,14 @@ public interface ClusterClock {
   long nowNs();
 
   /**
+   * The time, less any leap ahead that no other node's clock has borne out yet. A pause and a jump
+   * of every clock of the machine look alike, and what has been judged cannot be taken back.
+   */
+  default long confirmedNs() {
+    return nowNs();
+  }
+
+  /**
    * The most that {@link #nowNs} may be wrong by, either way. Read it after the time that it is to
    * cover. It may be many seconds, as after a suspension, until the node has heard from others.
    */
@@ -24,8 +32,8 @@ public interface ClusterClock {
   }
 
   /**
-   * The last time at which the cluster went on after an outage whose length no clock could tell
-   * exactly, or 0. Any duration that spans it may be wrong.
+   * The last time at which the cluster went on after an outage or a jump whose length no clock
+   * could tell, or 0. Any duration that spans it may be wrong.
    */
   default long guessedAtNs() {
     return 0;

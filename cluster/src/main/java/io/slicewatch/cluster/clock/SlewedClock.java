@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.cluster.runtime.Uptime;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -12,6 +15,9 @@ import java.util.function.LongSupplier;
  * <p>The bound comes from the last interval that the true offset was known to be in, widened for
  * drift. A monotonic clock may also stop. Until other nodes show that, only the wall clock can, so
  * when it gains on this clock the bound widens by as much.
+ *
+ * <p>It may jump ahead too. If the machine's other clocks show that, nobody ever sees the jump.
+ * Otherwise it is a <em>leap</em>, like any pause, until another node's clock bears it out.
  */
 public final class SlewedClock implements ClusterClock {
   private static final long JUMP_NS = Duration.ofMillis(5).toNanos();
@@ -26,8 +32,19 @@ public final class SlewedClock implements ClusterClock {
   /** Steps that are closer together than this may all be for one suspension. */
   private static final long STEPS_APART_NS = Duration.ofSeconds(2).toNanos();
 
+  /** A node reads its clock at least five times a second. */
+  private static final long SHORTEST_LEAP_NS = Duration.ofMillis(250).toNanos();
+
+  /** Clocks that are nearer than this bear each other out. */
+  static final long AGREEING_NS = Duration.ofMillis(100).toNanos();
+
   private final LongSupplier monotonicNs;
   private final LongSupplier wallNs;
+  private final JumpWatch jumps;
+  private long lookedNs;
+  private long leapNs;
+  private int jumpsTakenOut;
+
   private boolean set;
   private long sinceNs;
   private long offsetThenNs;
@@ -49,9 +66,12 @@ public final class SlewedClock implements ClusterClock {
   private long guessedAtNs;
 
   /** Takes clocks that every thread may read. */
-  public SlewedClock(LongSupplier monotonicNs, LongSupplier wallNs) {
+  public SlewedClock(
+      LongSupplier monotonicNs, LongSupplier wallNs, Supplier<@Nullable Uptime> uptime) {
     this.monotonicNs = monotonicNs;
     this.wallNs = wallNs;
+    this.jumps = new JumpWatch(monotonicNs, wallNs, uptime);
+    this.lookedNs = monotonicNs.getAsLong();
   }
 
   /** Until it is set, this clock has no meaning, and the agent gives it to nobody. */
@@ -61,14 +81,44 @@ public final class SlewedClock implements ClusterClock {
 
   @Override
   public synchronized long nowNs() {
-    long atNs = monotonicNs.getAsLong();
+    long atNs = look();
     return atNs + offsetAt(atNs);
+  }
+
+  @Override
+  public synchronized long confirmedNs() {
+    long atNs = look();
+    return atNs + Math.min(offsetAt(atNs), targetOffsetNs - leapNs);
+  }
+
+  /** How much of the target rests on leaps that no other node has borne out. */
+  synchronized long leapNs() {
+    var _ = look();
+    return leapNs;
+  }
+
+  /** How far this clock still has to slew back, if that is far, and otherwise 0. */
+  synchronized long farAheadNs() {
+    long aheadNs = offsetAt(look()) - targetOffsetNs;
+    return aheadNs > AGREEING_NS ? aheadNs : 0;
+  }
+
+  /** Takes a time that another node's clock has passed. */
+  synchronized void confirm(long pastNs) {
+    long aheadNs = look() + targetOffsetNs - pastNs;
+    leapNs = aheadNs <= AGREEING_NS ? 0 : Math.min(leapNs, aheadNs);
+  }
+
+  /** Offsets that were measured before this number last rose are wrong. */
+  synchronized int jumpsTakenOut() {
+    var _ = look();
+    return jumpsTakenOut;
   }
 
   @Override
   public synchronized long errorNs() {
     long stoppedNs = stoppedNs();
-    long offsetNs = offsetAt(monotonicNs.getAsLong());
+    long offsetNs = offsetAt(look());
     return Math.max(highOffsetNs() + stoppedNs - offsetNs, offsetNs - lowOffsetNs() + disputeNs);
   }
 
@@ -97,6 +147,7 @@ public final class SlewedClock implements ClusterClock {
 
   /** Cluster time less monotonic time, once the slewing is done. */
   synchronized long targetOffsetNs() {
+    var _ = look();
     return targetOffsetNs;
   }
 
@@ -106,17 +157,19 @@ public final class SlewedClock implements ClusterClock {
 
   /** The least that the true offset can be now, even if this clock has stopped. */
   synchronized long lowOffsetNs() {
-    return lowOffsetNs - Protocol.driftNs(monotonicNs.getAsLong() - boundedAtNs);
+    long driftNs = Protocol.driftNs(look() - boundedAtNs);
+    return lowOffsetNs - driftNs;
   }
 
   /** The most that the true offset can be now, unless this clock has stopped. */
   synchronized long highOffsetNs() {
-    return highOffsetNs + Protocol.driftNs(monotonicNs.getAsLong() - boundedAtNs);
+    long driftNs = Protocol.driftNs(look() - boundedAtNs);
+    return highOffsetNs + driftNs;
   }
 
   /** Sets the clock the first time, and after that steers it. */
   synchronized void aimAt(long offsetNs) {
-    long atNs = monotonicNs.getAsLong();
+    long atNs = look();
     long presentNs = offsetAt(atNs);
     offsetThenNs = !set || offsetNs - presentNs > JUMP_NS ? offsetNs : presentNs;
     if (set && offsetThenNs > presentNs) {
@@ -138,7 +191,7 @@ public final class SlewedClock implements ClusterClock {
 
   /** Steps over a suspension, unless other nodes have already put the clock right. */
   synchronized void skipTo(long offsetNs) {
-    long behindNs = offsetNs - targetOffsetNs;
+    long behindNs = offsetNs - targetOffsetNs();
     if (behindNs > JUMP_NS) {
       // The low end stays, so that the error covers a time that another thread has just read.
       highOffsetNs = Math.max(highOffsetNs, offsetNs + JUMP_NS);
@@ -153,7 +206,7 @@ public final class SlewedClock implements ClusterClock {
    */
   synchronized void bound(long lowNs, long highNs, long evidenceNs) {
     bounded = true;
-    boundedAtNs = monotonicNs.getAsLong();
+    boundedAtNs = look();
     lowOffsetNs = lowNs;
     highOffsetNs = highNs;
     disputeNs = 0;
@@ -171,14 +224,15 @@ public final class SlewedClock implements ClusterClock {
 
   /** Takes the wall clock's gain so far for no sign of a stop. */
   synchronized void compareWithWall() {
-    long clusterNs = monotonicNs.getAsLong() + targetOffsetNs;
+    long clusterNs = look() + targetOffsetNs;
     wallAheadNs = wallNs.getAsLong() - clusterNs;
     mayHaveStopped = false;
   }
 
-  private long stoppedNs() {
+  /** How long this clock may have stood still, by the wall clock. */
+  synchronized long stoppedNs() {
     long wallNowNs = wallNs.getAsLong();
-    long atNs = monotonicNs.getAsLong();
+    long atNs = look();
     long gainedNs = wallNowNs - atNs - targetOffsetNs - wallAheadNs;
     if (!set || gainedNs < SHORTEST_STOP_NS || gainedNs > LONGEST_STOP_NS) {
       return 0;
@@ -186,6 +240,25 @@ public final class SlewedClock implements ClusterClock {
     stopNoticedNs = mayHaveStopped ? stopNoticedNs : atNs;
     mayHaveStopped = true;
     return gainedNs;
+  }
+
+  /** Reads the monotonic clock. That may change the offsets, so read them afterwards. */
+  private long look() {
+    long atNs = monotonicNs.getAsLong();
+    long jumpedNs = jumps.jumpedNs(lookedNs, atNs);
+    if (jumpedNs > 0) {
+      offsetThenNs -= jumpedNs;
+      targetOffsetNs -= jumpedNs;
+      lowOffsetNs -= jumpedNs;
+      highOffsetNs -= jumpedNs;
+      sinceNs += jumpedNs;
+      boundedAtNs += jumpedNs;
+      jumpsTakenOut++;
+    }
+    long passedNs = atNs - lookedNs - jumpedNs;
+    leapNs += set && passedNs > SHORTEST_LEAP_NS ? passedNs : 0;
+    lookedNs = atNs;
+    return atNs;
   }
 
   private long offsetAt(long atNs) {

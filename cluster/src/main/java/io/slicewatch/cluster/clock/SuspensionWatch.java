@@ -1,8 +1,6 @@
 package io.slicewatch.cluster.clock;
 
 import io.slicewatch.cluster.runtime.Context;
-import io.slicewatch.cluster.runtime.Uptime;
-import io.slicewatch.wire.Protocol;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +13,9 @@ import org.jspecify.annotations.Nullable;
  * clock alone has, it was set, and the node soon stops counting that gain in its error.
  */
 public final class SuspensionWatch {
-  /** Two readings of the uptime may each have been rounded down. */
-  private static final long TOLERANCE_NS = 2 * Uptime.GRAIN_NS;
-
-  /** How far the two clocks were ahead of the monotonic one. */
-  private record Offsets(long monotonicNs, long wallNs, long uptimeNs) {}
-
   private final Context context;
   private final SlewedClock clock;
-  private @Nullable Offsets before;
+  private @Nullable ClockLeads before;
 
   /** How far the wall clock was ahead of cluster time at the last check, if the node had that. */
   private @Nullable Long wallAheadBeforeNs;
@@ -37,17 +29,17 @@ public final class SuspensionWatch {
 
   /** Call this often. */
   public void check() {
-    Offsets now = read();
+    ClockLeads now = ClockLeads.read(context::monotonicNs, context::wallNs, context::uptime);
     if (now == null) {
       return;
     }
     if (before != null && clock.isSet()) {
-      long gainedNs = now.wallNs - before.wallNs;
-      long toleranceNs = TOLERANCE_NS + Protocol.driftNs(now.monotonicNs - before.monotonicNs);
-      long uptimeGainedNs = now.uptimeNs - before.uptimeNs;
-      if (gainedNs > 2 * toleranceNs && Math.abs(uptimeGainedNs - gainedNs) <= toleranceNs) {
+      long gainedNs = now.wallNs() - before.wallNs();
+      long toleranceNs = now.toleranceSinceNs(before);
+      long uptimeGainedNs = now.uptimeNs() - before.uptimeNs();
+      if (now.agreedGainNs(before) > 0) {
         clock.skipTo(
-            now.wallNs
+            now.wallNs()
                 - Objects.requireNonNullElseGet(wallAheadBeforeNs, clock::wallAheadWhenSetNs));
       }
       // A paused virtual machine can look the same, so the other nodes get one round to show it.
@@ -57,17 +49,6 @@ public final class SuspensionWatch {
       wallWasSet = gainedNs > toleranceNs && uptimeGainedNs <= toleranceNs;
     }
     before = now;
-    wallAheadBeforeNs = clock.isSet() ? now.wallNs - clock.targetOffsetNs() : null;
-  }
-
-  /** Returns null if a clock is missing, or if the thread was held up between the readings. */
-  private @Nullable Offsets read() {
-    long startNs = context.monotonicNs();
-    Uptime uptime = context.uptime();
-    long wallNs = context.wallNs();
-    long nowNs = context.monotonicNs();
-    return uptime == null || nowNs - startNs > Uptime.GRAIN_NS
-        ? null
-        : new Offsets(nowNs, wallNs - nowNs, uptime.elapsedNs() - nowNs);
+    wallAheadBeforeNs = clock.isSet() ? now.wallNs() - clock.targetOffsetNs() : null;
   }
 }

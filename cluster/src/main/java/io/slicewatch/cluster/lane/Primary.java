@@ -106,10 +106,7 @@ final class Primary implements ClientListener {
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
-    rollback = new Rollback(services, draft, gaps);
-    if (!newLane) {
-      rollback.coverGuessedTime(map, lane);
-    }
+    rollback = new Rollback(services, draft, gaps, newLane);
     postWatch = new PostWatch(context, clock, draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
       postWatch.postsMayBeLost();
@@ -318,6 +315,7 @@ final class Primary implements ClientListener {
     planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     rollback.tick(map);
+    rollback.coverGuessedTime(map, lane);
     shedder.advise(this::move);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 

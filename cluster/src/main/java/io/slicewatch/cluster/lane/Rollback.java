@@ -14,7 +14,7 @@ import java.util.Map;
  * <p>Those shards would skip every entry up to where they are. So the lane fills that stretch with
  * empty entries, and then logs a gap for all that the old disk lacked and the shards may have
  * skipped. It logs such a gap too when the cluster's clock may have lost or gained time in an
- * outage.
+ * outage or a jump.
  */
 final class Rollback {
   private static final int ENTRIES_A_TICK = 2000;
@@ -27,7 +27,11 @@ final class Rollback {
   /** The offset that the log must reach, or 0 if no shard is past its end. */
   private long shardsOffset;
 
-  Rollback(NodeServices services, Draft draft, SourceGaps gaps) {
+  /** The last guess of the time that this term has dealt with. */
+  private long guessedAtNs;
+
+  Rollback(NodeServices services, Draft draft, SourceGaps gaps, boolean newLane) {
+    this.guessedAtNs = newLane ? services.clock().guessedAtNs() : 0;
     this.services = services;
     this.draft = draft;
     this.gaps = gaps;
@@ -54,21 +58,24 @@ final class Rollback {
     }
     if (draft.offset() >= shardsOffset) {
       shardsOffset = 0;
-      logGapOfAllTypes(map, Gap.Reason.VANISHED);
+      List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
+      logGap(Gap.SEVERAL_SOURCES, types, termStartNs, Gap.Reason.VANISHED);
     }
   }
 
-  /** Call this before the term's first frontier. Every shard reads every lane, so one is enough. */
+  /** Call this before each frontier. Every shard reads every lane, so one is enough. */
   void coverGuessedTime(ClusterMap map, int lane) {
-    if (lane == map.lanes().getFirst().id()
-        && draft.state().frontier().commonNs() < services.clock().guessedAtNs()) {
-      logGapOfAllTypes(map, Gap.Reason.CLOCK);
+    long atNs = services.clock().guessedAtNs();
+    LaneFrontier frontier = draft.state().frontier();
+    if (atNs > guessedAtNs && atNs > frontier.commonNs() && lane == map.lanes().getFirst().id()) {
+      List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
+      logGap("cluster time", types, frontier.leastNs(), Gap.Reason.CLOCK);
     }
+    guessedAtNs = atNs;
   }
 
-  private void logGapOfAllTypes(ClusterMap map, Gap.Reason reason) {
-    List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
+  private void logGap(String source, List<String> types, long afterNs, Gap.Reason reason) {
     long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;
-    gaps.stretch(Gap.SEVERAL_SOURCES, types, termStartNs + 1, untilNs, reason);
+    gaps.stretch(source, types, afterNs + 1, untilNs, reason);
   }
 }

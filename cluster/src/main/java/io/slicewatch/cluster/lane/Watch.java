@@ -141,7 +141,7 @@ final class Watch {
     if (waitsForNewcomers()) {
       return before;
     }
-    long commonNs = Math.min(clock.nowNs() - NEWCOMER_SLACK_NS, majority.heardNs());
+    long commonNs = Math.min(clock.confirmedNs() - NEWCOMER_SLACK_NS, majority.heardNs());
     long overdueNs = Math.min(commonNs, horizonNs) - periodNs(sourceWaitNs);
     Map<Declarations, Long> overdue = new HashMap<>();
     for (Source source : state.sources()) {

@@ -89,7 +89,7 @@ public final class NodeAgent implements Actor {
     this.context = context;
     this.config = config;
     this.self = config.self().withBoot(bootId);
-    this.clock = new SlewedClock(context::monotonicNs, context::wallNs);
+    this.clock = new SlewedClock(context::monotonicNs, context::wallNs, context::uptime);
     this.suspensions = new SuspensionWatch(context, clock);
     this.follower = new ClockFollower(clock, bootId);
     this.witnesses = new EmitterWitnesses(context, clock, config.clusterId());

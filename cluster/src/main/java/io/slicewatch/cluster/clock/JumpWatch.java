@@ -1,0 +1,45 @@
+package io.slicewatch.cluster.clock;
+
+import io.slicewatch.cluster.runtime.Uptime;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a jump ahead of the monotonic clock that neither the wall clock nor the uptime has made. */
+final class JumpWatch {
+  private static final long SHORTEST_NS = 2 * ClockLeads.TOLERANCE_NS;
+  private static final long RENEW_NS = Duration.ofSeconds(1).toNanos();
+
+  private final LongSupplier monotonicNs;
+  private final LongSupplier wallNs;
+  private final Supplier<@Nullable Uptime> uptime;
+  private @Nullable ClockLeads before;
+  private long readNs;
+
+  JumpWatch(LongSupplier monotonicNs, LongSupplier wallNs, Supplier<@Nullable Uptime> uptime) {
+    this.monotonicNs = monotonicNs;
+    this.wallNs = wallNs;
+    this.uptime = uptime;
+    this.readNs = monotonicNs.getAsLong() - RENEW_NS;
+  }
+
+  /**
+   * Returns how far the clock has jumped between two readings, or 0. The uptime is dear to read, so
+   * most calls do without.
+   */
+  long jumpedNs(long lastNs, long nowNs) {
+    ClockLeads old = before;
+    boolean hasMoved =
+        old != null
+            && nowNs - lastNs > SHORTEST_NS
+            && Math.abs(wallNs.getAsLong() - nowNs - old.wallNs()) > SHORTEST_NS;
+    if (!hasMoved && nowNs - readNs < RENEW_NS) {
+      return 0;
+    }
+    readNs = nowNs;
+    ClockLeads now = ClockLeads.read(monotonicNs, wallNs, uptime);
+    before = now;
+    return old == null || now == null ? 0 : Math.clamp(-now.agreedGainNs(old), 0, Math.max(0, nowNs - lastNs));
+  }
+}
