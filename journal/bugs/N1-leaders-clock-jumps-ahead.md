@@ -1,0 +1,29 @@
+# N1: a jump of the leader's monotonic clock became cluster time
+
+State: partly fixed
+
+**Found by** a model that tested real processes, with a preloaded library that moved one node's monotonic clock. The simulator had only stopped such clocks, or made them drift.
+
+**How it showed.** After a jump of 0.8 s, captures that came 9.6 s into a limit of 10 s were violations, with no gap. With one node of three down, a follower's jump did the same.
+
+**Cause.** Whoever was ahead was believed at once, since "a clock that stops only falls behind".
+
+| What jumps | Fix |
+|---|---|
+| The monotonic clock alone | `JumpWatch` sees the wall clock and the uptime lose the same on it. `SlewedClock` takes the jump out inside the very reading that meets it, so nobody sees it |
+| Every clock of the machine, as when their one counter does | The node cannot tell that from a pause. Any 250 ms between two readings is a *leap*. A leader answers no probe until one other clock bears its leap out. Two that are provably behind outvote it (`LeapTrial`), and it hands out their time while its own clock slows down |
+| The same, with two nodes running | One jumped or the other stopped, and nothing can say which. The later time wins, and the first lane logs a `clock` gap |
+
+The first fix alone would have passed the tester's script. But on Linux all three clocks come from one counter, so the second kind is the likelier.
+
+**Tests.** `ClockJumpsTest`, whose 15 cases all failed before, and the simulator's new fault `MONOTONIC_JUMP`. The tester's script passes in all three forms.
+
+**Cost.** After a leader's pause, probes that waited go unanswered, and its lanes' frontiers wait for a fresh one: up to 0.2 s, or 3 s if no other node has the time. A probe has one more field.
+
+**Ideas that were dropped.** Holding the clock back over every leap, or counting every leap in its error, would close the holes below. Both turn each long collection of garbage into wide bounds and gaps.
+
+**Left,** all for a jump of every clock of a machine:
+
+- Under 250 ms it is no leap, and a leader's is believed.
+- Until the first heartbeat or reading disputes it, which takes up to a second, the node's stamps are wrong beyond their bounds.
+- A clock never goes back, so the node takes twice the jump to come right. Its bounds are honest meanwhile, and so make gaps. A restart ends that.
