@@ -1,10 +1,14 @@
 package io.slicewatch.cli;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,15 +50,24 @@ final class MemberCommands {
               .path("nodes")
               .valueStream()
               .filter(member -> member.path("id").asInt() != node)
+              .sorted(Comparator.comparing(member -> !member.path("up").asBoolean(false)))
               .map(member -> member.path("endpoint").asString())
-              .toList();
+              .collect(Collectors.toCollection(ArrayList::new));
       ClusterClient witness = new ClusterClient(others, cluster.credentials());
       Set<String> told = new HashSet<>();
-      for (JsonNode status = witness.status(); isMember(status); status = witness.status()) {
+      while (true) {
+        JsonNode status = witness.status();
+        if (!isCurrent(status, before)) {
+          Collections.rotate(others, -1);
+          witness = new ClusterClient(others, cluster.credentials());
+        } else if (!isMember(status)) {
+          break;
+        }
         status
             .path("waits")
             .valueStream()
-            .filter(wait -> !wait.hasNonNull("source"))
+            .filter(wait ->
+                !wait.hasNonNull("source") && status.path("cluster").equals(before.path("cluster")))
             .map(StatusText::describeWait)
             .filter(told::add)
             .forEach(System.err::println);
@@ -63,12 +76,18 @@ final class MemberCommands {
       Terminal.println("Node " + node + " has left the cluster. Its process can be stopped.");
     }
 
+    /** A node of another cluster, or one with an old map, does not list the drained node either. */
+    private static boolean isCurrent(JsonNode status, JsonNode before) {
+      return status.path("cluster").equals(before.path("cluster"))
+          && status.hasNonNull("leader")
+          && status.hasNonNull("time");
+    }
+
     private boolean isMember(JsonNode status) {
-      return status.path("nodes").isEmpty()
-          || status
-              .path("nodes")
-              .valueStream()
-              .anyMatch(member -> member.path("id").asInt() == node);
+      return status
+          .path("nodes")
+          .valueStream()
+          .anyMatch(member -> member.path("id").asInt() == node);
     }
   }
 

@@ -61,7 +61,10 @@ public final class Controller implements Actor, Consensus.Listener {
           consensus.diagnose(impasse -> context.send(from, status(impasse)));
       case Request.OverrideVoters(List<Integer> gone) ->
           consensus.override(gone, impasse -> context.send(from, overridden(impasse, gone)));
-      case Request.Vouch _ -> consensus.vouch();
+      case Request.Vouch _ -> {
+        consensus.vouch();
+        context.send(from, new ControlMessage.Vouched());
+      }
       case Heartbeat _ when leader == null || !leader.isActive() -> context.send(from, redirect());
       default -> {
         consensus.receive(from, message);
@@ -76,6 +79,11 @@ public final class Controller implements Actor, Consensus.Listener {
   public void stored(ClusterMap map) {
     remember(map);
     context.send(Address.agent(context.self().node()), new Stored(map));
+  }
+
+  @Override
+  public void loaded() {
+    context.send(Address.agent(context.self().node()), new ControlMessage.Loaded());
   }
 
   @Override
@@ -118,9 +126,7 @@ public final class Controller implements Actor, Consensus.Listener {
   }
 
   private ControllerStatus status(Impasse impasse) {
-    List<ControllerStatus.Wait> waits = List.of(Waits.of(impasse));
-    return new ControllerStatus(
-        ControllerStatus.NO_LEADER, consensus.term(), waits, List.of(), List.of(), 0);
+    return ControllerStatus.leaderless(consensus.term(), List.of(Waits.of(impasse)));
   }
 
   private static Reply overridden(@Nullable Impasse impasse, List<Integer> gone) {

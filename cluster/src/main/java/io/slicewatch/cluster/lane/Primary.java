@@ -150,6 +150,7 @@ final class Primary implements ClientListener {
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
+      case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
       case LaneMessage.AskPast _ ->
           context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
       case LaneMessage.Shed shed -> shedder.plan(shed);

@@ -6,6 +6,7 @@ import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.clock.EmitterWitnesses;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.clock.SuspensionWatch;
+import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Echo;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
@@ -40,10 +41,14 @@ import io.slicewatch.cluster.shard.CopyCheckpointed;
 import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows the cluster map and the cluster's time, and makes the node do what the map says. It is
@@ -54,8 +59,10 @@ import org.jspecify.annotations.Nullable;
  * and events keep flowing.
  */
 public final class NodeAgent implements Actor {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
   private static final long STATUS_PATIENCE_NS = Duration.ofMillis(500).toNanos();
   private static final long FIRST_MAP_RETRY_NS = Duration.ofMillis(100).toNanos();
+  private static final long ELECTION_PATIENCE_NS = Duration.ofSeconds(6).toNanos();
   private static final int MOST_STATUS_CALLERS = 1_024;
 
   private final Context context;
@@ -71,9 +78,12 @@ public final class NodeAgent implements Actor {
   private final LeaderLink link;
   private final Errands errands;
   private final Supervisor supervisor;
+  private final Rivalry rivalry;
+  private final HealthCheck health;
   private final Map<Long, CopyCheckpointed> checkpoints = new TreeMap<>();
   private final Map<Long, ShardLoad> shardLoads = new TreeMap<>();
   private final Map<Integer, LaneLoad> laneLoads = new TreeMap<>();
+  private final Set<Integer> vouchedFor = new HashSet<>();
   private final List<Address> statusCallers = new ArrayList<>();
   private final List<Address> overrideCallers = new ArrayList<>();
   private @Nullable ClusterMap map;
@@ -82,7 +92,9 @@ public final class NodeAgent implements Actor {
   private long lastPulseNs;
   private boolean preparing;
   private boolean admitted;
-  private boolean clockLoaded;
+
+  /** Until the clock and the controller's map have been read, no leader is listened to. */
+  private int filesToLoad = 2;
 
   public NodeAgent(Context context, NodeConfig config) {
     long bootId = context.random().nextLong(1, Long.MAX_VALUE);
@@ -100,6 +112,8 @@ public final class NodeAgent implements Actor {
     this.link = new LeaderLink(context, peers, this::heartbeat);
     this.errands = new Errands(context, link);
     this.supervisor = new Supervisor(context, services);
+    this.rivalry = new Rivalry(context);
+    this.health = new HealthCheck(context, services.diskBudget());
   }
 
   @Override
@@ -108,14 +122,18 @@ public final class NodeAgent implements Actor {
         ClientListener.DIRECTORY,
         witnesses.before(new Directory(this::served, clock, context.random())));
     keepProbingClock();
+    context.every(HealthCheck.TICK_NS, () -> health.tick(map));
     context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services.programs()));
     NodeConfig.Founding founding = config.founding();
     ClusterMap first = founding == null ? null : founding.firstMapFor(self.id());
     context.spawn(controller(), own -> new Controller(own, self.bootId(), clock, first));
-    memory.load(() -> {
-      clockLoaded = true;
+    memory.load(this::loaded);
+  }
+
+  private void loaded() {
+    if (--filesToLoad == 0) {
       link.hurry();
-    });
+    }
   }
 
   /** The map that this node's actors have, or null if they have none yet. */
@@ -129,6 +147,9 @@ public final class NodeAgent implements Actor {
 
   @Override
   public void receive(Address from, Message message) {
+    if (rivalry.hasStoodDown() && !(message instanceof Request)) {
+      return;
+    }
     switch (message) {
       case Pulse pulse -> takePulse(pulse);
       case ClockMessage.Reading reading -> follower.read(reading, context.monotonicNs());
@@ -136,6 +157,7 @@ public final class NodeAgent implements Actor {
       case Redirect redirect -> link.redirected(from.node(), redirect);
       case Answer answer -> errands.answered(answer);
       case Stored stored -> peers.learn(stored.map());
+      case ControlMessage.Loaded _ -> loaded();
       case RuleDesk.Prepare done -> {
         preparing = false;
         prepared = done.map().changes().getLast();
@@ -148,8 +170,11 @@ public final class NodeAgent implements Actor {
       case RouteSample sample -> link.sendOnce(sample);
       case Command command -> link.send(command);
       case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
+      case LogMessage.AtHome _ -> health.heard(from.node());
+      case ControlMessage.Unheard unheard -> health.suspect(unheard.node());
+      case ControlMessage.Vouched _ -> vouchedFor.add(from.node());
       case Request request -> takeRequest(from, request, context.monotonicNs());
-      case ControllerStatus leaderless -> answerAll(statusCallers, withClock(leaderless));
+      case ControllerStatus leaderless -> answerAll(statusCallers, withOwnWaits(leaderless));
       case Reply overridden -> answerAll(overrideCallers, overridden);
       default -> {}
     }
@@ -174,10 +199,11 @@ public final class NodeAgent implements Actor {
         new Heartbeat(
             self,
             map == null ? -1 : map.version(),
+            peers.ancestry(),
             context.monotonicNs(),
             memory.vote(),
             echo(),
-            services.diskBudget().roomForLogs(context.disk().freeBytes()),
+            health.report(),
             List.copyOf(checkpoints.values()),
             List.copyOf(shardLoads.values()),
             List.copyOf(laneLoads.values()));
@@ -204,7 +230,7 @@ public final class NodeAgent implements Actor {
   }
 
   private void takePulse(Pulse pulse) {
-    if (pulse.bootId() != self.bootId()) {
+    if (pulse.bootId() != self.bootId() || !pulse.ancestry().agreesWith(peers.ancestry())) {
       return;
     }
     heardOf(pulse.leadership());
@@ -226,17 +252,33 @@ public final class NodeAgent implements Actor {
   }
 
   private void takePush(Push push) {
-    Push relayed = new Push(push.leadership(), push.version(), push.delta(), List.of());
+    Push relayed = new Push(push.leadership(), push.ancestry(), push.delta(), List.of());
     push.relayTo().forEach(node -> context.send(Address.agent(node), relayed));
+    if (filesToLoad > 0) {
+      return;
+    }
+    if (!push.ancestry().agreesWith(peers.ancestry())) {
+      hearRival(push);
+      return;
+    }
     heardOf(push.leadership());
     learn(map, push.delta() == null ? List.of() : List.of(push.delta()));
-    if (clockLoaded && (map == null || map.version() < push.version())) {
+    if (map == null || map.version() < push.ancestry().version()) {
       link.hurry();
     }
   }
 
+  private void hearRival(Push push) {
+    rivalry.heard(push.leadership(), push.ancestry(), peers.ancestry());
+    if (rivalry.hasStoodDown()) {
+      LOG.error("{}", whyNotReady());
+      supervisor.standDown();
+      context.stop(controller());
+    }
+  }
+
   private void heardOf(Leadership leadership) {
-    if (clockLoaded && link.heardOf(leadership)) {
+    if (link.heardOf(leadership)) {
       errands.sendAll();
     }
   }
@@ -264,10 +306,12 @@ public final class NodeAgent implements Actor {
     if (!memory.remembers()) {
       memory.refresh(this::runNewestMap);
     }
-    if (map == null || !admitted || !memory.remembers() || preparing) {
+    if (map == null || !admitted || rivalry.hasStoodDown() || preparing) {
       return;
     }
-    if (!map.changes().getLast().equals(prepared)) {
+    if (!memory.remembers()) {
+      supervisor.tidy(map);
+    } else if (!map.changes().getLast().equals(prepared)) {
       preparing = true;
       context.send(RuleDesk.address(self.id()), new RuleDesk.Prepare(map));
     } else if (running == null || running.version() < map.version()) {
@@ -287,8 +331,17 @@ public final class NodeAgent implements Actor {
         context.send(caller, view());
         supervisor.addFollower(caller);
       }
+      case Request.GetStatus _ when rivalry.hasStoodDown() ->
+          context.send(caller, withOwnWaits(ControllerStatus.leaderless(0, List.of())));
+      case Request _ when rivalry.hasStoodDown() ->
+          context.send(caller, new Reply.Refused(String.valueOf(whyNotReady()), true));
       case Request.GetStatus _ ->
           errands.run(request, STATUS_PATIENCE_NS, reply -> answerStatus(caller, reply));
+      case Request.OverrideVoters _ when rivalry.describe() != null ->
+          context.send(
+              caller,
+              new Reply.Refused(
+                  "nothing was overridden: there is a second controller. See status", false));
       case Request.OverrideVoters _ when !overrideCallers.isEmpty() ->
           context.send(caller, new Reply.Refused("another override is under way", true));
       case Request.OverrideVoters _ -> askOwnController(overrideCallers, caller, request);
@@ -300,10 +353,7 @@ public final class NodeAgent implements Actor {
       case Request.ApplyRules _ ->
           context.send(caller, new Reply.Refused("this node has not found the controller", true));
       case Request.Join join -> join(caller, join);
-      case Request.Vouch vouch -> {
-        context.send(Consensus.address(vouch.node()), vouch);
-        forward(caller, request);
-      }
+      case Request.Vouch vouch -> vouch(caller, vouch);
       default -> forward(caller, request);
     }
   }
@@ -322,13 +372,32 @@ public final class NodeAgent implements Actor {
                 caller, member != null && reply instanceof Reply.Refused ? member : reply));
   }
 
+  /** The controller may need several such words before there is a leader to answer any. */
+  private void vouch(Address caller, Request.Vouch vouch) {
+    vouchedFor.remove(vouch.node());
+    if (vouch.node() >= 0) {
+      context.send(Consensus.address(vouch.node()), vouch);
+    }
+    String notEnough =
+        "the controller now trusts the disk of node %d, but needs more. Status says what"
+            .formatted(vouch.node());
+    errands.run(
+        vouch,
+        link.hasLeader() ? Errands.PATIENCE_NS : ELECTION_PATIENCE_NS,
+        reply -> {
+          boolean taken = vouchedFor.contains(vouch.node()) && !link.hasLeader();
+          context.send(
+              caller, reply instanceof Reply.Refused && taken ? new Reply.Done(notEnough) : reply);
+        });
+  }
+
   private void forward(Address caller, Request request) {
     errands.run(request, Errands.PATIENCE_NS, reply -> context.send(caller, reply));
   }
 
   private void answerStatus(Address caller, Reply reply) {
     if (reply instanceof ControllerStatus status) {
-      context.send(caller, withClock(status));
+      context.send(caller, withOwnWaits(status));
     } else {
       askOwnController(statusCallers, caller, new Request.GetStatus());
     }
@@ -350,7 +419,9 @@ public final class NodeAgent implements Actor {
     callers.clear();
   }
 
-  private ControllerStatus withClock(ControllerStatus status) {
+  private ControllerStatus withOwnWaits(ControllerStatus found) {
+    ControllerStatus.Wait rival = rivalry.describe();
+    ControllerStatus status = rival == null ? found : found.withRival(rival);
     return clock.isSet() ? status.withClock(clock) : status;
   }
 
@@ -363,8 +434,12 @@ public final class NodeAgent implements Actor {
 
   private @Nullable String whyNotReady() {
     ClusterMap running = supervisor.map();
+    ControllerStatus.Wait rival = rivalry.describe();
+    if (rival != null && (running == null || rivalry.hasStoodDown())) {
+      return rival.reason();
+    }
     if (map != null && map.member(self.id()) == null) {
-      return "this node has been drained, and is no longer a member";
+      return Reply.NodeView.DRAINED;
     }
     if (running == null) {
       return link.hasLeader()
@@ -383,7 +458,9 @@ public final class NodeAgent implements Actor {
   /** What emitters are told. A node that has left would tell them of an ever older cluster. */
   private @Nullable ClusterMap served() {
     ClusterMap running = supervisor.map();
-    return running == null || running.member(self.id()) == null ? null : running;
+    return running == null || running.member(self.id()) == null || rivalry.hasStoodDown()
+        ? null
+        : running;
   }
 
   private Address controller() {

@@ -6,6 +6,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.Deviations.Presumed;
 import io.slicewatch.engine.gaps.Deviations.Start;
 import io.slicewatch.rules.program.Timer;
+import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -109,6 +110,7 @@ final class Presumption {
       // Unseen instances die within one lifetime, and the rows that met them within another.
       long lifetimeNs = shape.lifetimeNs();
       long lastNs = Value.later(Value.later(reach().lastHiddenNs, lifetimeNs), lifetimeNs);
+      lastNs = Value.later(lastNs, Protocol.MAX_ERROR_NS);
       endNs = timeline.allows(causeAt(Timer.NEVER)) ? Math.max(lastNs, nowNs) : nowNs;
     }
   }

@@ -197,6 +197,11 @@ final class FakeContext implements Context {
   }
 
   @Override
+  public void setBranch(long branch) {
+    host.branch = branch;
+  }
+
+  @Override
   public Runnable listen(int lane, ClientListener listener) {
     listeners.put(lane, listener);
     return () -> stopListening(lane);

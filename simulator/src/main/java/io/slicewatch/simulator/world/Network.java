@@ -177,12 +177,26 @@ public final class Network {
       return;
     }
     Message arriving = throughCodec(message);
+    Long branch = world.host(from.node()).branch;
     // Only what the cluster sends to itself has a cost, whatever a subscriber asks for.
     long bytes = to.kind() == Address.Kind.CALLER ? 0 : world.costs().bytesOf(message);
     carry(
         link,
         sendingNs(from.node(), bytes),
-        () -> target.run(target.life(), () -> target.deliver(from, to, arriving)));
+        () ->
+            target.run(
+                target.life(),
+                () -> {
+                  boolean parted =
+                      branch != null && target.branch != null && !branch.equals(target.branch);
+                  if (!parted || isControl(from) || isControl(to)) {
+                    target.deliver(from, to, arriving);
+                  }
+                }));
+  }
+
+  private static boolean isControl(Address actor) {
+    return actor.kind() == Address.Kind.AGENT || actor.kind() == Address.Kind.CONTROLLER;
   }
 
   /** Runs a task in the present process of a host once the link allows, and never loses it. */
