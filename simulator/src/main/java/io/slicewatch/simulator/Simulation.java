@@ -1,6 +1,5 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -18,6 +17,7 @@ import io.slicewatch.simulator.invariants.Recovery;
 import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import io.slicewatch.simulator.invariants.SyncedOnTwoDisks;
 import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
+import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.oracle.ClockLimits;

@@ -1,11 +1,11 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.cluster.lane.LaneStatus;
-import io.slicewatch.cluster.lane.LaneMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -84,10 +84,9 @@ class ClockJumpsTest {
     jump(node(afterLeader), 30_000, everyClock);
     run(6000);
     assertThat(IntStream.range(0, 3).mapToObj(this::frontierNs))
-        .allSatisfy(
-            frontierNs ->
-                assertThat(Duration.ofNanos(world.trueTimeNs() - frontierNs))
-                    .isBetween(Duration.ZERO, Duration.ofSeconds(5)));
+        .allSatisfy(frontierNs ->
+            assertThat(Duration.ofNanos(world.trueTimeNs() - frontierNs))
+                .isBetween(Duration.ZERO, Duration.ofSeconds(5)));
   }
 
   private long frontierNs(int index) {

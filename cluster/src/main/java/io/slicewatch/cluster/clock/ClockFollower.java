@@ -8,8 +8,8 @@ import java.time.Duration;
  * and the node keeps the intersection of them all, so a slow one does no harm.
  *
  * <p>A clock that stops only ever falls behind. So a leader that is ahead is believed at once: it
- * does not answer while it may have jumped. One
- * that is behind is given time to catch up, which this node's probes make it do.
+ * does not answer while it may have jumped. One that is behind is given time to catch up, which
+ * this node's probes make it do.
  */
 public final class ClockFollower {
   private static final long TIGHT_NS = Duration.ofMillis(1).toNanos();
@@ -28,7 +28,8 @@ public final class ClockFollower {
   }
 
   public ClockMessage.Probe probe(long nowNs) {
-    return new ClockMessage.Probe(bootId, nowNs, clock.isSet() ? nowNs + clock.lowOffsetNs() : 0, clock.leapNs());
+    return new ClockMessage.Probe(
+        bootId, nowNs, clock.isSet() ? nowNs + clock.lowOffsetNs() : 0, clock.leapNs());
   }
 
   /** Takes the leader's answer, which has just arrived. */

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * One that has only now started holds a {@link ClockElection}.
  *
  * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks. If the
- * leader's clock stops, the others' probes show it to be behind, and it catches up. If it
- * may have jumped, there is a {@link LeapTrial}. No wall clock
- * is believed: time leans towards their median so slowly that even a wrong majority does no harm.
+ * leader's clock stops, the others' probes show it to be behind, and it catches up. If it may have
+ * jumped, there is a {@link LeapTrial}. No wall clock is believed: time leans towards their median
+ * so slowly that even a wrong majority does no harm.
  */
 public final class ClockKeeper {
   /** Wall clocks that are nearer than this to cluster time are not worth leaning towards. */

@@ -6,7 +6,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** How far a machine's wall clock and its uptime were ahead of its monotonic clock at one moment. */
+/**
+ * How far a machine's wall clock and its uptime were ahead of its monotonic clock at one moment.
+ */
 record ClockLeads(long monotonicNs, long wallNs, long uptimeNs) {
   /** Two readings of the uptime may each have been rounded down. */
   static final long TOLERANCE_NS = 2 * Uptime.GRAIN_NS;

@@ -6,7 +6,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a jump ahead of the monotonic clock that neither the wall clock nor the uptime has made. */
+/**
+ * Finds a jump ahead of the monotonic clock that neither the wall clock nor the uptime has made.
+ */
 final class JumpWatch {
   private static final long SHORTEST_NS = 2 * ClockLeads.TOLERANCE_NS;
   private static final long RENEW_NS = Duration.ofSeconds(1).toNanos();
@@ -40,6 +42,8 @@ final class JumpWatch {
     readNs = nowNs;
     ClockLeads now = ClockLeads.read(monotonicNs, wallNs, uptime);
     before = now;
-    return old == null || now == null ? 0 : Math.clamp(-now.agreedGainNs(old), 0, Math.max(0, nowNs - lastNs));
+    return old == null || now == null
+        ? 0
+        : Math.clamp(-now.agreedGainNs(old), 0, Math.max(0, nowNs - lastNs));
   }
 }

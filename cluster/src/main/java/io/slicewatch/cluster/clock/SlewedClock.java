@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.clock;
 
 import io.slicewatch.cluster.runtime.Uptime;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cluster time as an offset from the machine's monotonic clock, with a bound on its error. The

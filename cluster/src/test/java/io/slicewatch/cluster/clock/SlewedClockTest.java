@@ -9,7 +9,8 @@ class SlewedClockTest {
   private static final long MS = 1_000_000;
 
   private long monotonicNs;
-  private final SlewedClock clock = new SlewedClock(() -> monotonicNs, () -> monotonicNs, () -> null);
+  private final SlewedClock clock =
+      new SlewedClock(() -> monotonicNs, () -> monotonicNs, () -> null);
 
   @Test
   void neverGoesBackWhereverItIsAimed() {

@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.invariants;
 
-import java.util.EnumMap;
 import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
@@ -15,6 +14,7 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.world.Network;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,13 +79,16 @@ public final class SameVerdictEverywhere implements Network.Observer {
     }
     for (VerdictId doubt : doubts) {
       if (contradictions.contains(doubt) && published.get(doubt) instanceof Verdict other) {
-        disagree("a step is both a violation and inconclusive: " + other.toJson(), hangsOnLateNews(other) ? Invariant.SCOUT_AGREES : Invariant.SAME_VERDICT_EVERYWHERE);
+        disagree(
+            "a step is both a violation and inconclusive: " + other.toJson(),
+            hangsOnLateNews(other) ? Invariant.SCOUT_AGREES : Invariant.SAME_VERDICT_EVERYWHERE);
       }
     }
   }
 
   private void disagree(String detail, Invariant kind) {
-    Invariant.SAME_VERDICT_EVERYWHERE.require(kind != Invariant.SAME_VERDICT_EVERYWHERE, () -> detail);
+    Invariant.SAME_VERDICT_EVERYWHERE.require(
+        kind != Invariant.SAME_VERDICT_EVERYWHERE, () -> detail);
     deferred.putIfAbsent(kind, detail);
   }
 

@@ -39,7 +39,7 @@ public final class TrueTime {
   private static boolean isInClockGap(long timeNs, List<Verdict> verdicts) {
     return verdicts.stream()
         .flatMap(verdict -> verdict.gaps().stream())
-        .anyMatch(
-            gap -> gap.cause().equals("clock") && gap.fromNs() <= timeNs && timeNs <= gap.untilNs());
+        .anyMatch(gap ->
+            gap.cause().equals("clock") && gap.fromNs() <= timeNs && timeNs <= gap.untilNs());
   }
 }

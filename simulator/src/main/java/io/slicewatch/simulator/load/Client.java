@@ -1,8 +1,8 @@
 package io.slicewatch.simulator.load;
 
-import java.time.Duration;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.wire.EventSchema;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

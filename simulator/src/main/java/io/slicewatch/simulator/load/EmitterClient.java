@@ -1,10 +1,10 @@
 package io.slicewatch.simulator.load;
 
-import java.time.Duration;
 import io.slicewatch.simulator.load.History.Cause;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -195,7 +195,8 @@ public final class EmitterClient implements Client {
             && after != null
             && !after.source().equals(application.incarnation());
     history.allowGap(
-        new History.PossibleGap(typeNames(), mayReachBack ? null : after, bornNs, cause, reach.toNanos()));
+        new History.PossibleGap(
+            typeNames(), mayReachBack ? null : after, bornNs, cause, reach.toNanos()));
   }
 
   private void allowLossOfUnanswered() {

@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.load;
 
-import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.lane.Post;
@@ -13,6 +12,7 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -319,6 +319,7 @@ final class Poster implements Client {
   }
 
   private void allowGap(Cause cause, Duration reach) {
-    history.allowGap(new History.PossibleGap(typeNames(), lastTaken, bornNs, cause, reach.toNanos()));
+    history.allowGap(
+        new History.PossibleGap(typeNames(), lastTaken, bornNs, cause, reach.toNanos()));
   }
 }

@@ -103,7 +103,8 @@ final class RuleJudge {
       BindingJudge judge =
           new BindingJudge(binding, slice, scale, gaps, reported.getOrDefault(binding, List.of()));
       judge.checkAgainstAccepted(stamped.getOrDefault(binding, List.of()));
-      judge.checkViolationsAreTrue(truth.getOrDefault(binding, List.of()), overflows(truth, binding));
+      judge.checkViolationsAreTrue(
+          truth.getOrDefault(binding, List.of()), overflows(truth, binding));
       judge.checkWithdrawals();
       judge.checkConclusive(history, untilNs, mayDoubtDates);
       tally = tally.plus(judge.tally());

@@ -8,8 +8,8 @@ import java.util.TreeMap;
 
 /**
  * Converts between the scale of the true trace and the cluster's time, by the accepted events whose
- * stamps were not lifted far, nor made around a fault of their source. Rough answers are enough here: they decide only where a gap begins
- * and where the judged time ends.
+ * stamps were not lifted far, nor made around a fault of their source. Rough answers are enough
+ * here: they decide only where a gap begins and where the judged time ends.
  */
 final class TimeScale {
   private final TreeMap<Long, Long> aheadByTruth = new TreeMap<>();
@@ -18,7 +18,9 @@ final class TimeScale {
   TimeScale(List<TrueEvent> trace, History history) {
     for (TrueEvent event : trace) {
       long earlyNs = event.timeNs() - event.earliestNs();
-      if (event.isAccepted() && !history.mayBeLost(event.emission()) && event.latestNs() - event.timeNs() <= earlyNs) {
+      if (event.isAccepted()
+          && !history.mayBeLost(event.emission())
+          && event.latestNs() - event.timeNs() <= earlyNs) {
         aheadByTruth.put(event.timeNs(), event.stampNs() - event.timeNs());
         aheadByStamp.put(event.stampNs(), event.stampNs() - event.timeNs());
       }
