@@ -18,6 +18,8 @@ The first fix alone would have passed the tester's script. But on Linux all thre
 
 **Tests.** `ClockJumpsTest`, whose 15 cases all failed before, and the simulator's new fault `MONOTONIC_JUMP`. The tester's script passes in all three forms.
 
+My first fix missed a jump that comes while a restarted node has no time yet, which spoiled its witnesses and votes. The check of true time found that in 3 of 400 seeds. Both are now dropped at a jump, or at a suspension.
+
 **Cost.** After a leader's pause, probes that waited go unanswered, and its lanes' frontiers wait for a fresh one: up to 0.2 s, or 3 s if no other node has the time. A probe has one more field.
 
 **Ideas that were dropped.** Holding the clock back over every leap, or counting every leap in its error, would close the holes below. Both turn each long collection of garbage into wide bounds and gaps.

@@ -73,10 +73,6 @@ final class ClockElection {
     }
   }
 
-  void forget() {
-    votes.clear();
-  }
-
   /**
    * Returns the median of the wall clocks heard lately, as an offset. Until every node has had time
    * to be heard, it takes three, so that one wrong clock cannot be the median. Otherwise it is

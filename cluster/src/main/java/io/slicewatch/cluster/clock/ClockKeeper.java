@@ -49,11 +49,11 @@ public final class ClockKeeper {
 
   private final SlewedClock clock;
   private final int self;
-  private final ClockElection election;
+  private ClockElection election;
   private final Map<Integer, Claim> claims = new TreeMap<>();
   private final ClockRates rates = new ClockRates();
   private final LeapTrial trial;
-  private int jumpsTakenOut;
+  private int upsets;
 
   /** What cluster time gains on this node's clock, as a share of the time that passes. */
   private double gain;
@@ -71,6 +71,7 @@ public final class ClockKeeper {
   public ClockKeeper(SlewedClock clock, int self, long nowNs) {
     this.clock = clock;
     this.self = self;
+    this.upsets = clock.upsets();
     this.trial = new LeapTrial(clock);
     this.election = new ClockElection(self, nowNs);
     this.leanedNs = nowNs;
@@ -82,7 +83,7 @@ public final class ClockKeeper {
   public void count(int node, ClockVote vote, RoundTrip trip, Collection<Integer> voters) {
     long notBeforeNs = trip.earliestAnswerNs();
     long nowNs = trip.returnedNs();
-    forgetWhatAJumpSpoiled();
+    forgetWhatAJumpSpoiled(nowNs);
     if (node != self) {
       rates.record(node, trip);
       goBack(trial.hear(node, vote, trip), nowNs);
@@ -111,11 +112,11 @@ public final class ClockKeeper {
     }
   }
 
-  private void forgetWhatAJumpSpoiled() {
-    if (jumpsTakenOut != clock.jumpsTakenOut()) {
-      jumpsTakenOut = clock.jumpsTakenOut();
+  private void forgetWhatAJumpSpoiled(long nowNs) {
+    if (upsets != clock.upsets()) {
+      upsets = clock.upsets();
       claims.clear();
-      election.forget();
+      election = new ClockElection(self, nowNs);
     }
   }
 
@@ -156,7 +157,7 @@ public final class ClockKeeper {
       return null;
     }
     probedNs = nowNs;
-    forgetWhatAJumpSpoiled();
+    forgetWhatAJumpSpoiled(nowNs);
     if (probe.earliestNs() != 0) {
       clock.confirm(probe.earliestNs());
       if (trial.isOpen(nowNs)) {
@@ -217,7 +218,7 @@ public final class ClockKeeper {
     if (!clock.isSet()) {
       return;
     }
-    forgetWhatAJumpSpoiled();
+    forgetWhatAJumpSpoiled(nowNs);
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
     long skewNs = clock.calendarSkewNs();

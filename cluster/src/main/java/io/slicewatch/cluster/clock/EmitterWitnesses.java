@@ -19,7 +19,7 @@ public final class EmitterWitnesses {
   private static final int MOST_KEPT = 64;
 
   /** What an emitter's clock said at a time on this node's monotonic clock. */
-  private record Answer(Witness witness, long atNs) {}
+  private record Answer(Witness witness, long atNs, int upsets) {}
 
   private final Context context;
   private final SlewedClock clock;
@@ -39,9 +39,15 @@ public final class EmitterWitnesses {
 
   List<Witness> heard() {
     long nowNs = context.monotonicNs();
+    forgetSpoiled();
     return answersByProcess.values().stream()
         .map(answer -> answer.witness.after(nowNs - answer.atNs))
         .toList();
+  }
+
+  private void forgetSpoiled() {
+    int upsets = clock.upsets();
+    answersByProcess.values().removeIf(answer -> answer.upsets != upsets);
   }
 
   /** One question and its answer, after which the emitter tries another node. */
@@ -49,6 +55,7 @@ public final class EmitterWitnesses {
     private final ClientListener.Client client;
     private boolean asked;
     private long askedNs;
+    private int upsets;
 
     Interview(ClientListener.Client client) {
       this.client = client;
@@ -63,6 +70,7 @@ public final class EmitterWitnesses {
         } else if (!asked) {
           asked = true;
           askedNs = nowNs;
+          upsets = clock.upsets();
           client.send(new Reply.AskTime(nowNs).encode());
         } else if (Request.decode(bytes, offset, length) instanceof Request.Time time) {
           take(time, nowNs);
@@ -84,12 +92,13 @@ public final class EmitterWitnesses {
                 time.errorNs() + halfTripNs,
                 time.measuredErrorNs() + halfTripNs);
         long process = time.process() == 0 ? askedNs : time.process();
+        forgetSpoiled();
         Answer old = answersByProcess.get(process);
         boolean isOldBetter =
             old != null
                 && old.witness.measuredErrorNs() < witness.measuredErrorNs()
                 && old.witness.after(nowNs - old.atNs).agreesWith(witness);
-        answersByProcess.putLast(process, isOldBetter ? old : new Answer(witness, nowNs));
+        answersByProcess.putLast(process, isOldBetter ? old : new Answer(witness, nowNs, upsets));
         if (answersByProcess.size() > MOST_KEPT) {
           answersByProcess.pollFirstEntry();
         }

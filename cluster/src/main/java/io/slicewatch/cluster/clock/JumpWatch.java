@@ -7,10 +7,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a jump ahead of the monotonic clock that neither the wall clock nor the uptime has made.
+ * Finds a jump or a stop of the monotonic clock that the wall clock and the uptime both show.
  */
 final class JumpWatch {
-  private static final long SHORTEST_NS = 2 * ClockLeads.TOLERANCE_NS;
+  static final long SHORTEST_NS = 2 * ClockLeads.TOLERANCE_NS;
   private static final long RENEW_NS = Duration.ofSeconds(1).toNanos();
 
   private final LongSupplier monotonicNs;
@@ -27,14 +27,13 @@ final class JumpWatch {
   }
 
   /**
-   * Returns how far the clock has jumped between two readings, or 0. The uptime is dear to read, so
-   * most calls do without.
+   * Returns how far the clock has jumped ahead since the last call, which is negative if it has
+   * stopped. The uptime is dear to read, so most calls do without.
    */
-  long jumpedNs(long lastNs, long nowNs) {
+  long jumpedNs(long nowNs) {
     ClockLeads old = before;
     boolean hasMoved =
         old != null
-            && nowNs - lastNs > SHORTEST_NS
             && Math.abs(wallNs.getAsLong() - nowNs - old.wallNs()) > SHORTEST_NS;
     if (!hasMoved && nowNs - readNs < RENEW_NS) {
       return 0;
@@ -44,6 +43,6 @@ final class JumpWatch {
     before = now;
     return old == null || now == null
         ? 0
-        : Math.clamp(-now.agreedGainNs(old), 0, Math.max(0, nowNs - lastNs));
+        : -now.agreedGainNs(old);
   }
 }

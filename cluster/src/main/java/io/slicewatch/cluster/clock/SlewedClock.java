@@ -43,7 +43,7 @@ public final class SlewedClock implements ClusterClock {
   private final JumpWatch jumps;
   private long lookedNs;
   private long leapNs;
-  private int jumpsTakenOut;
+  private int upsets;
 
   private boolean set;
   private long sinceNs;
@@ -109,10 +109,13 @@ public final class SlewedClock implements ClusterClock {
     leapNs = aheadNs <= AGREEING_NS ? 0 : Math.min(leapNs, aheadNs);
   }
 
-  /** Offsets that were measured before this number last rose are wrong. */
-  synchronized int jumpsTakenOut() {
+  /**
+   * Counts the monotonic clock's jumps, and its stops before this one was set. Each spoils the
+   * offsets that were measured before it.
+   */
+  synchronized int upsets() {
     var _ = look();
-    return jumpsTakenOut;
+    return upsets;
   }
 
   @Override
@@ -245,7 +248,10 @@ public final class SlewedClock implements ClusterClock {
   /** Reads the monotonic clock. That may change the offsets, so read them afterwards. */
   private long look() {
     long atNs = monotonicNs.getAsLong();
-    long jumpedNs = jumps.jumpedNs(lookedNs, atNs);
+    long seemsNs = Math.max(0, atNs - lookedNs);
+    long stepNs = set && seemsNs <= JumpWatch.SHORTEST_NS ? 0 : jumps.jumpedNs(atNs);
+    long jumpedNs = Math.clamp(stepNs, 0, seemsNs);
+    upsets += jumpedNs > 0 || (stepNs < 0 && !set) ? 1 : 0;
     if (jumpedNs > 0) {
       offsetThenNs -= jumpedNs;
       targetOffsetNs -= jumpedNs;
@@ -253,9 +259,8 @@ public final class SlewedClock implements ClusterClock {
       highOffsetNs -= jumpedNs;
       sinceNs += jumpedNs;
       boundedAtNs += jumpedNs;
-      jumpsTakenOut++;
     }
-    long passedNs = atNs - lookedNs - jumpedNs;
+    long passedNs = seemsNs - jumpedNs;
     leapNs += set && passedNs > SHORTEST_LEAP_NS ? passedNs : 0;
     lookedNs = atNs;
     return atNs;

@@ -66,10 +66,10 @@ final class Rollback {
   /** Call this before each frontier. Every shard reads every lane, so one is enough. */
   void coverGuessedTime(ClusterMap map, int lane) {
     long atNs = services.clock().guessedAtNs();
-    LaneFrontier frontier = draft.state().frontier();
-    if (atNs > guessedAtNs && atNs > frontier.commonNs() && lane == map.lanes().getFirst().id()) {
+    long commonNs = draft.state().frontier().commonNs();
+    if (atNs > guessedAtNs && atNs > commonNs && lane == map.lanes().getFirst().id()) {
       List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
-      logGap("cluster time", types, frontier.leastNs(), Gap.Reason.CLOCK);
+      logGap("cluster time", types, commonNs, Gap.Reason.CLOCK);
     }
     guessedAtNs = atNs;
   }

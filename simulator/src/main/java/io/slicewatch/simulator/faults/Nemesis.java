@@ -42,6 +42,8 @@ public final class Nemesis {
   private final RandomGenerator random;
   private final Ambush ambush;
   private final NodeFaults nodes;
+  private final ClockLimits limits;
+  private final Guesses guesses;
   private final SourceFaults sources;
   private final List<Fault> faults;
   private final Set<Tenant.Habit> habits = EnumSet.noneOf(Tenant.Habit.class);
@@ -49,6 +51,7 @@ public final class Nemesis {
   private final Map<Fault, Integer> struck = new EnumMap<>(Fault.class);
   private boolean stopped;
   private boolean lostNode;
+  private long lostNodeNs = Long.MAX_VALUE;
   private boolean drained;
 
   /**
@@ -66,10 +69,13 @@ public final class Nemesis {
     this.operator = operator;
     this.dismissals = dismissals;
     this.tenants = tenants;
+    this.limits = limits;
     this.schedule = new Schedule(cluster.world(), limits, history);
     this.random = schedule.random();
     this.ambush = new Ambush(cluster.world(), schedule);
     ClockFaults clocks = new ClockFaults(cluster, schedule, tenants);
+    this.guesses = new Guesses(cluster.world(), tenants);
+    cluster.world().network().addObserver(guesses);
     this.nodes = new NodeFaults(cluster, schedule, clocks);
     this.sources = new SourceFaults(cluster, operator, schedule, clocks, tenants);
     for (Tenant.Habit habit : Tenant.Habit.values()) {
@@ -139,6 +145,7 @@ public final class Nemesis {
         && status.leader() == ControllerStatus.NO_LEADER
         && status.waits().stream().anyMatch(wait -> !wait.command().isEmpty())) {
       schedule.note("the operator overrides the voters");
+      limits.waitedSince(lostNodeNs);
       operator.request(new Request.OverrideVoters(List.of(nodes.fragile().id())), _ -> {});
     }
     for (LogChain log : cluster.map().logs()) {
@@ -147,6 +154,7 @@ public final class Nemesis {
             && actor.status().role() == LogStatus.Role.WAITING
             && actor.status().waitingFor() == nodes.fragile().id()) {
           schedule.note("the operator vouches for node " + node);
+          limits.waitedSince(lostNodeNs);
           operator.request(new Request.Vouch(node), _ -> {});
         }
       }
@@ -163,6 +171,7 @@ public final class Nemesis {
 
   private void strike(Fault fault) {
     struck.merge(fault, 1, Integer::sum);
+    guesses.struck(fault);
     tenants.forEach(Tenant::noteFaultOfCluster);
     switch (fault) {
       case NODE_LOSS -> loseNode();
@@ -242,6 +251,7 @@ public final class Nemesis {
   private void loseNode() {
     if (canSpareANode()) {
       lostNode = true;
+      lostNodeNs = cluster.world().trueTimeNs();
       schedule.note("NODE_LOSS of node " + nodes.fragile().id());
       cluster.giveUp(nodes.fragile());
     }

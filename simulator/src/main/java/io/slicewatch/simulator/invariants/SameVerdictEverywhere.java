@@ -78,7 +78,8 @@ public final class SameVerdictEverywhere implements Network.Observer {
       contradictions.add(doubts.getLast());
     }
     for (VerdictId doubt : doubts) {
-      if (contradictions.contains(doubt) && published.get(doubt) instanceof Verdict other) {
+      Verdict other = published.get(doubt);
+      if (other != null && contradictions.contains(doubt)) {
         disagree(
             "a step is both a violation and inconclusive: " + other.toJson(),
             hangsOnLateNews(other) ? Invariant.SCOUT_AGREES : Invariant.SAME_VERDICT_EVERYWHERE);

@@ -44,6 +44,9 @@ public interface Client {
   /** Notes that the clock that stamps its events may be this wrong, until the task is run. */
   Runnable beginWrongClock(Duration error);
 
+  /** Allows a gap of its types that reaches this far back, which excuses no lost event. */
+  void allowClockGap(Duration reach);
+
   /** Notes what a fault of the cluster may cost it, which for an emitter is nothing. */
   default void noteFaultOfCluster() {}
 

@@ -151,6 +151,11 @@ public final class EmitterClient implements Client {
   }
 
   @Override
+  public void allowClockGap(Duration reach) {
+    allowGap(Cause.LOSS, reach);
+  }
+
+  @Override
   public Runnable beginWrongClock(Duration error) {
     allowGap(Cause.LOSS, error);
     return beginSilence();

@@ -164,6 +164,11 @@ final class Poster implements Client {
   }
 
   @Override
+  public void allowClockGap(Duration reach) {
+    allowGap(Cause.LOSS, reach);
+  }
+
+  @Override
   public Runnable beginWrongClock(Duration error) {
     allowGap(Cause.LOSS, error);
     return () -> {};

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -56,6 +57,14 @@ public final class ClockLimits {
     Trouble trouble = new Trouble(trueTimeNs.getAsLong() - UNSENT_NS, error.toNanos());
     troubles.add(trouble);
     return () -> trouble.untilNs = trueTimeNs.getAsLong() + SETTLING_NS;
+  }
+
+  /** Notes that the cluster has had to wait for an operator, at some time since a true time. */
+  public void waitedSince(long fromNs) {
+    Trouble trouble = new Trouble(fromNs, 0);
+    trouble.untilNs = trueTimeNs.getAsLong() + SETTLING_NS;
+    troubles.add(trouble);
+    troubles.sort(Comparator.comparingLong(each -> each.fromNs));
   }
 
   /** The limit for an event that happened at a true time. */
