@@ -6,9 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds a jump or a stop of the monotonic clock that the wall clock and the uptime both show.
- */
+/** Finds a jump or a stop of the monotonic clock that the wall clock and the uptime both show. */
 final class JumpWatch {
   static final long SHORTEST_NS = 2 * ClockLeads.TOLERANCE_NS;
   private static final long RENEW_NS = Duration.ofSeconds(1).toNanos();
@@ -33,16 +31,13 @@ final class JumpWatch {
   long jumpedNs(long nowNs) {
     ClockLeads old = before;
     boolean hasMoved =
-        old != null
-            && Math.abs(wallNs.getAsLong() - nowNs - old.wallNs()) > SHORTEST_NS;
+        old != null && Math.abs(wallNs.getAsLong() - nowNs - old.wallNs()) > SHORTEST_NS;
     if (!hasMoved && nowNs - readNs < RENEW_NS) {
       return 0;
     }
     readNs = nowNs;
     ClockLeads now = ClockLeads.read(monotonicNs, wallNs, uptime);
     before = now;
-    return old == null || now == null
-        ? 0
-        : -now.agreedGainNs(old);
+    return old == null || now == null ? 0 : -now.agreedGainNs(old);
   }
 }

@@ -27,7 +27,10 @@ sealed interface Note {
           Wrote.class,
           Declared.class,
           Reached.class,
-          Bookmarked.class);
+          Bookmarked.class,
+          Delay.class,
+          DelayOver.class,
+          Silent.class);
 
   /**
    * A source's first contact.
@@ -115,6 +118,15 @@ sealed interface Note {
 
   /** What a relayed log keeps with its position, from now on. */
   record Bookmarked(int ref, @Nullable Long bookmark) implements Note {}
+
+  /** More gaps and keys' hashes for the {@link Delays}. */
+  record Delay(List<Long> gapIds, List<Integer> keys) implements Note {}
+
+  /** Those have been passed on, or were too many. */
+  record DelayOver() implements Note {}
+
+  /** For how long, at least, a source that is awaited has not been heard. */
+  record Silent(int ref, long forNs) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

@@ -107,6 +107,9 @@ final class Primary implements ClientListener {
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
     rollback = new Rollback(services, draft, gaps, newLane);
+    if (log.mayHaveLostEntries()) {
+      rollback.coverLostEntries(map);
+    }
     postWatch = new PostWatch(context, clock, draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
       postWatch.postsMayBeLost();
@@ -117,7 +120,9 @@ final class Primary implements ClientListener {
     posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
     shedder = new Shedder(draft.state(), clock);
     marks = new ChangeMarks(context, services, lane);
-    feed = new Feed(context, services, map, lane, log, new CommittedEntries(committed));
+    feed =
+        new Feed(
+            context, services, map, lane, log, new CommittedEntries(committed), gaps::reliefNs);
     admission =
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
@@ -161,7 +166,7 @@ final class Primary implements ClientListener {
                 ? new Post.Stale(change)
                 : posts.take(forward.post(), forward.refused(), admission.horizonNs());
         draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));
-        endLargeEntry();
+        finishTaking();
         prompter.postWaits();
       }
       case Post.Expect expect -> postWatch.expect(expect.types());
@@ -271,10 +276,11 @@ final class Primary implements ClientListener {
       heldBackFrames++;
       watch.heldBack(source);
     }
-    endLargeEntry();
+    finishTaking();
   }
 
-  private void endLargeEntry() {
+  private void finishTaking() {
+    intake.settle();
     if (draft.size() >= ENTRY_BYTES) {
       draft.frontier(draft.state().frontier());
     }
@@ -318,6 +324,7 @@ final class Primary implements ClientListener {
     rollback.tick(map);
     rollback.coverGuessedTime(map, lane);
     shedder.advise(this::move);
+    admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 
     boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;

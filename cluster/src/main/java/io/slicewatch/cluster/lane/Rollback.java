@@ -58,8 +58,7 @@ final class Rollback {
     }
     if (draft.offset() >= shardsOffset) {
       shardsOffset = 0;
-      List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
-      logGap(Gap.SEVERAL_SOURCES, types, termStartNs, Gap.Reason.VANISHED);
+      coverLostEntries(map);
     }
   }
 
@@ -68,10 +67,18 @@ final class Rollback {
     long atNs = services.clock().guessedAtNs();
     long commonNs = draft.state().frontier().commonNs();
     if (atNs > guessedAtNs && atNs > commonNs && lane == map.lanes().getFirst().id()) {
-      List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
-      logGap("cluster time", types, commonNs, Gap.Reason.CLOCK);
+      logGap("cluster time", allTypes(map), commonNs, Gap.Reason.CLOCK);
     }
     guessedAtNs = atNs;
+  }
+
+  /** Call this before the first entry of a log that goes on from a restored disk. */
+  void coverLostEntries(ClusterMap map) {
+    logGap(Gap.SEVERAL_SOURCES, allTypes(map), termStartNs, Gap.Reason.VANISHED);
+  }
+
+  private List<String> allTypes(ClusterMap map) {
+    return List.copyOf(services.programs().latest(map).latest().events().keySet());
   }
 
   private void logGap(String source, List<String> types, long afterNs, Gap.Reason reason) {
