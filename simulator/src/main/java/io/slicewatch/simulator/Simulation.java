@@ -17,6 +17,7 @@ import io.slicewatch.simulator.invariants.Recovery;
 import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import io.slicewatch.simulator.invariants.SyncedOnTwoDisks;
 import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
+import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.oracle.ClockLimits;
@@ -177,6 +178,7 @@ public final class Simulation {
     history.accept("all is judged up to " + untilNs);
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
+    TrueTime.check(cluster, verdicts);
     for (Tenant tenant : tenants) {
       tally = tally.plus(Oracle.judge(tenant, cluster, limits, verdicts, untilNs));
     }
@@ -188,6 +190,7 @@ public final class Simulation {
       cluster.map().lanes().forEach(lane -> trimTo.put(lane.id(), lane.open().firstOffset() + 1));
     }
     await(Invariant.BOUNDED, () -> recovery.leftovers(trimTo));
+    sameVerdicts.checkDeferred();
   }
 
   /**

@@ -14,16 +14,21 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.world.Network;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Compares what every copy publishes under an ID with what the first did. */
+/**
+ * Compares what every copy publishes under an ID with what the first did. Two kinds of disagreement
+ * are thrown only at the end of a run, so that they hide no other fault.
+ */
 public final class SameVerdictEverywhere implements Network.Observer {
   private static final Set<String> TOLD_LATE = Set.of("clock", "late", "delayed");
 
+  private final Map<Invariant, String> deferred = new EnumMap<>(Invariant.class);
   private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
   private final Set<VerdictId> contradictions = new HashSet<>();
   private final Programs programs = new Programs();
@@ -37,24 +42,17 @@ public final class SameVerdictEverywhere implements Network.Observer {
   public void sent(Address from, Address to, Message message) {
     if (message instanceof VerdictMessage.Publish publish) {
       for (Verdict verdict : Subscriber.decode(publish.batch())) {
-        if (doubtsTheDate(verdict)) {
-          continue;
-        }
         Verdict first = published.computeIfAbsent(verdict.id(), _ -> verdict);
-        Invariant.SAME_VERDICT_EVERYWHERE.require(
-            findingOf(first).equals(findingOf(verdict)) && first.gaps().equals(verdict.gaps()),
-            () -> "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson());
-        if (!hangsOnLateNews(verdict)) {
-          requireNoContradiction(verdict);
+        if (!findingOf(first).equals(findingOf(verdict)) || !first.gaps().equals(verdict.gaps())) {
+          disagree(
+              "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson(),
+              doubtsTheDate(first) || doubtsTheDate(verdict)
+                  ? Invariant.DATES_AGREE
+                  : Invariant.SAME_VERDICT_EVERYWHERE);
         }
+        requireNoContradiction(verdict);
       }
     }
-  }
-
-  /** Such a suspect may follow a violation of the same step, which a scout had already read. */
-  private static boolean hangsOnLateNews(Verdict verdict) {
-    return verdict.suspect()
-        && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause()));
   }
 
   /**
@@ -80,12 +78,28 @@ public final class SameVerdictEverywhere implements Network.Observer {
       contradictions.add(doubts.getLast());
     }
     for (VerdictId doubt : doubts) {
-      Invariant.SAME_VERDICT_EVERYWHERE.require(
-          !contradictions.contains(doubt) || !published.containsKey(doubt),
-          () ->
-              "a step is both a violation and inconclusive: decided at %d %s"
-                  .formatted(verdict.decidedNs(), verdict.toJson()));
+      Verdict other = published.get(doubt);
+      if (other != null && contradictions.contains(doubt)) {
+        disagree(
+            "a step is both a violation and inconclusive: " + other.toJson(),
+            hangsOnLateNews(other) ? Invariant.SCOUT_AGREES : Invariant.SAME_VERDICT_EVERYWHERE);
+      }
     }
+  }
+
+  private void disagree(String detail, Invariant kind) {
+    Invariant.SAME_VERDICT_EVERYWHERE.require(
+        kind != Invariant.SAME_VERDICT_EVERYWHERE, () -> detail);
+    deferred.putIfAbsent(kind, detail);
+  }
+
+  public void checkDeferred() {
+    deferred.forEach((invariant, detail) -> invariant.require(false, () -> detail));
+  }
+
+  private static boolean hangsOnLateNews(Verdict verdict) {
+    return verdict.suspect()
+        && verdict.gaps().stream().anyMatch(gap -> TOLD_LATE.contains(gap.cause()));
   }
 
   public void checkStoredOnce(List<Verdict> stored) {
