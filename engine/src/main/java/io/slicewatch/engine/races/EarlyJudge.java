@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
@@ -43,7 +44,20 @@ public final class EarlyJudge {
         new SliceReplay(kept.steps(), start, events, new Stretch(cutNs, timeNs, horizonNs));
     return !replay.hasRaced()
         && replay.undecidedNs() == Long.MAX_VALUE
-        && hasMargins(kept.steps(), start.trace(), events, timeNs);
+        && hasMargins(kept.steps(), start.trace(), events, timeNs, errorInStoryNs(kept, binding, events));
+  }
+
+  /** At least what the story of the binding's row will tell of a stored time's error. */
+  private int errorInStoryNs(RuleRaces kept, Binding binding, List<SliceEvent> events) {
+    if (!kept.storedTimes().isNeeded()) {
+      return 0;
+    }
+    int worstNs = events.stream().mapToInt(SliceEvent::errorNs).max().orElse(0);
+    for (int mask : kept.rule().levels()) {
+      Instance row = (mask & ~binding.mask()) == 0 ? engine.find(rule, binding.project(mask)) : null;
+      worstNs = Math.max(worstNs, row == null ? 0 : row.story().worstErrorNs());
+    }
+    return kept.storedTimes().errorInStoryNs(worstNs);
   }
 
   private List<SliceEvent> slice(Binding binding, EventBlock known) {
@@ -61,7 +75,7 @@ public final class EarlyJudge {
   }
 
   private boolean hasMargins(
-      ScenarioSteps steps, Scenario start, List<SliceEvent> events, long timeNs) {
+      ScenarioSteps steps, Scenario start, List<SliceEvent> events, long timeNs, int storedErrorNs) {
     Margins margins = new Margins(steps, events);
     Scenario trace = start;
     Crossing crossing = Crossing.none(steps.rule.variables().count());
@@ -75,7 +89,7 @@ public final class EarlyJudge {
             event.errorNs() > 0
                 && steps.commutation.testsVariables(event.trigger())
                 && event.span().firstNs() - reachNs() <= engine.cutNs(rule);
-        Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing, null);
+        Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing, null, storedErrorNs);
         crossing = ruling.crossing() != null ? ruling.crossing() : crossing;
         if (isNearCut || !ruling.stands()) {
           return false;

@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
  * window does. A later guard on the time since then is off by that event's error too.
  *
  * <p>Most events are within {@link #USUAL_ERROR_NS}, which every such guard allows for. A worse one
- * is remembered for as long as the longest duration in the rule, or a day if it has none.
+ * is remembered for as long as the rule's durations add up to, or at least a day if it computes one.
  */
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
@@ -43,6 +43,7 @@ final class StoredTimes {
   private final BitSet startingFromOld = new BitSet();
 
   private final long memoryNs;
+  private final boolean computesDurations;
 
   /** Whether a state can be entered with a deadline that counts from an earlier step's time. */
   final boolean decidesDeadlines;
@@ -70,12 +71,15 @@ final class StoredTimes {
       }
     }
     this.decidesDeadlines = decides;
-    long longestNs =
+    long totalNs =
         parts.stream()
-            .mapToLong(e -> e instanceof Expr.IntLiteral n && n.isDuration() ? n.value() : 0)
-            .max()
-            .orElse(0);
-    this.memoryNs = longestNs == 0 ? DAY_NS : Times.plus(longestNs, 2 * Protocol.MAX_ERROR_NS);
+            .filter(StoredTimes::isDuration)
+            .mapToLong(part -> Math.abs(((Expr.IntLiteral) part).value()))
+            .distinct()
+            .reduce(0, Times::plus);
+    this.computesDurations = totalNs == 0 || parts.stream().anyMatch(StoredTimes::scalesDuration);
+    this.memoryNs =
+        Math.max(computesDurations ? DAY_NS : 0, Times.plus(totalNs, 2 * Protocol.MAX_ERROR_NS));
     boolean testsTime = lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.Time.class));
     for (Transition line : testsTime || decidesDeadlines ? lines : List.<Transition>of()) {
       if (line.assignments().stream()
@@ -112,6 +116,24 @@ final class StoredTimes {
         .filter(times::contains)
         .anyMatch(
             time -> line.assignments().stream().noneMatch(set -> set.variable().equals(time)));
+  }
+
+  private static boolean isDuration(Expr part) {
+    return part instanceof Expr.IntLiteral literal && literal.isDuration();
+  }
+
+  private static boolean scalesDuration(Expr part) {
+    return part instanceof Expr.Binary product
+        && product.operator() == Expr.Operator.MULTIPLY
+        && (isDuration(product.left()) || isDuration(product.right()));
+  }
+
+  /**
+   * Returns the error of a stored time that only an instance's story tells of: a usual one, which an
+   * exact event would not allow for, or one that a computed duration has outlasted the memory of.
+   */
+  int errorInStoryNs(int worstErrorNs) {
+    return Math.min(worstErrorNs, computesDurations ? Integer.MAX_VALUE : USUAL_ERROR_NS);
   }
 
   /** Whether some binding may hold a badly timed event's time. */

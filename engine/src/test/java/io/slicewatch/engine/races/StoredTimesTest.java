@@ -1,0 +1,43 @@
+package io.slicewatch.engine.races;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A time that an instance has stored keeps its event's error bound. */
+final class StoredTimesTest extends StampedScenarios {
+  @ParameterizedTest
+  @CsvSource({"20, 20100, suspect", "20, 21000, violation", "172800, 172800100, suspect"})
+  void forADurationThatIsComputed(int seconds, long usedMs, String kind) {
+    endMs = usedMs;
+    emit(0, 400, "auth", "issue", seconds);
+    emit(usedMs, 1, "api", "use");
+
+    assertThat(
+            failures(
+                """
+                event issue(k: key, n: int) event use(k: key)
+                rule fresh per k {
+                  var since_ns: int = 0
+                  var ttl: int = 0
+                  state start { on issue set since_ns = time, ttl = n -> valid }
+                  state valid { on use if time - since_ns > ttl * 1s fail "expired" }
+                }
+                """))
+        .containsExactly(kind + " " + usedMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, suspect", "3990, violation"})
+  void whenLaterTimesAreExact(long lastMs, String kind) {
+    emit(1000, 1, "a", "attempt");
+    emit(2000, 0, "b", "attempt");
+    emit(lastMs, 0, "b", "attempt");
+
+    assertThat(
+            failures(
+                "event attempt(k: key) rule r per k { expect attempt at most 2 times in any 3s }"))
+        .containsExactly(kind + " " + lastMs);
+  }
+}
