@@ -1,5 +1,8 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.engine.Times;
+import java.util.stream.IntStream;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
@@ -58,6 +61,12 @@ public final class Inbox {
   private Consumer<GapNotice> arrivals = _ -> {};
   private Program program;
   private @Nullable Latecomers latecomers;
+
+  /**
+   * Whether input is being read again after a restart, and has yet to reach some rule's cut. An
+   * event that is still to come may then race with ones well before the cut.
+   */
+  private boolean isRereading;
 
   /** With no {@code spill}, the caller must bound what it adds ahead of the frontiers. */
   public Inbox(Program program, Sources sources, @Nullable Spill spill) {
@@ -156,6 +165,13 @@ public final class Inbox {
    *     is all that is missing
    */
   public boolean advance(TraceSink sink, IntToLongFunction stopNs, IntToLongFunction frontierNs) {
+    Lookahead lookahead = sink.lookahead();
+    if (lookahead != null) {
+      isRereading =
+          !lookahead.isIdle()
+              && IntStream.range(0, program.rules().size())
+                  .anyMatch(rule -> frontierNs.applyAsLong(rule) < sink.cutNs(rule));
+    }
     boolean more = false;
     for (Map.Entry<Cohort, BitSet> entry : cohorts(sink, stopNs, frontierNs).entrySet()) {
       more |= passes.advance(sink, entry.getKey(), entry.getValue());
@@ -164,7 +180,7 @@ public final class Inbox {
   }
 
   private long lookBackNs(long cutNs) {
-    return held.view(null).lookBackNs(cutNs);
+    return isRereading ? Times.plus(cutNs, -2L * Protocol.MAX_ERROR_NS) : held.view(null).lookBackNs(cutNs);
   }
 
   private Map<Cohort, BitSet> cohorts(
