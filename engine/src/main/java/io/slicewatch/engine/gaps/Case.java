@@ -30,6 +30,11 @@ final class Case {
         new Outcome(Move.staying(World.NONE), List.of(Move.staying(World.NONE)), false);
   }
 
+  /** Hears how each level's row takes a step. */
+  interface RowListener {
+    void moved(int level, Step step, Move move);
+  }
+
   /** Hears of each deadline that a case passes. */
   interface TimerListener {
     TimerListener NOBODY = (_, _, _) -> {};
@@ -64,6 +69,8 @@ final class Case {
   boolean hasInexactTimes;
 
   Straying straying = Straying.NONE;
+
+  RowListener rowListener = (_, _, _) -> {};
 
   /** How many events it has taken since a dropped one left a total unknown. */
   int stepsWithLostTotal;
@@ -279,6 +286,7 @@ final class Case {
         nextPossible[level] = Belief.of(destinations(here.moves));
         if (inRows) {
           nextBase[level] = Belief.of(here.inRow.to());
+          rowListener.moved(level, step, here.inRow);
         }
         outcome = shape.levels[level] == binding.mask() ? here : outcome;
       }

@@ -29,8 +29,6 @@ public final class Rehearsal {
   /** How far into a stall an instance that started in it can be certain. */
   static final long MAX_STALL_NS = 300_000_000_000L;
 
-  private static final int MAX_EARLIER_EVIDENCE = 3;
-
   private final Engine engine;
   private final RuleShape shape;
   private final Cases rowsAlone;
@@ -68,15 +66,13 @@ public final class Rehearsal {
     Instance row = rowsAlone.rowOf(binding);
     Path path = new Path(row);
     Case known = rowsAlone.fromRows(binding, row, engine.cutNs(shape.version.index()) + 1);
-    Outcome outcome = play(known, question, path);
+    Recollections recollections = new Recollections(rowsAlone, binding);
+    Outcome outcome = play(known, question, path, recollections);
     if (!outcome.inRow().fails()
         || !isBeyondDoubt(binding, row, path, timeNs, overdue, marginNs(row, question.history))) {
       return null;
     }
-    List<Evidence> evidence = path.evidence;
-    while (evidence.size() > MAX_EARLIER_EVIDENCE) {
-      evidence.remove(1);
-    }
+    List<Evidence> evidence = recollections.evidence();
     Occasion occasion = occasion(question);
     evidence.add(occasion.evidence(outcome.inRow()));
     return new Verdict(
@@ -179,11 +175,15 @@ public final class Rehearsal {
             question.route, engine.sources(), question.history, question.history.size() - 1);
   }
 
-  private Outcome play(Case doubt, Question question, Path path) {
+  private Outcome play(Case doubt, Question question, Path path, Recollections recollections) {
     Timeline timeline = rowsAlone.timeline;
     Case.TimerListener timers =
         (_, outcome, deadlineNs) ->
             path.add(new Occasion.Deadline(shape.version, deadlineNs), outcome.inRow());
+    Case.RowListener atDeadlines =
+        (level, step, move) ->
+            recollections.add(level, new Occasion.Deadline(shape.version, step.timeNs().low()), move);
+    doubt.rowListener = atDeadlines;
     EventBlock history = question.history;
     for (int i = 0; i < history.size(); i++) {
       for (Route route : engine.program().type(history.type(i)).routes()) {
@@ -199,7 +199,9 @@ public final class Rehearsal {
         }
         if (shape.isWriter(route.trigger()) && doubt.binding.contains(event.binding())) {
           doubt.reach(timeline, event.timeNs(), timers);
+          doubt.rowListener = (level, _, move) -> recollections.add(level, event, move);
           path.add(event, doubt.take(event.step(shape), true).inRow());
+          doubt.rowListener = atDeadlines;
         }
       }
     }
@@ -207,10 +209,8 @@ public final class Rehearsal {
     return doubt.attempt(Step.deadline(shape, question.timeNs));
   }
 
-  /** What a binding's row will remember. */
+  /** How a binding's own row moves. */
   private static final class Path {
-    final List<Evidence> evidence = new ArrayList<>();
-
     /** Those of every event that can change an instance, and of every timer that has fired. */
     final List<Move> moves = new ArrayList<>();
 
@@ -224,7 +224,6 @@ public final class Rehearsal {
 
     Path(@Nullable Instance row) {
       if (row != null) {
-        evidence.addAll(row.evidence());
         state = row.state();
         openedState = row.story().openedState();
         openedNs = row.story().openedNs();
@@ -239,10 +238,7 @@ public final class Rehearsal {
               && occasion instanceof Occasion.Event event
               && Arrays.stream(event.route().lines(move.from()))
                   .allMatch(line -> line.source().guard() == null);
-      if (move.to().state() == World.ABSENT) {
-        evidence.clear();
-      } else if (move.line() != null && move.line().keepsCopy()) {
-        evidence.add(occasion.evidence(move));
+      if (move.to().state() != World.ABSENT && move.line() != null && move.line().keepsCopy()) {
         enteredNs = occasion.timeNs();
         openedNs = move.isCopy() ? enteredNs : openedNs;
         openedState = move.isCopy() ? move.to().state() : openedState;

@@ -157,7 +157,7 @@ class ScoutTest {
   }
 
   private static List<String> identities(List<Verdict> verdicts) {
-    return verdicts.stream().map(verdict -> verdict.id() + " " + Fleet.finding(verdict)).toList();
+    return verdicts.stream().map(verdict -> verdict.id() + " " + Fleet.finding(verdict) + verdict.evidence()).toList();
   }
 
   @Test
