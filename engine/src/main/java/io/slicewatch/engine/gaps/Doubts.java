@@ -127,14 +127,18 @@ public final class Doubts implements GapHooks {
     reach(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
     if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
+      // It is nothing to this text, but an earlier one may have judged its time.
+      if (drop.gap().reason() == Gap.Reason.LATE
+          && engine.program().rulesNamed(rule.name()).size() > 1) {
+        tellOfLate(dropped, drop);
+      }
       return;
     }
     Tracker tracker = tracker(rule);
     tracker.reach(dropped.timeNs());
     if (drop.gap().reason() == Gap.Reason.LATE) {
       if (tracker.cases.shape().isWriter(route.trigger()) && tracker.isSurprisedBy(drop)) {
-        lateNews.accept(
-            new LateNews(rule.name(), dropped.binding().toMap(rule), Drops.span(dropped, drop)));
+        tellOfLate(dropped, drop);
       }
       tracker.losses.late(dropped, drop);
     } else {
@@ -149,6 +153,11 @@ public final class Doubts implements GapHooks {
       Stretch second = Drops.wholeSecond(drop, List.of());
       tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
     }
+  }
+
+  private void tellOfLate(Occasion.Event event, Stretch drop) {
+    RuleVersion rule = event.route().rule();
+    lateNews.accept(new LateNews(rule.name(), event.binding().toMap(rule), Drops.span(event, drop)));
   }
 
   @Override

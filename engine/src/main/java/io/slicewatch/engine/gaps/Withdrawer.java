@@ -33,7 +33,10 @@ public final class Withdrawer {
   private final Set<Slice> failed = new HashSet<>();
   private final Map<Aversion, Boolean> answers = new HashMap<>();
 
-  /** Looks only at the violations of bindings in a range, since other shards look at the rest. */
+  /**
+   * Looks only at the violations of bindings that reach into a range. Each shard of a key that is
+   * cut does so, since only it knows when its own violations are stored.
+   */
   public Withdrawer(Program program, PositionRange range, List<LateNews> news) {
     this.program = program;
     this.range = range;
@@ -58,7 +61,7 @@ public final class Withdrawer {
     List<LateNews> earlier = newsBefore(verdict);
     RuleVersion rule = earlier.isEmpty() ? null : versionOf(verdict);
     if (rule == null
-        || !range.contains(Binding.of(rule, verdict.binding()).range(program, rule).first())) {
+        || !range.overlaps(Binding.of(rule, verdict.binding()).range(program, rule))) {
       return null;
     }
     boolean mayHaveFailedBefore =

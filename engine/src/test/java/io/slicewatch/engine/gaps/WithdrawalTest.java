@@ -1,5 +1,9 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.testing.KnownBug;
+import java.util.Map;
+import io.slicewatch.rules.program.AppliedRules;
+import java.util.Set;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,6 +88,49 @@ class WithdrawalTest extends Scenarios {
     trace.hold(1, "a", "h").capture(2, "h", 1).arrivingAt(50);
 
     assertThat(withdrawn(SETTLED)).containsExactly("h 31");
+  }
+
+  @Test
+  void aLateEventWithdrawsAlsoAfterAFreshEdit() {
+    String text =
+        """
+        event hold(account: key, hold: key, amount: int)
+        event capture(hold: key, amount: int)
+        rule settled per hold { expect hold followed by capture within 30s }
+        """;
+    program =
+        Program.of(
+            List.of(
+                Program.of(RuleSet.compile(text)).history().getFirst(),
+                new AppliedRules(RuleSet.compile(text.replace("30s", "40s")), at(100), Set.of()),
+ new AppliedRules(RuleSet.compile(text.replace("30s", "40s")), at(200), Set.of(), Set.of(0), null, true)),
+            0);
+    trace.hold(0, "a", "h").capture(2, "h", 1).arrivingAt(500);
+
+    assertThat(withdrawn("settled")).containsExactly("h 30");
+  }
+
+  /** The dropped event's instance ended at 8, so the late one began another, with a 2. */
+  @Test
+  @KnownBug("V11")
+  void aLateEventWithdrawsWhatItAvertsAfterADrop() {
+    program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event a(k: key, n: int) event d(k: key)
+                rule r per k {
+                  var v: int = 0
+                  state start { on a set v = n -> open }
+                  state open  { on d if v < 2 fail "low"  after 8s -> done }
+                }
+                """));
+    trace.event(0, "a", Map.of("k", "k", "n", 0L)).lost();
+    trace.event(5, "a", Map.of("k", "k", "n", 0L));
+    trace.event(10, "a", Map.of("k", "k", "n", 2L)).arrivingAt(20);
+    trace.event(12, "a", Map.of("k", "k", "n", 0L)).event(13, "d", Map.of("k", "k"));
+
+    assertThat(withdrawn("r")).containsExactly("k 13");
   }
 
   private List<String> withdrawn(String rule) {
