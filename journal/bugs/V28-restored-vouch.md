@@ -2,7 +2,7 @@
 
 State: fixed
 
-This file covers the part of V28 about `vouch`.
+This file covers the part of V28 about `vouch`. [The other](V28-held-back-for-a-day.md) is about held-back violations.
 
 **Found by** a model that read the code, and then reproduced it on real processes.
 

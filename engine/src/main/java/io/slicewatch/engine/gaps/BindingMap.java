@@ -27,7 +27,7 @@ public final class BindingMap {
 
   /** Hashes the part of an entry on which twins agree at a cut, or gives 0 to leave it out. */
   interface Fingerprint {
-    int of(byte[] value, long dueNs);
+    int of(Binding binding, byte[] value, long dueNs);
   }
 
   private final Room room;
@@ -43,7 +43,7 @@ public final class BindingMap {
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
   public BindingMap(Room room, Program program, int[] partMasks) {
-    this(room, program, partMasks, (value, _) -> Hashing.komihash5_0().hashBytesToInt(value));
+    this(room, program, partMasks, (_, value, _) -> Hashing.komihash5_0().hashBytesToInt(value));
   }
 
   /** Does the same for values of which only a part goes into the {@link #digest}. */
@@ -92,7 +92,7 @@ public final class BindingMap {
   }
 
   public void put(Binding binding, byte[] value, long dueNs) {
-    int print = fingerprint.of(value, dueNs) * hash(binding);
+    int print = fingerprint.of(binding, value, dueNs) * hash(binding);
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots == null || slot == Slots.NONE) {
       count(binding, 1);

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.List;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -370,7 +371,10 @@ final class Cases {
 
   /** Returns a pin for a stray event's binding: anything may be true of what extends it. */
   Case pin(Binding binding, long timeNs) {
-    return new Case(shape, binding, Case.nothing(shape), shape.anything.at(timeNs), timeNs);
+    Case pin = new Case(shape, binding, Case.nothing(shape), shape.anything.at(timeNs), timeNs);
+    Case earlier = find(binding);
+    pin.drops = earlier == null ? List.of() : earlier.drops;
+    return pin;
   }
 
   /**

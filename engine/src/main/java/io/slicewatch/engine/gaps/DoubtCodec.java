@@ -20,6 +20,9 @@ final class DoubtCodec {
   private static final int INEXACT_TIMES = 2;
   private static final int FLAG_BITS = 2;
 
+  /** Stands where a notice's length would, which is never 0. */
+  private static final int PARTS_FOLLOW = 0;
+
   private DoubtCodec() {}
 
   static byte[] encode(Case doubt) {
@@ -83,11 +86,19 @@ final class DoubtCodec {
   }
 
   static void writeNotice(ByteWriter out, GapNotice notice) {
+    if (notice instanceof Stretch joined && !joined.parts().isEmpty()) {
+      out.writeVarint(PARTS_FOLLOW);
+      writeAll(out, joined.parts(), ByteWriter::writeLong);
+    }
     out.writeBytes(notice.encode());
   }
 
   static GapNotice readNotice(ByteReader in) {
     int length = in.readCount();
+    if (length == PARTS_FOLLOW) {
+      List<Long> parts = in.readAll(ByteReader::readLong);
+      return readStretch(in).withParts(parts);
+    }
     return GapNotice.decode(in.array(), in.skip(length), length);
   }
 

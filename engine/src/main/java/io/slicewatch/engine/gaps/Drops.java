@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.Objects;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
@@ -17,16 +18,16 @@ final class Drops {
   private static final long SECOND_NS = 1_000_000_000;
 
   private static final int MAX_BLAMED = 3;
+  private static final int MAX_PARTS = 64;
 
   private Drops() {}
 
   /**
-   * Adds a drop to those that a doubt rests on. The first few are kept, and the rest become one gap
-   * with an ID of its own, so that dismissing some of them never ends the doubt.
+   * Adds a drop to those that a doubt rests on. The first few are kept, and the rest are {@link Joined}.
    */
   static List<Stretch> with(List<Stretch> drops, Stretch drop) {
     for (Stretch known : drops) {
-      if (known.gapId() == drop.gapId()) {
+      if (Joined.has(known, drop.gapId())) {
         return drops;
       }
     }
@@ -37,10 +38,9 @@ final class Drops {
 
   private static Stretch merge(Stretch rest, Stretch drop) {
     Gap first = rest.gap();
-    boolean isMerged = first.source().equals(Gap.SEVERAL_SOURCES);
     Gap both =
         new Gap(
-            isMerged ? first.id() : (first.id() * 0x9E37_79B9_7F4A_7C15L) | 1,
+            Joined.id(first.id(), drop.gapId()),
             Gap.SEVERAL_SOURCES,
             first.types(),
             first.fromNs(),
@@ -48,7 +48,7 @@ final class Drops {
     return new Stretch(
         Math.max(rest.atNs(), drop.atNs()),
         both,
-        Math.max(rest.untilNs(), lastOfSecond(drop.untilNs())));
+        Math.max(rest.untilNs(), lastOfSecond(drop.untilNs())), 0, Joined.parts(rest, drop, MAX_PARTS));
   }
 
   private static long lastOfSecond(long timeNs) {
@@ -56,7 +56,7 @@ final class Drops {
   }
 
   static List<Stretch> without(List<Stretch> drops, Predicate<Stretch> dismissed) {
-    return drops.stream().filter(dismissed.negate()).toList();
+    return drops.stream().map(drop -> Joined.without(drop, dismissed)).filter(Objects::nonNull).toList();
   }
 
   /** The instant of one lost or late event. */

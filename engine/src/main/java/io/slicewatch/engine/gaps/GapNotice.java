@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.List;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
@@ -55,13 +56,23 @@ public sealed interface GapNotice {
    *
    * @param lostEvents if this is a piece of a mass loss, how many events that has lost so far, and
    *     otherwise 0
+   * @param parts if a shard has {@link Joined} gaps into this, the IDs of those that still count.
+   *     They are never logged
    */
-  record Stretch(long atNs, Gap gap, long untilNs, long lostEvents) implements GapNotice {
+  record Stretch(long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts) implements GapNotice {
     /** More drops than this in a row, or in one lane's second, are a mass loss. */
     public static final int MOST_KEYED_DROPS = 1000;
 
     public Stretch(long atNs, Gap gap, long untilNs) {
       this(atNs, gap, untilNs, 0);
+    }
+
+    public Stretch(long atNs, Gap gap, long untilNs, long lostEvents) {
+      this(atNs, gap, untilNs, lostEvents, List.of());
+    }
+
+    Stretch withParts(List<Long> others) {
+      return new Stretch(atNs, gap, untilNs, lostEvents, List.copyOf(others));
     }
 
     public boolean isMassLoss() {

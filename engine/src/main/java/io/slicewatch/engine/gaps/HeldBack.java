@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * Violations that only a gap stands in the way of.
  *
  * <p>One that an open gap holds back waits as long as that takes. Behind a closed gap only a
- * dismissal can release it, so it waits for a day. Each is kept under its binding, with its ID as
+ * dismissal can release it, so it waits for a day from the gap's end, or from its own time if that is later. Each is kept under its binding, with its ID as
  * one more key.
  */
 final class HeldBack {
@@ -30,9 +30,14 @@ final class HeldBack {
   private final BindingMap map;
   private final Timeline timeline;
 
-  /** Makes an empty list, given the masks of all the rule's events. */
-  HeldBack(Room room, Program program, int[] masks, Timeline timeline) {
-    this.map = new BindingMap(room, program, masks, HeldBack::fingerprint);
+  /**
+   * Makes an empty list, given the masks of all the rule's events.
+   *
+   * @param isUncut whether all of a binding is in this shard. The others stay out of the digest: a
+   *     split copies their violations to both sides, though each would have been made on one
+   */
+  HeldBack(Room room, Program program, int[] masks, Timeline timeline, Predicate<Binding> isUncut) {
+    this.map = new BindingMap(room, program, masks, (key, value, dueNs) -> isUncut.test(bindingIn(key)) ? fingerprint(value, dueNs) : 0);
     this.timeline = timeline;
   }
 
@@ -112,7 +117,8 @@ final class HeldBack {
   }
 
   private boolean hasExpired(Held held, long nowNs) {
-    return nowNs - held.timeNs > WAIT_FOR_DISMISSAL_NS && timeline.closedAllows(held.cause);
+    long closedNs = timeline.lastClosedNs(held.cause);
+    return closedNs != Long.MIN_VALUE && nowNs - Math.max(held.timeNs, closedNs) > WAIT_FOR_DISMISSAL_NS;
   }
 
   private List<Held> select(Predicate<Held> test) {

@@ -51,7 +51,7 @@ final class Marks {
   private final int fullMask;
 
   Marks(RuleShape shape, Timeline timeline, Instances rows, Room room) {
-    this.map = new BindingMap(room, rows.program(), shape.partMasks, Marks::fingerprint);
+    this.map = new BindingMap(room, rows.program(), shape.partMasks, this::fingerprint);
     this.timeline = timeline;
     this.rows = rows;
     this.extensionNs = Math.max(LEAST_RESPITE_NS, shape.quietLifetimeNs());
@@ -63,10 +63,13 @@ final class Marks {
     return map.size() == 0;
   }
 
-  /** A mark that has expired is left out, since twins remove those at different times. */
-  private static int fingerprint(byte[] bytes, long dueNs) {
+  /**
+   * A mark that has expired is left out, since twins remove those at different times. So is a part's,
+   * which is made only while the shard has other marks.
+   */
+  private int fingerprint(Binding binding, byte[] bytes, long dueNs) {
     long timeNs = new ByteReader(bytes, 0, bytes.length).readLong();
-    return dueNs == expiryNs(bytes) ? Long.hashCode(timeNs) : 0;
+    return binding.mask() == fullMask && dueNs == expiryNs(bytes) ? Long.hashCode(timeNs) : 0;
   }
 
   /** Whether any whole binding has a mark, expired or not. */

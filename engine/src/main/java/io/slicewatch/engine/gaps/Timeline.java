@@ -30,6 +30,7 @@ final class Timeline {
   static final long OPEN = Long.MAX_VALUE;
   private static final int MAX_CLOSED_GAPS = 32;
   private static final int MAX_WINDOWS = 8;
+  private static final int MAX_PARTS = 1024;
 
   /** A gap, and the events that it may hold, of the types that can change an instance. */
   private record Entry(Stretch stretch, Cause reach) {
@@ -75,7 +76,7 @@ final class Timeline {
   }
 
   boolean has(long gapId) {
-    return open.containsKey(gapId) || closed.stream().anyMatch(entry -> entry.id() == gapId);
+    return open.containsKey(gapId) || closed.stream().anyMatch(entry -> Joined.has(entry.stretch, gapId));
   }
 
   /** Adds a gap, which is open if it lasts until {@link #OPEN}, without a window. */
@@ -117,12 +118,11 @@ final class Timeline {
     }
   }
 
-  /** The result has an ID of its own, so that dismissing one part does not dismiss the other. */
   private static Entry merge(Entry first, Entry second) {
-    return merge(first, second, (first.id() * 0x9E37_79B9_7F4A_7C15L + second.id()) | 1);
+    return merge(first, second, Joined.id(first.id(), second.id()), Joined.parts(first.stretch, second.stretch, MAX_PARTS));
   }
 
-  private static Entry merge(Entry first, Entry second, long id) {
+  private static Entry merge(Entry first, Entry second, long id, List<Long> parts) {
     Gap one = first.stretch.gap();
     Gap other = second.stretch.gap();
     Cause reach = first.reach.join(second.reach);
@@ -139,7 +139,7 @@ final class Timeline {
             ? Math.max(first.stretch.lostEvents(), second.stretch.lostEvents())
             : 0;
     long atNs = Math.max(first.stretch.atNs(), second.stretch.atNs());
-    return new Entry(new Stretch(atNs, both, reach.untilNs(), lostEvents), reach);
+    return new Entry(new Stretch(atNs, both, reach.untilNs(), lostEvents, parts), reach);
   }
 
   /** Gives an open gap an end. */
@@ -160,11 +160,16 @@ final class Timeline {
   void dismiss(Predicate<Stretch> covered, long atNs) {
     List<Stretch> wereOpen = open.values().stream().map(Entry::stretch).filter(covered).toList();
     wereOpen.forEach(stretch -> clear(stretch.gapId(), atNs));
-    closed.stream()
-        .map(Entry::stretch)
-        .filter(covered)
-        .forEach(gone -> narrowings.forget(gone.gapId()));
-    closed.removeIf(entry -> covered.test(entry.stretch));
+    List<Entry> before = List.copyOf(closed);
+    closed.clear();
+    for (Entry entry : before) {
+      Stretch left = Joined.without(entry.stretch, covered);
+      if (left != null) {
+        closed.add(new Entry(left, entry.reach));
+      } else {
+        narrowings.forget(entry.id());
+      }
+    }
   }
 
   /**
@@ -172,7 +177,8 @@ final class Timeline {
    * in it. That instance may have been accepted, and have left no mark because the overflow stood
    * for it: see {@link Marker}.
    */
-  void bequeath(Predicate<Stretch> covered, RuleShape shape) {
+  void bequeath(Predicate<Stretch> dismissed, RuleShape shape) {
+    Predicate<Stretch> covered = gap -> Joined.without(gap, dismissed) == null;
     for (Entry leaving : closed.stream().filter(entry -> covered.test(entry.stretch)).toList()) {
       bequeath(leaving, covered, shape);
     }
@@ -191,7 +197,7 @@ final class Timeline {
         .forEach(heir -> narrowings.forget(heir.id()));
     closed.replaceAll(heir ->
         !covered.test(heir.stretch) && heir.reach.overlaps(lives)
-            ? merge(leaving, heir, heir.id())
+            ? merge(leaving, heir, heir.id(), heir.stretch.parts())
             : heir);
     closed.sort(Entry.BY_END);
   }
@@ -221,6 +227,15 @@ final class Timeline {
     return closedAllows(cause);
   }
 
+  /** Returns the latest end of a closed gap that allows a cause, or {@code Long.MIN_VALUE}. */
+  long lastClosedNs(Cause cause) {
+    return closed.stream()
+        .filter(entry -> entry.reach.overlaps(cause))
+        .mapToLong(entry -> entry.reach.untilNs())
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
   /** Takes the keys of a gap, unless it has gone or has had another joined to it. */
   boolean narrow(GapNotice.Narrowed notice) {
     boolean isHere =
@@ -246,7 +261,7 @@ final class Timeline {
                 entry -> entry.reach.overlaps(cause) && narrowings.mayConcern(entry.id(), binding));
   }
 
-  boolean closedAllows(Cause cause) {
+  private boolean closedAllows(Cause cause) {
     for (Entry entry : closed) {
       if (entry.reach.overlaps(cause)) {
         return true;

@@ -1,5 +1,9 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.RuleSet;
+import java.util.SplittableRandom;
+import java.util.Map;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +44,32 @@ class DoubtDigestTest extends Scenarios {
     assertTold(
         (twin, key) -> twin.notice(new Opened(at(0), silent(0, "hold"))).capture(1, key, 1),
         SETTLED);
+  }
+
+  @Test
+  void whetherATwinWasSplitDoesNot() {
+    program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event open(k: key, j: key) event close(k: key)
+                rule r per k, j {
+                  state start { on open -> one }
+                  state one   { on open fail "twice" -> done  on close -> two  after 11m -> two }
+                  state two   { after 1m fail "late" -> done }
+                }
+                """));
+    trace.notice(new Stretch(at(1200), silent(1200, "open"), at(1260)));
+    trace.event(1740, "open", Map.of("k", "k1", "j", "j1"));
+    trace.event(2940, "close", Map.of("k", "other"));
+    Fleet plain = Fleet.plain(program);
+    plain.run(trace.inputs(), at(2940));
+
+    for (int seed = 0; seed < 500; seed++) {
+      Fleet restless = Fleet.restless(program, new SplittableRandom(seed));
+      restless.run(trace.inputs(), at(2940));
+      assertThat(restless.digestsAtEnd()).isEqualTo(plain.digestsAtEnd());
+    }
   }
 
   private void assertTold(BiConsumer<Tallyfin, String> story) {

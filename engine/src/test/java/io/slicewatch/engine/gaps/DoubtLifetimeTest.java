@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -157,6 +158,42 @@ class DoubtLifetimeTest {
     assertThat(run(program))
         .extracting(verdict -> verdict.rule().name() + " " + verdict.kind())
         .containsExactly("few INCONCLUSIVE", "needs VIOLATION");
+  }
+
+  /** No beat has come, so a hidden lease timed out a month ago. */
+  @Test
+  @KnownBug("V22")
+  void doubtEndsWhereOnlyAParentsEventCouldHaveKeptAnInstanceAlive() {
+    gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+    event(MONTH, "write");
+
+    assertThat(
+            failures(
+                """
+                event grant(k: key, j: key) event beat(k: key) event write(k: key, j: key)
+                rule leased per k, j {
+                  state start { on grant -> held  on write fail "no lease" }
+                  state held  { on beat -> held  after 30s -> done }
+                }
+                """))
+        .containsExactly("violation " + MONTH);
+  }
+
+  @Test
+  @KnownBug("V25")
+  void aKeyMintedAfterAGapStaysExactWhenItsInstanceHasEnded() {
+    gap(Gap.Reason.DIED, 0, 1, 0, "hold");
+    event(6000, "hold");
+    event(6060, "void");
+    event(6300, "capture");
+
+    assertThat(
+            failures(
+                """
+                event hold(k: new key) event void(k: key) event capture(k: key)
+                rule r per k { expect capture only after hold until void }
+                """))
+        .containsExactly("violation 6300");
   }
 
   private static Program addedAtZero(String text) {

@@ -112,6 +112,30 @@ class DropScenariosTest extends Scenarios {
         .containsExactlyInAnyOrder("* 5 inconclusive", "a,h 31 inconclusive", "a,other 31 closed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pardon", "excuse"})
+  void dismissingTheSecondOfTwoSuchEventsLeavesTheDoubtOfTheFirst(String type) {
+    program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event open(k: key, j: key) event use(k: key, j: key)
+                event pardon(k: key) event excuse(j: key)
+                rule r per k, j {
+                  state start { on open -> opened }
+                  state opened { on pardon or excuse -> exempt  on use fail "used"  after 10s -> done }
+                  state exempt { }
+                }
+                """));
+    Map<String, Object> keys = Map.of("k", "k", "j", "j");
+    trace.event(0, "open", keys).event(5, type, keys).arrivingAt(20);
+    trace.event(15, type, keys).arrivingAt(21);
+    dismiss(22, run().stream().filter(v -> v.binding().isEmpty() && v.timeNs() == at(15)).toList());
+    trace.event(30, "open", keys).event(31, "use", keys);
+
+    assertThat(verdicts("r")).contains("k,j 31 inconclusive");
+  }
+
   @Test
   void dismissingAllLeavesADropThatWasLoggedLaterAtAnEarlierPlace() {
     trace.hold(0, "a", "h").capture(5, "h", 1).lost();
@@ -158,6 +182,54 @@ class DropScenariosTest extends Scenarios {
     assertThat(verdicts("tokens"))
         .contains("f 7 inconclusive")
         .allMatch(v -> v.endsWith("inconclusive"));
+  }
+
+  @Test
+  void dismissingEachOfABindingsDropsEndsItsDoubt() {
+    program = Program.of(RuleSet.compile(TOKENS.replace("token < last", "token == last")));
+    write(0, 10);
+    for (int second = 1; second <= 5; second++) {
+      write(second, 0).trace.lost();
+    }
+    dismiss(6, run().stream().filter(verdict -> verdict.binding().isEmpty()).toList());
+    write(7, 10);
+
+    assertThat(verdicts("tokens")).contains("f 7 went down");
+  }
+
+  @Test
+  void dismissingJoinedDropsLeavesThoseThatCameLater() {
+    program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event write(file: key, token: int)
+                rule total per file {
+                  var sum: int = 0
+                  state start { on write if token > sum + 10 fail "over"  on write set sum = sum + token }
+                }
+                """));
+    write(0, 10);
+    for (int second = 1; second <= 4; second++) {
+      write(second, 0).trace.lost();
+    }
+    write(5, 99);
+    List<Verdict> suspects = run().stream().filter(v -> v.timeNs() == at(5)).toList();
+    write(6, 0).trace.lost();
+    dismiss(7, suspects);
+    write(8, 99);
+    assertThat(verdicts("total")).contains("f 8 inconclusive");
+
+    dismiss(9, run().stream().filter(v -> v.binding().isEmpty() && v.timeNs() == at(6)).toList());
+    write(10, 99);
+
+    assertThat(verdicts("total")).contains("f 10 over");
+  }
+
+  private void dismiss(int second, List<Verdict> naming) {
+    naming.stream()
+        .flatMap(verdict -> verdict.gaps().stream())
+        .forEach(gap -> trace.notice(new Dismissed(at(second), Gap.parseId(gap.id()))));
   }
 
   @Test

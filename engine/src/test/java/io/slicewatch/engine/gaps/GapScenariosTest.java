@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -116,6 +118,35 @@ class GapScenariosTest extends Scenarios {
     assertThat(verdicts(SETTLED))
         .containsExactlyInAnyOrder(
             "* 5 inconclusive", "h 30 inconclusive", "h 30 neither captured nor released");
+  }
+
+  @Test
+  void gapsThatWereJoinedAreDismissedOneByOne() {
+    trace.hold(0, "a", "h");
+    for (int id = 1; id <= 40; id++) {
+      Gap gap = new Gap(id, "pay", List.of("capture"), at(10 + id), Gap.Reason.DIED);
+      trace.notice(new Stretch(at(10 + id), gap, at(10 + id)));
+    }
+    for (int id = 2; id <= 40; id++) {
+      trace.notice(new Dismissed(at(99), id));
+    }
+    assertThat(verdicts(SETTLED)).doesNotContain("h 30 neither captured nor released");
+
+    trace.notice(new Dismissed(at(100), 1));
+
+    assertThat(verdicts(SETTLED)).contains("h 30 neither captured nor released");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"47, true", "50, false"})
+  void aViolationWaitsForADayFromItsGapsEnd(int dismissedHour, boolean isReported) {
+    trace.hold(0, "a", "h");
+    retire(5, 25 * 3600, "capture");
+    trace.notice(new Dismissed(at(dismissedHour * 3600), GAP));
+
+    List<Verdict> verdicts = Fleet.plain(program).run(trace.inputs(), at(60 * 3600));
+
+    assertThat(verdicts.stream().anyMatch(Verdict::isViolation)).isEqualTo(isReported);
   }
 
   @Test

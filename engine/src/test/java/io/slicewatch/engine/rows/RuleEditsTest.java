@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -195,6 +196,23 @@ class RuleEditsTest {
     emit(rig, 1, "a", 1);
     edit(rig, 2, total.formatted(100, "-> done"), Set.of());
     emit(rig, 3, "b", 0);
+    emit(rig, 4, "a", 50);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.summaries()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("V37")
+  void aTotalThatIsNeverResetGetsItsNewLimit() {
+    String total =
+        """
+        var sum: int = 0
+        state start { on a if sum + n > %d fail "over"  on a set sum = sum + n %s }
+        """;
+    Rig rig = start(total.formatted(10, ""));
+    emit(rig, 1, "a", 1);
+    edit(rig, 2, total.formatted(100, "on b -> done"), Set.of());
     emit(rig, 4, "a", 50);
     rig.advance(30 * SECOND);
 

@@ -1,0 +1,15 @@
+# H3: untagged hand-offs fill the memory with no live instance
+
+State: partly fixed
+
+**Found by** a model's stress test on real nodes.
+
+**How it showed.** Two sources start and end each instance within their error bounds, with no tag. In another order the instance would still be live, so each binding is kept.
+The memory filled, and a checkpoint then exhausted the heap.
+
+**Fix.** Kept races are saved in pieces, so no node dies (L7).
+
+**Tests.** `LargeFamiliesTest`.
+
+**Left.** They still fill the memory if the rule's timer is long, and the cluster then refuses events. `BindingMap` would have to go to disk as rows do. Forgetting a binding
+whose other order could only fail sooner was rejected: it would turn required suspects into silence. Causal tags avoid it.
