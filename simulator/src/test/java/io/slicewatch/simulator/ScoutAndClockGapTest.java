@@ -1,6 +1,5 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Verdict;
@@ -10,6 +9,7 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.List;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -11,6 +10,7 @@ import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
 import io.slicewatch.rules.program.Timer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -157,7 +157,8 @@ public final class Doubts implements GapHooks {
 
   private void tellOfLate(Occasion.Event event, Stretch drop) {
     RuleVersion rule = event.route().rule();
-    lateNews.accept(new LateNews(rule.name(), event.binding().toMap(rule), Drops.span(event, drop)));
+    lateNews.accept(
+        new LateNews(rule.name(), event.binding().toMap(rule), Drops.span(event, drop)));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Objects;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -23,7 +23,8 @@ final class Drops {
   private Drops() {}
 
   /**
-   * Adds a drop to those that a doubt rests on. The first few are kept, and the rest are {@link Joined}.
+   * Adds a drop to those that a doubt rests on. The first few are kept, and the rest are {@link
+   * Joined}.
    */
   static List<Stretch> with(List<Stretch> drops, Stretch drop) {
     for (Stretch known : drops) {
@@ -48,7 +49,9 @@ final class Drops {
     return new Stretch(
         Math.max(rest.atNs(), drop.atNs()),
         both,
-        Math.max(rest.untilNs(), lastOfSecond(drop.untilNs())), 0, Joined.parts(rest, drop, MAX_PARTS));
+        Math.max(rest.untilNs(), lastOfSecond(drop.untilNs())),
+        0,
+        Joined.parts(rest, drop, MAX_PARTS));
   }
 
   private static long lastOfSecond(long timeNs) {
@@ -56,7 +59,10 @@ final class Drops {
   }
 
   static List<Stretch> without(List<Stretch> drops, Predicate<Stretch> dismissed) {
-    return drops.stream().map(drop -> Joined.without(drop, dismissed)).filter(Objects::nonNull).toList();
+    return drops.stream()
+        .map(drop -> Joined.without(drop, dismissed))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** The instant of one lost or late event. */

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.List;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -59,7 +59,8 @@ public sealed interface GapNotice {
    * @param parts if a shard has {@link Joined} gaps into this, the IDs of those that still count.
    *     They are never logged
    */
-  record Stretch(long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts) implements GapNotice {
+  record Stretch(long atNs, Gap gap, long untilNs, long lostEvents, List<Long> parts)
+      implements GapNotice {
     /** More drops than this in a row, or in one lane's second, are a mass loss. */
     public static final int MOST_KEYED_DROPS = 1000;
 

@@ -18,8 +18,8 @@ import java.util.function.Predicate;
  * Violations that only a gap stands in the way of.
  *
  * <p>One that an open gap holds back waits as long as that takes. Behind a closed gap only a
- * dismissal can release it, so it waits for a day from the gap's end, or from its own time if that is later. Each is kept under its binding, with its ID as
- * one more key.
+ * dismissal can release it, so it waits for a day from the gap's end, or from its own time if that
+ * is later. Each is kept under its binding, with its ID as one more key.
  */
 final class HeldBack {
   private static final long WAIT_FOR_DISMISSAL_NS = 86_400_000_000_000L;
@@ -37,7 +37,12 @@ final class HeldBack {
    *     split copies their violations to both sides, though each would have been made on one
    */
   HeldBack(Room room, Program program, int[] masks, Timeline timeline, Predicate<Binding> isUncut) {
-    this.map = new BindingMap(room, program, masks, (key, value, dueNs) -> isUncut.test(bindingIn(key)) ? fingerprint(value, dueNs) : 0);
+    this.map =
+        new BindingMap(
+            room,
+            program,
+            masks,
+            (key, value, dueNs) -> isUncut.test(bindingIn(key)) ? fingerprint(value, dueNs) : 0);
     this.timeline = timeline;
   }
 
@@ -118,7 +123,8 @@ final class HeldBack {
 
   private boolean hasExpired(Held held, long nowNs) {
     long closedNs = timeline.lastClosedNs(held.cause);
-    return closedNs != Long.MIN_VALUE && nowNs - Math.max(held.timeNs, closedNs) > WAIT_FOR_DISMISSAL_NS;
+    return closedNs != Long.MIN_VALUE
+        && nowNs - Math.max(held.timeNs, closedNs) > WAIT_FOR_DISMISSAL_NS;
   }
 
   private List<Held> select(Predicate<Held> test) {

@@ -58,7 +58,13 @@ final class Judge implements Case.TimerListener {
     this.sink = sink;
     this.awaited =
         new ScratchMap<>(room, rows.program(), Decision::write, (_, in) -> Decision.read(in));
-    this.heldBack = new HeldBack(room, rows.program(), cases.shape().masks, cases.timeline, binding -> rows.range().contains(binding.range(rows.program(), rule())));
+    this.heldBack =
+        new HeldBack(
+            room,
+            rows.program(),
+            cases.shape().masks,
+            cases.timeline,
+            binding -> rows.range().contains(binding.range(rows.program(), rule())));
   }
 
   @Override

@@ -64,8 +64,8 @@ final class Marks {
   }
 
   /**
-   * A mark that has expired is left out, since twins remove those at different times. So is a part's,
-   * which is made only while the shard has other marks.
+   * A mark that has expired is left out, since twins remove those at different times. So is a
+   * part's, which is made only while the shard has other marks.
    */
   private int fingerprint(Binding binding, byte[] bytes, long dueNs) {
     long timeNs = new ByteReader(bytes, 0, bytes.length).readLong();

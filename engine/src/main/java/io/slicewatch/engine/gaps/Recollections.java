@@ -57,7 +57,7 @@ final class Recollections {
     for (Evidence step : listed.reversed()) {
       if (step instanceof Evidence.Event event && event.timeNs() == story.openedNs()) {
         String state = shape.version.stateName(story.openedState());
- opened = new Taken(asInRow(event, event.timeNs(), "", state), story.openedTrigger());
+        opened = new Taken(asInRow(event, event.timeNs(), "", state), story.openedTrigger());
       }
     }
     Taken changed = takeLast(listed, story.changedNs(), story.changedTrigger());
@@ -81,14 +81,17 @@ final class Recollections {
       Taken step = taken(occasion, move);
       Taken opened = move.isCopy() ? step : before.opened;
       byLevel[level] =
-          line.target() >= 0 ? new Steps(opened, step, null) : new Steps(opened, before.entered, step);
+          line.target() >= 0
+              ? new Steps(opened, step, null)
+              : new Steps(opened, before.entered, step);
     }
   }
 
   private static Taken taken(Occasion occasion, Move move) {
     Evidence step = occasion.evidence(move);
     return occasion instanceof Occasion.Event cause && step instanceof Evidence.Event event
-        ? new Taken(asInRow(event, cause.timeNs(), event.from(), event.to()), cause.route().trigger())
+        ? new Taken(
+            asInRow(event, cause.timeNs(), event.from(), event.to()), cause.route().trigger())
         : new Taken(step, Instance.Story.TIMER);
   }
 
@@ -108,11 +111,17 @@ final class Recollections {
     Steps steps = nearest(ownLevel);
     List<Evidence> evidence = new ArrayList<>();
     Taken first = steps.opened;
-    if (first != null && first.step instanceof Evidence.Event opened && !first.isSameAs(steps.entered) && !first.isSameAs(steps.changed)) {
+    if (first != null
+        && first.step instanceof Evidence.Event opened
+        && !first.isSameAs(steps.entered)
+        && !first.isSameAs(steps.changed)) {
       String from = ownLevel == 0 ? shape.version.stateName(0) : "";
       evidence.add(asInRow(opened, opened.timeNs(), from, opened.to()));
     }
-    Stream.of(steps.entered, steps.changed).filter(Objects::nonNull).map(Taken::step).forEach(evidence::add);
+    Stream.of(steps.entered, steps.changed)
+        .filter(Objects::nonNull)
+        .map(Taken::step)
+        .forEach(evidence::add);
     evidence.sort(Comparator.comparingLong(Evidence::timeNs));
     return evidence;
   }

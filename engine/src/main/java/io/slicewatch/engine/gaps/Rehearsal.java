@@ -182,7 +182,8 @@ public final class Rehearsal {
             path.add(new Occasion.Deadline(shape.version, deadlineNs), outcome.inRow());
     Case.RowListener atDeadlines =
         (level, step, move) ->
-            recollections.add(level, new Occasion.Deadline(shape.version, step.timeNs().low()), move);
+            recollections.add(
+                level, new Occasion.Deadline(shape.version, step.timeNs().low()), move);
     doubt.rowListener = atDeadlines;
     EventBlock history = question.history;
     for (int i = 0; i < history.size(); i++) {

@@ -76,7 +76,8 @@ final class Timeline {
   }
 
   boolean has(long gapId) {
-    return open.containsKey(gapId) || closed.stream().anyMatch(entry -> Joined.has(entry.stretch, gapId));
+    return open.containsKey(gapId)
+        || closed.stream().anyMatch(entry -> Joined.has(entry.stretch, gapId));
   }
 
   /** Adds a gap, which is open if it lasts until {@link #OPEN}, without a window. */
@@ -119,7 +120,11 @@ final class Timeline {
   }
 
   private static Entry merge(Entry first, Entry second) {
-    return merge(first, second, Joined.id(first.id(), second.id()), Joined.parts(first.stretch, second.stretch, MAX_PARTS));
+    return merge(
+        first,
+        second,
+        Joined.id(first.id(), second.id()),
+        Joined.parts(first.stretch, second.stretch, MAX_PARTS));
   }
 
   private static Entry merge(Entry first, Entry second, long id, List<Long> parts) {

@@ -60,8 +60,7 @@ public final class Withdrawer {
   public @Nullable Verdict review(Verdict verdict) {
     List<LateNews> earlier = newsBefore(verdict);
     RuleVersion rule = earlier.isEmpty() ? null : versionOf(verdict);
-    if (rule == null
-        || !range.overlaps(Binding.of(rule, verdict.binding()).range(program, rule))) {
+    if (rule == null || !range.overlaps(Binding.of(rule, verdict.binding()).range(program, rule))) {
       return null;
     }
     boolean mayHaveFailedBefore =

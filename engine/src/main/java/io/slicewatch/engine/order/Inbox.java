@@ -1,13 +1,12 @@
 package io.slicewatch.engine.order;
 
-import io.slicewatch.wire.Protocol;
-import io.slicewatch.engine.Times;
-import java.util.stream.IntStream;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,7 +180,9 @@ public final class Inbox {
   }
 
   private long lookBackNs(long cutNs) {
-    return isRereading ? Times.plus(cutNs, -2L * Protocol.MAX_ERROR_NS) : held.view(null).lookBackNs(cutNs);
+    return isRereading
+        ? Times.plus(cutNs, -2L * Protocol.MAX_ERROR_NS)
+        : held.view(null).lookBackNs(cutNs);
   }
 
   private Map<Cohort, BitSet> cohorts(

@@ -1,9 +1,9 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
@@ -44,7 +44,8 @@ public final class EarlyJudge {
         new SliceReplay(kept.steps(), start, events, new Stretch(cutNs, timeNs, horizonNs));
     return !replay.hasRaced()
         && replay.undecidedNs() == Long.MAX_VALUE
-        && hasMargins(kept.steps(), start.trace(), events, timeNs, errorInStoryNs(kept, binding, events));
+        && hasMargins(
+            kept.steps(), start.trace(), events, timeNs, errorInStoryNs(kept, binding, events));
   }
 
   /** At least what the story of the binding's row will tell of a stored time's error. */
@@ -54,7 +55,8 @@ public final class EarlyJudge {
     }
     int worstNs = events.stream().mapToInt(SliceEvent::errorNs).max().orElse(0);
     for (int mask : kept.rule().levels()) {
-      Instance row = (mask & ~binding.mask()) == 0 ? engine.find(rule, binding.project(mask)) : null;
+      Instance row =
+          (mask & ~binding.mask()) == 0 ? engine.find(rule, binding.project(mask)) : null;
       worstNs = Math.max(worstNs, row == null ? 0 : row.story().worstErrorNs());
     }
     return kept.storedTimes().errorInStoryNs(worstNs);
@@ -75,7 +77,11 @@ public final class EarlyJudge {
   }
 
   private boolean hasMargins(
-      ScenarioSteps steps, Scenario start, List<SliceEvent> events, long timeNs, int storedErrorNs) {
+      ScenarioSteps steps,
+      Scenario start,
+      List<SliceEvent> events,
+      long timeNs,
+      int storedErrorNs) {
     Margins margins = new Margins(steps, events);
     Scenario trace = start;
     Crossing crossing = Crossing.none(steps.rule.variables().count());

@@ -65,11 +65,17 @@ final class FailureJudge {
           .id()
           .equals(verdict.isViolation() ? id : races.underGap(binding, verdict.timeNs(), id))) {
         InstanceState met = races.steps().met(races.steps().read(engine, binding));
-        Instance row = races.storedTimes().isNeeded() ? engine.find(races.rule().index(), binding) : null;
-        int storedErrorNs = row == null ? 0 : races.storedTimes().errorInStoryNs(row.story().worstErrorNs());
+        Instance row =
+            races.storedTimes().isNeeded() ? engine.find(races.rule().index(), binding) : null;
+        int storedErrorNs =
+            row == null ? 0 : races.storedTimes().errorInStoryNs(row.story().worstErrorNs());
         Margins.Ruling ruling =
             slice.margins.judge(
-                index, met, crossing(engine, races, binding), races.failures.triedAround(id), storedErrorNs);
+                index,
+                met,
+                crossing(engine, races, binding),
+                races.failures.triedAround(id),
+                storedErrorNs);
         Crossing crossing = ruling.crossing();
         if (crossing != null) {
           races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);

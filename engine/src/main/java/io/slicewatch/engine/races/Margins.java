@@ -99,13 +99,15 @@ final class Margins {
    * @param tried the part of the trace around it whose every order has been tried, if any
    * @param storedErrorNs how far a time that the instance holds may be off, at least
    */
-  Ruling judge(int index, InstanceState met, Crossing earlier, @Nullable Span tried, int storedErrorNs) {
+  Ruling judge(
+      int index, InstanceState met, Crossing earlier, @Nullable Span tried, int storedErrorNs) {
     SliceEvent event = slice.get(index);
     Line failed = met.isLive() && !event.isLost() ? line(event, met, new long[0], 0) : null;
     if (failed == null || !failed.fails()) {
       return Ruling.STANDS;
     }
-    long errorNs = Math.max(ScenarioSteps.elapsedErrorNs(met, event), (long) event.errorNs() + storedErrorNs);
+    long errorNs =
+        Math.max(ScenarioSteps.elapsedErrorNs(met, event), (long) event.errorNs() + storedErrorNs);
     if (steps.commutation.testsTime(event.trigger())
         && !(fails(line(event, met, new long[0], -errorNs))
             && fails(line(event, met, new long[0], errorNs)))) {

@@ -28,7 +28,8 @@ import java.util.stream.Collectors;
  * window does. A later guard on the time since then is off by that event's error too.
  *
  * <p>Most events are within {@link #USUAL_ERROR_NS}, which every such guard allows for. A worse one
- * is remembered for as long as the rule's durations add up to, or at least a day if it computes one.
+ * is remembered for as long as the rule's durations add up to, or at least a day if it computes
+ * one.
  */
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
@@ -129,8 +130,9 @@ final class StoredTimes {
   }
 
   /**
-   * Returns the error of a stored time that only an instance's story tells of: a usual one, which an
-   * exact event would not allow for, or one that a computed duration has outlasted the memory of.
+   * Returns the error of a stored time that only an instance's story tells of: a usual one, which
+   * an exact event would not allow for, or one that a computed duration has outlasted the memory
+   * of.
    */
   int errorInStoryNs(int worstErrorNs) {
     return Math.min(worstErrorNs, computesDurations ? Integer.MAX_VALUE : USUAL_ERROR_NS);

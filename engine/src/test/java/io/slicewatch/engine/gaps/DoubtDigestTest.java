@@ -1,9 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.RuleSet;
-import java.util.SplittableRandom;
-import java.util.Map;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +7,11 @@ import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

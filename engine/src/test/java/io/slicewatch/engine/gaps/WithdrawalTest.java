@@ -1,9 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.testing.KnownBug;
-import java.util.Map;
-import io.slicewatch.rules.program.AppliedRules;
-import java.util.Set;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +9,12 @@ import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Which violations are taken back by news of a stretch that has been judged. */
@@ -103,7 +103,13 @@ class WithdrawalTest extends Scenarios {
             List.of(
                 Program.of(RuleSet.compile(text)).history().getFirst(),
                 new AppliedRules(RuleSet.compile(text.replace("30s", "40s")), at(100), Set.of()),
- new AppliedRules(RuleSet.compile(text.replace("30s", "40s")), at(200), Set.of(), Set.of(0), null, true)),
+                new AppliedRules(
+                    RuleSet.compile(text.replace("30s", "40s")),
+                    at(200),
+                    Set.of(),
+                    Set.of(0),
+                    null,
+                    true)),
             0);
     trace.hold(0, "a", "h").capture(2, "h", 1).arrivingAt(500);
 

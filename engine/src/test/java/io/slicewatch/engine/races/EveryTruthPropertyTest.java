@@ -33,7 +33,8 @@ final class EveryTruthPropertyTest {
 
   static Stream<RacedTrace> traces() {
     // In the last a sum races with events long before the cut.
-    return IntStream.concat(RandomCase.seeds(200), IntStream.of(41343, 44793)).mapToObj(RacedTrace::new);
+    return IntStream.concat(RandomCase.seeds(200), IntStream.of(41343, 44793))
+        .mapToObj(RacedTrace::new);
   }
 
   private static Finding finding(Verdict verdict) {

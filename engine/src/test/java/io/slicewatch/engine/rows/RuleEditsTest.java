@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

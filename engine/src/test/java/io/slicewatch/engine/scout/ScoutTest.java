@@ -157,7 +157,9 @@ class ScoutTest {
   }
 
   private static List<String> identities(List<Verdict> verdicts) {
-    return verdicts.stream().map(verdict -> verdict.id() + " " + Fleet.finding(verdict) + verdict.evidence()).toList();
+    return verdicts.stream()
+        .map(verdict -> verdict.id() + " " + Fleet.finding(verdict) + verdict.evidence())
+        .toList();
   }
 
   @Test

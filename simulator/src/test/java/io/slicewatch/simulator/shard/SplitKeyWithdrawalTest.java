@@ -65,7 +65,11 @@ class SplitKeyWithdrawalTest {
 
       List<Verdict> violations = rig.subscriber.violations();
       assertThat(violations).hasSize(40);
-      assertThat(rig.subscriber.verdicts().stream().map(Verdict::withdraws).filter(Objects::nonNull).count())
+      assertThat(
+              rig.subscriber.verdicts().stream()
+                  .map(Verdict::withdraws)
+                  .filter(Objects::nonNull)
+                  .count())
           .as("the withdrawals")
           .isEqualTo(40);
     }
@@ -79,7 +83,8 @@ class SplitKeyWithdrawalTest {
     for (int choice = 0; ; choice++) {
       List<Integer> lower = nodesOf(rig, account.first());
       List<Integer> upper = nodesOf(rig, account.last());
-      boolean isCut = rig.copies().stream().anyMatch(copy -> account.contains(copy.firstPosition()));
+      boolean isCut =
+          rig.copies().stream().anyMatch(copy -> account.contains(copy.firstPosition()));
       if (isCut && Collections.disjoint(lower, upper)) {
         return upper;
       }
