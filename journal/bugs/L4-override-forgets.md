@@ -16,5 +16,9 @@ wrote the whole map at each failover, missed changes of rules and settings, and 
 
 **Cost.** One small synced write on each such node for each new map, and at most one at a time.
 
-**Left.** Nothing waits for that write, because a node with a full disk must still follow the map, and a failover would take one sync longer. So a decision
-from the last few milliseconds before a power cut can be missing, if every voter that had it is then lost for good.
+**Left.** A backup starts to serve a new segment as soon as its primary does, which can be before the controller's push reaches it: a few milliseconds, up to a second if the push is lost,
+and for as long as it is cut off from the leader. If it loses power in that time, and every node that knew of the failover is lost for good, the override still starts from the old segment,
+and a plain vouch loses what was accepted since. `vouch --restored` makes that a gap. `OverrideAfterFailoverTest` has the case, marked as expected to fail.
+
+Two ways to close it were weighed, and neither was built. Making the backup wait for the stored map slows every failover, and stops a lane whose backup is cut off from the leader. Taking a later
+segment on disk as a sign of loss gives needless gaps, since failed attempts leave those too, and the vouched node need not be the one that has it.
