@@ -1,6 +1,6 @@
 # L4: a true override forgot failovers, rules and revocations
 
-State: partly fixed
+State: fixed
 
 **Found by** two models: one followed the runbooks on real processes, and one tested a suspicion from reading.
 
@@ -12,13 +12,13 @@ promise true, lost events that were on a surviving disk. A rule, a destination a
 **Fix.** Such a node appends every committed map that it learns to a second ledger (`LearnedMaps`), and offers it after a restart. The finder's trial, which
 wrote the whole map at each failover, missed changes of rules and settings, and would cost a large cluster far more.
 
-**Test.** `PartedHistoriesTest.anOverrideStartsFromAllThatANodeWithoutAVoteHadLearned`. Both first reproductions pass.
+That left a hole, which a simulator test then showed: a backup serves a new segment as soon as its primary does, perhaps before the controller's push reaches it. So each of a pair also
+syncs an `opening` with the segment's start. After a restart, an entry past that start proves that the segment was accepted, and the node has the controller accept it again
+(`ForgottenSegments`). Making the backup wait for the stored map was rejected, since it slows every failover and stops a lane whose backup is cut off from the leader.
 
-**Cost.** One small synced write on each such node for each new map, and at most one at a time.
+**Tests.** `PartedHistoriesTest.anOverrideStartsFromAllThatANodeWithoutAVoteHadLearned`, and `OverrideAfterFailoverTest`. Both first reproductions pass.
 
-**Left.** A backup starts to serve a new segment as soon as its primary does, which can be before the controller's push reaches it: a few milliseconds, up to a second if the push is lost,
-and for as long as it is cut off from the leader. If it loses power in that time, and every node that knew of the failover is lost for good, the override still starts from the old segment,
-and a plain vouch loses what was accepted since. `vouch --restored` makes that a gap. `OverrideAfterFailoverTest` has the case, marked as expected to fail.
+**Cost.** One small synced write on each such node for each new map, and at most one at a time. One more small file in each segment, written beside its head.
 
-Two ways to close it were weighed, and neither was built. Making the backup wait for the stored map slows every failover, and stops a lane whose backup is cut off from the leader. Taking a later
-segment on disk as a sign of loss gives needless gaps, since failed attempts leave those too, and the vouched node need not be the one that has it.
+**Left.** An override can only use what the remaining nodes have. A rule or a revocation that none of them had heard of is lost with the voters. A segment is put back only if the
+map has the one before it, and still names its node as a holder or a spare.

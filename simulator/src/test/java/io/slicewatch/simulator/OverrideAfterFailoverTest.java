@@ -45,7 +45,7 @@ class OverrideAfterFailoverTest {
   }
 
   @Test
-  @KnownBug("L4")
+  
   void itAlsoSurvivesIfNodeThreeHadNotYetHeardOfTheFailoverFromTheController() {
     world.network().setFilter((_, to, message) ->
         to.node() == 3

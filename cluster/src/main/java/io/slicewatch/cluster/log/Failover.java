@@ -209,7 +209,7 @@ final class Failover {
     Segment next = new Segment(nextEpoch, head.offset(), pair, List.of(), doubtfulEnd);
     LogCommand.Seal seal = new LogCommand.Seal(chain.id(), epoch, chain.releases(), next);
     attempts.put(nextEpoch, new Attempt(seal, new HashSet<>()));
-    Prepare prepare = new Prepare(next, chain.releases(), head, tail.entries());
+    Prepare prepare = new Prepare(next, epoch, chain.releases(), head, tail.entries());
     pair.forEach(node -> site.send(node, prepare));
     pair = null;
     search = null;

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.log;
 
+import java.util.Map;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.runtime.Disk;
@@ -37,6 +38,10 @@ final class LogFolder {
     return segments.computeIfAbsent(
         epoch,
         _ -> new SegmentFiles(disk, path(HexFormat.of().toHexDigits(epoch)), epoch, chunkEntries));
+  }
+
+  List<SegmentFiles> segmentsAfter(int generation) {
+    return segments.entrySet().stream().filter(each -> Segment.generation(each.getKey()) > generation).map(Map.Entry::getValue).toList();
   }
 
   /** Calls back once the disk has synced something. */

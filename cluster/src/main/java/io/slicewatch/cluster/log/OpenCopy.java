@@ -21,7 +21,7 @@ final class OpenCopy {
   private long syncStartTick;
   private long syncEndTick;
   private long lastSyncTicks;
-  private boolean syncing;
+  private int startWrites = 2; private boolean syncing;
   private boolean savingHead;
   private Runnable onSynced = () -> {};
 
@@ -33,7 +33,14 @@ final class OpenCopy {
     this.tail = new Tail(segment.firstOffset());
     start.tail().forEach(this::write);
     this.synced = tail.end();
-    files.sync(() -> files.saveHead(start.head(), done));
+    Runnable written =
+        () -> {
+          if (--startWrites == 0) {
+            done.run();
+          }
+        };
+    files.saveOpening(new Opening(segment, start.follows(), tail.end()), written);
+    files.sync(() -> files.saveHead(start.head(), written));
   }
 
   Segment segment() {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.log;
 
+import io.slicewatch.cluster.map.StoredRecords;
 import io.slicewatch.cluster.log.RecordFormat.Header;
 import io.slicewatch.cluster.runtime.Disk;
 import java.util.ArrayList;
@@ -109,6 +110,22 @@ final class SegmentFiles {
           savedHeadOffset = head.offset();
           done.run();
         });
+  }
+
+  void saveOpening(Opening opening, Runnable done) {
+    headsInFlight++;
+    disk.replace(
+        folder + "/opening",
+        StoredRecords.frame(opening),
+        () -> {
+          headsInFlight--;
+          done.run();
+        });
+  }
+
+  /** Does not call back if that is missing or damaged. */
+  void readOpening(Consumer<Opening> found) {
+    disk.readAll(folder + "/opening", bytes -> StoredRecords.read(bytes, Opening.class).forEach(found));
   }
 
   /** The offset of the newest head that this process has made durable, or 0. */
