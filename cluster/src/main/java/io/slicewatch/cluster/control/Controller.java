@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import java.util.stream.Stream;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Learned;
@@ -61,10 +62,9 @@ public final class Controller implements Actor, Consensus.Listener {
           consensus.diagnose(impasse -> context.send(from, status(impasse)));
       case Request.OverrideVoters(List<Integer> gone) ->
           consensus.override(gone, impasse -> context.send(from, overridden(impasse, gone)));
-      case Request.Vouch _ -> {
-        consensus.vouch();
-        context.send(from, new ControlMessage.Vouched());
-      }
+      case Request.Vouch word -> {
+ consensus.vouch();
+ Stream.of(from, Address.agent(context.self().node())).distinct().forEach(agent -> context.send(agent, new ControlMessage.Vouched(word))); }
       case Heartbeat _ when leader == null || !leader.isActive() -> context.send(from, redirect());
       default -> {
         consensus.receive(from, message);

@@ -89,7 +89,10 @@ public final class NodeAgent implements Actor {
   private @Nullable ClusterMap map;
   private @Nullable Change prepared;
   private @Nullable Pulse lastPulse;
-  private long lastPulseNs;
+  /** A word for this process's disk, which its logs can get only once there is a leader. */
+ private Request.@Nullable Vouch wordForLogs;
+
+ private long lastPulseNs;
   private boolean preparing;
   private boolean admitted;
 
@@ -172,7 +175,7 @@ public final class NodeAgent implements Actor {
       case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
       case LogMessage.AtHome _ -> health.heard(from.node());
       case ControlMessage.Unheard unheard -> health.suspect(unheard.node());
-      case ControlMessage.Vouched _ -> vouchedFor.add(from.node());
+      case ControlMessage.Vouched vouched -> noteVouched(vouched.word());
       case Request request -> takeRequest(from, request, context.monotonicNs());
       case ControllerStatus leaderless -> answerAll(statusCallers, withOwnWaits(leaderless));
       case Reply overridden -> answerAll(overrideCallers, overridden);
@@ -280,6 +283,10 @@ public final class NodeAgent implements Actor {
   private void heardOf(Leadership leadership) {
     if (link.heardOf(leadership)) {
       errands.sendAll();
+      if (wordForLogs != null) {
+        errands.run(wordForLogs, Errands.PATIENCE_NS, _ -> {});
+        wordForLogs = null;
+      }
     }
   }
 
@@ -389,6 +396,13 @@ public final class NodeAgent implements Actor {
           context.send(
               caller, reply instanceof Reply.Refused && taken ? new Reply.Done(notEnough) : reply);
         });
+  }
+
+  private void noteVouched(Request.Vouch word) {
+    vouchedFor.add(word.node());
+    if (word.node() == self.id() && !link.hasLeader()) {
+      wordForLogs = word;
+    }
   }
 
   private void forward(Address caller, Request request) {
