@@ -106,12 +106,9 @@ final class Primary implements ClientListener {
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
-    rollback = new Rollback(services, draft, gaps);
+    rollback = new Rollback(services, draft, gaps, newLane);
     if (log.mayHaveLostEntries()) {
       rollback.coverLostEntries(map);
-    }
-    if (!newLane) {
-      rollback.coverGuessedTime(map, lane);
     }
     postWatch = new PostWatch(context, clock, draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
@@ -169,7 +166,7 @@ final class Primary implements ClientListener {
                 ? new Post.Stale(change)
                 : posts.take(forward.post(), forward.refused(), admission.horizonNs());
         draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));
-        endLargeEntry();
+        finishTaking();
         prompter.postWaits();
       }
       case Post.Expect expect -> postWatch.expect(expect.types());
@@ -279,10 +276,11 @@ final class Primary implements ClientListener {
       heldBackFrames++;
       watch.heldBack(source);
     }
-    endLargeEntry();
+    finishTaking();
   }
 
-  private void endLargeEntry() {
+  private void finishTaking() {
+    intake.settle();
     if (draft.size() >= ENTRY_BYTES) {
       draft.frontier(draft.state().frontier());
     }
@@ -324,6 +322,7 @@ final class Primary implements ClientListener {
     planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     rollback.tick(map);
+    rollback.coverGuessedTime(map, lane);
     shedder.advise(this::move);
     admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());

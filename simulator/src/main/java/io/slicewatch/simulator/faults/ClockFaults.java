@@ -48,11 +48,23 @@ final class ClockFaults {
   void jump(Host host) {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
     host.setWallError(error);
-    tenants.forEach(Tenant::noteWrongNodeClock);
+    tenants.forEach(tenant -> tenant.noteWrongNodeClock(error.abs()));
     schedule.undoWithin(
         LONGEST,
         "CLOCK_JUMP of node " + host.id() + " by " + error,
         () -> host.setWallError(Duration.ZERO));
+  }
+
+  /** A post that arrives just then seems to have waited for as long. */
+  void jumpMonotonic(Host host) {
+    Duration ahead = Duration.ofMillis(schedule.pick(List.of(120, 800, 5_000, 30_000)));
+    host.jumpMonotonicClock(ahead);
+    tenants.forEach(tenant -> tenant.noteWrongNodeClock(ahead));
+    schedule.undoAfter(
+        Duration.ZERO,
+        "MONOTONIC_JUMP of node " + host.id() + " by " + ahead,
+        Duration.ZERO,
+        () -> {});
   }
 
   /** Makes every node's wall clock wrong by the same amount, until another fault sets it. */
@@ -60,12 +72,12 @@ final class ClockFaults {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-60, -5, 5, 60)));
     schedule.note("every node's wall clock jumps by " + error);
     cluster.hosts().forEach(host -> host.setWallError(error));
-    tenants.forEach(Tenant::noteWrongNodeClock);
+    tenants.forEach(tenant -> tenant.noteWrongNodeClock(error.abs()));
   }
 
   /** Every source may take its time from a node, so all may find their clocks wrong. */
   void suspendNode(String what, Host node) {
-    tenants.forEach(Tenant::noteWrongNodeClock);
+    tenants.forEach(tenant -> tenant.noteWrongNodeClock(Duration.ZERO));
     suspend(
         what,
         node,
@@ -81,7 +93,7 @@ final class ClockFaults {
   private void suspend(
       String what, Host host, Duration longest, Duration mostError, List<Client> misled) {
     Duration length = schedule.lengthWithin(longest);
-    List<Runnable> ends = misled.stream().map(Client::beginWrongClock).toList();
+    List<Runnable> ends = misled.stream().map(client -> client.beginWrongClock(length)).toList();
     host.suspend();
     schedule.undoAfter(
         length,

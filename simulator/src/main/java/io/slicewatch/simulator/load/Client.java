@@ -2,6 +2,7 @@ package io.slicewatch.simulator.load;
 
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.wire.EventSchema;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,8 +41,11 @@ public interface Client {
   /** Notes that it may go unheard for longer than the cluster waits, until the task is run. */
   Runnable beginSilence();
 
-  /** Notes that the clock that stamps its events may be found wrong, until the task is run. */
-  Runnable beginWrongClock();
+  /** Notes that the clock that stamps its events may be this wrong, until the task is run. */
+  Runnable beginWrongClock(Duration error);
+
+  /** Allows a gap of its types that reaches this far back, which excuses no lost event. */
+  void allowClockGap(Duration reach);
 
   /** Notes what a fault of the cluster may cost it, which for an emitter is nothing. */
   default void noteFaultOfCluster() {}

@@ -264,6 +264,31 @@ class OwnTimesTest {
     rig.run(300);
   }
 
+  @Test
+  void aNewcomersEventWhoseBoundReachesJudgedTimeIsAcceptedAndIsAlsoLateNews() {
+    rig.run(2000);
+    long timeNs = rig.nowNs();
+    Posted tick = new Posted(RULES).line("shop", "tick", "a", timeNs, Post.ABSENT, false);
+    send(tick.as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(900 * MS, timeNs, true)));
+
+    assertThat(rig.transcript).containsExactly("a", "refused a");
+    RefusedEvent news = rig.refusals.getFirst();
+    assertThat(news.originalNs() - news.errorNs()).isLessThanOrEqualTo(timeNs - 900 * MS);
+    assertThat(((Post.Taken) rig.answers().getFirst()).refused()).isEmpty();
+  }
+
+  @Test
+  void aFailoverDoesNotStartTheWaitForASilentSourceAgain() {
+    promise(rig.nowNs(), false);
+    rig.run(26_000);
+    rig.failOver(100);
+    rig.run(4000);
+    assertThat(rig.notices).isEmpty();
+
+    rig.run(3000);
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+  }
+
   private void promise(long promiseNs, boolean closes) {
     Post.Part part = part(new Post.OwnTimes(0, promiseNs, closes), 0);
     send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));
