@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
@@ -11,13 +13,10 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import io.slicewatch.cluster.lane.LaneMessage;
-import io.slicewatch.cluster.lane.LaneStatus;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +30,8 @@ class OverrideAfterFailoverTest {
 
   private final World world = new World(1);
   private final SimulatedCluster cluster =
-      new SimulatedCluster(world, new Shape(4, 2, 1, 1, 1L << 30, Duration.ofSeconds(30)), Map.of("all", RULES));
+      new SimulatedCluster(
+          world, new Shape(4, 2, 1, 1, 1L << 30, Duration.ofSeconds(30)), Map.of("all", RULES));
   private final Operator operator = new Operator(cluster);
 
   @AfterEach
@@ -45,21 +45,26 @@ class OverrideAfterFailoverTest {
   }
 
   @Test
-  
   void itAlsoSurvivesIfNodeThreeHadNotYetHeardOfTheFailoverFromTheController() {
-    world.network().setFilter((_, to, message) ->
-        to.node() == 3
-            && !world.host(1).running()
-            && (message instanceof ControlMessage.Push || message instanceof ControlMessage.Pulse));
+    world
+        .network()
+        .setFilter((_, to, message) ->
+            to.node() == 3
+                && !world.host(1).running()
+                && (message instanceof ControlMessage.Push
+                    || message instanceof ControlMessage.Pulse));
 
     assertThat(acceptedAfterOverride()).isOne();
   }
 
   private long acceptedAfterOverride() {
-    Application shop = new Application(cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
+    Application shop =
+        new Application(
+            cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);
     world.runFor(Duration.ofSeconds(10));
     while (!cluster.map().log(0).open().holders().contains(1)) {
-      operator.await(new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, world.newRandom().nextLong()));
+      operator.await(
+          new Request.Shuffle(Request.Shuffle.Move.MOVE_LOG, world.newRandom().nextLong()));
       world.runFor(Duration.ofSeconds(1));
     }
     world.host(1).losePower();
@@ -72,14 +77,18 @@ class OverrideAfterFailoverTest {
     cluster.hosts().forEach(Host::losePower);
     List.of(0, 2).forEach(node -> cluster.giveUp(world.host(node)));
     cluster.hosts().forEach(cluster::boot);
-    List<Request> advice = List.of(new Request.OverrideVoters(List.of(0, 2)), new Request.Vouch(1), new Request.Vouch(3));
+    List<Request> advice =
+        List.of(
+            new Request.OverrideVoters(List.of(0, 2)), new Request.Vouch(1), new Request.Vouch(3));
     for (Request request : advice) {
       world.runFor(Duration.ofSeconds(5));
       operator.await(request);
     }
     operator.join();
     world.runFor(Duration.ofSeconds(30));
-    var status = operator.await(cluster.map().log(0).primary(), new LaneMessage.Query(false), Duration.ofSeconds(5));
+    var status =
+        operator.await(
+            cluster.map().log(0).primary(), new LaneMessage.Query(false), Duration.ofSeconds(5));
     return ((LaneStatus) status.orElseThrow()).accepted();
   }
 }

@@ -69,8 +69,10 @@ public sealed interface ControlMessage extends Message {
   /** From an actor to its own agent: it has had no answer from another node for seconds. */
   record Unheard(int node) implements ControlMessage {}
 
-  /** A controller has taken an operator's word for its disk. It tells the asker and its own agent. */
- record Vouched(Request.Vouch word) implements ControlMessage {}
+  /**
+   * A controller has taken an operator's word for its disk. It tells the asker and its own agent.
+   */
+  record Vouched(Request.Vouch word) implements ControlMessage {}
 
   /**
    * Lets the leader tell how long a heartbeat was on its way.

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import java.util.stream.Stream;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Learned;
@@ -18,6 +17,7 @@ import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,8 +63,11 @@ public final class Controller implements Actor, Consensus.Listener {
       case Request.OverrideVoters(List<Integer> gone) ->
           consensus.override(gone, impasse -> context.send(from, overridden(impasse, gone)));
       case Request.Vouch word -> {
- consensus.vouch();
- Stream.of(from, Address.agent(context.self().node())).distinct().forEach(agent -> context.send(agent, new ControlMessage.Vouched(word))); }
+        consensus.vouch();
+        Stream.of(from, Address.agent(context.self().node()))
+            .distinct()
+            .forEach(agent -> context.send(agent, new ControlMessage.Vouched(word)));
+      }
       case Heartbeat _ when leader == null || !leader.isActive() -> context.send(from, redirect());
       default -> {
         consensus.receive(from, message);

@@ -39,7 +39,9 @@ final class ForgottenSegments {
     served.removeIf(opening -> Segment.generation(opening.segment().epoch()) <= site.generation());
     for (Opening opening : served) {
       if (opening.follows() == chain.open().epoch()) {
-        site.request(new LogCommand.Seal(chain.id(), opening.follows(), chain.releases(), opening.segment()));
+        site.request(
+            new LogCommand.Seal(
+                chain.id(), opening.follows(), chain.releases(), opening.segment()));
       }
     }
   }

@@ -57,7 +57,8 @@ public final class LogActor implements Actor {
   private final Context context;
   private final LogSite site;
   private final LogReader reader;
-  private final Auditor auditor; private final ForgottenSegments forgotten;
+  private final Auditor auditor;
+  private final ForgottenSegments forgotten;
   private final LinkedHashMap<Long, OpenCopy> prepared = new LinkedHashMap<>();
   private final List<Runnable> waitingProbes = new ArrayList<>();
   private long epoch = -1;
@@ -84,7 +85,8 @@ public final class LogActor implements Actor {
     this.context = context;
     this.site = new LogSite(context, services, map, logId, owners);
     this.reader = new LogReader(site);
-    this.forgotten = new ForgottenSegments(site); this.auditor = new Auditor(site, reader, this::committedEnd);
+    this.forgotten = new ForgottenSegments(site);
+    this.auditor = new Auditor(site, reader, this::committedEnd);
   }
 
   @Override
@@ -94,7 +96,11 @@ public final class LogActor implements Actor {
         SWEEP_NS,
         () -> {
           site.folder().sweep(site.chain());
-          auditor.sweep(); forgotten.remind(); }); forgotten.find(); followChain();
+          auditor.sweep();
+          forgotten.remind();
+        });
+    forgotten.find();
+    followChain();
   }
 
   @Override

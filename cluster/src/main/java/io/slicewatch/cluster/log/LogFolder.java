@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.log;
 
-import java.util.Map;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.runtime.Disk;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -41,7 +41,10 @@ final class LogFolder {
   }
 
   List<SegmentFiles> segmentsAfter(int generation) {
-    return segments.entrySet().stream().filter(each -> Segment.generation(each.getKey()) > generation).map(Map.Entry::getValue).toList();
+    return segments.entrySet().stream()
+        .filter(each -> Segment.generation(each.getKey()) > generation)
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Calls back once the disk has synced something. */

@@ -21,7 +21,8 @@ final class OpenCopy {
   private long syncStartTick;
   private long syncEndTick;
   private long lastSyncTicks;
-  private int startWrites = 2; private boolean syncing;
+  private int startWrites = 2;
+  private boolean syncing;
   private boolean savingHead;
   private Runnable onSynced = () -> {};
 

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.log;
 
-import io.slicewatch.cluster.map.StoredRecords;
 import io.slicewatch.cluster.log.RecordFormat.Header;
+import io.slicewatch.cluster.map.StoredRecords;
 import io.slicewatch.cluster.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,7 +125,8 @@ final class SegmentFiles {
 
   /** Does not call back if that is missing or damaged. */
   void readOpening(Consumer<Opening> found) {
-    disk.readAll(folder + "/opening", bytes -> StoredRecords.read(bytes, Opening.class).forEach(found));
+    disk.readAll(
+        folder + "/opening", bytes -> StoredRecords.read(bytes, Opening.class).forEach(found));
   }
 
   /** The offset of the newest head that this process has made durable, or 0. */

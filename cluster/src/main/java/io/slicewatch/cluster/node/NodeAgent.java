@@ -89,10 +89,11 @@ public final class NodeAgent implements Actor {
   private @Nullable ClusterMap map;
   private @Nullable Change prepared;
   private @Nullable Pulse lastPulse;
-  /** A word for this process's disk, which its logs can get only once there is a leader. */
- private Request.@Nullable Vouch wordForLogs;
 
- private long lastPulseNs;
+  /** A word for this process's disk, which its logs can get only once there is a leader. */
+  private Request.@Nullable Vouch wordForLogs;
+
+  private long lastPulseNs;
   private boolean preparing;
   private boolean admitted;
 

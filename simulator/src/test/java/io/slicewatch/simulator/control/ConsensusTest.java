@@ -120,7 +120,8 @@ class ConsensusTest {
       assertThat(rig.ask(0, new Request.Vouch(2))).isInstanceOf(Reply.Refused.class);
       assertThat(rig.ask(0, new Request.Vouch(0))).isInstanceOf(Reply.Done.class);
       assertThat(rig.ask(0, new Request.Vouch(1))).isInstanceOf(Reply.Done.class);
-      rig.set(0, "after"); rig.await("logs that waited for either word", 10, rig::allReady);
+      rig.set(0, "after");
+      rig.await("logs that waited for either word", 10, rig::allReady);
     }
   }
 
