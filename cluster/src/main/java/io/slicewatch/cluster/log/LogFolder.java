@@ -5,6 +5,7 @@ import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.runtime.Disk;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -37,6 +38,13 @@ final class LogFolder {
     return segments.computeIfAbsent(
         epoch,
         _ -> new SegmentFiles(disk, path(HexFormat.of().toHexDigits(epoch)), epoch, chunkEntries));
+  }
+
+  List<SegmentFiles> segmentsAfter(int generation) {
+    return segments.entrySet().stream()
+        .filter(each -> Segment.generation(each.getKey()) > generation)
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Calls back once the disk has synced something. */
