@@ -10,6 +10,7 @@ import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
 import io.slicewatch.rules.program.Timer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -370,7 +371,10 @@ final class Cases {
 
   /** Returns a pin for a stray event's binding: anything may be true of what extends it. */
   Case pin(Binding binding, long timeNs) {
-    return new Case(shape, binding, Case.nothing(shape), shape.anything.at(timeNs), timeNs);
+    Case pin = new Case(shape, binding, Case.nothing(shape), shape.anything.at(timeNs), timeNs);
+    Case earlier = find(binding);
+    pin.drops = earlier == null ? List.of() : earlier.drops;
+    return pin;
   }
 
   /**
