@@ -9,7 +9,7 @@ State: fixed
 **Cause.** Each node led a lane and held one twin of a shard, so each twin lacked a lane. Both nodes reached the controller, so nothing moved.
 
 **Fix.** A node whose shards get nothing from a lane for 2 s knocks at that lane's node, and reports it after four knocks without an answer. If the leader hears both
-ends for four more seconds, it [shuns](L25-full-disk.md) one: not itself, and rather the one with more failed links. The node goes on knocking, so the end of the
+ends for four more seconds, it [shuns](L25-full-disk.md) one: the one that the cluster can spare, not itself, and rather the one with more failed links. The node goes on knocking, so the end of the
 fault is seen too. Only suspects are knocked at, since every node calling every other would not scale.
 
 **Test.** `OneLinkTest`.

@@ -24,10 +24,7 @@ class OneLinkTest {
       """;
 
   private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          world, new Shape(3, 3, 3, 3, 1L << 30, Duration.ofSeconds(30)), Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
+  
 
   @AfterEach
   void shutDown() {
@@ -35,8 +32,11 @@ class OneLinkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "0, 2", "1, 2"})
-  void alertsGoOn(int one, int other) {
+  @CsvSource({"3, 0, 1", "3, 0, 2", "3, 1, 2", "2, 0, 1", "2, 0, 2", "2, 1, 2"})
+  void alertsGoOn(int machines, int one, int other) {
+    Shape shape = new Shape(3, machines, 3, 3, 1L << 30, Duration.ofSeconds(30));
+    SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
+    Subscriber subscriber = new Subscriber(cluster);
     Application shop =
         new Application(
             cluster, "shop", List.of(RuleSet.compile(RULES).event("alarm")), 1 << 20, 100);

@@ -1,5 +1,8 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Reply;
@@ -34,7 +37,7 @@ class VouchesTest {
   private final World world = new World(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          world, new Shape(3, 2, 1, 1, 1L << 30, Duration.ofSeconds(3)), Map.of("all", RULES));
+          world, new Shape(3, 2, 1, 4, 1L << 30, Duration.ofSeconds(3)), Map.of("all", RULES));
   private final Subscriber subscriber = new Subscriber(cluster);
   private final Operator operator = new Operator(cluster);
 
@@ -62,10 +65,10 @@ class VouchesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoredDiskMakesAGapAndATrueOneDoesNot(boolean restored) {
+    
     Host survivor = laneHolderBesideNodeOne();
     List<Host> machine = List.of(world.host(0), world.host(2));
-    List<FakeDisk.Image> old = machine.stream().map(host -> host.disk().image()).toList();
-    emit("open");
+    List<FakeDisk.Image> old = machine.stream().map(host -> host.disk().image()).toList();  emit("open");
     cluster.hosts().forEach(Host::losePower);
     for (int i = 0; i < 2; i++) {
       restart(machine.get(i), restored ? old.get(i) : machine.get(i).disk().image());
@@ -85,6 +88,26 @@ class VouchesTest {
                 .anyMatch(Map.of("case", "c")::equals))
         .isEqualTo(restored);
     assertThat(subscriber.verdicts().isEmpty()).isEqualTo(!restored);
+  }
+
+  @Test
+  @KnownBug("N43")
+  void shardsGoOnFromACopyThatIsOlderThanTheLastTrim() {
+    Host survivor = laneHolderBesideNodeOne();
+    FakeDisk.Image old = survivor.disk().image();
+    world.runFor(Duration.ofMinutes(5));
+    world.host(1).losePower();
+    restart(survivor, old);
+    vouch(survivor, true);
+    vouch(survivor, true);
+    joinOnTheOtherMachine();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.map().shards())
+        .filteredOn(copy -> copy.node() == survivor.id())
+        .map(copy -> operator.await(Address.shard(copy.node(), copy.id()), new ShardStatus.Query(), Duration.ofSeconds(1)).orElseThrow())
+        .map(status -> ((ShardStatus) status).phase())
+        .containsOnly("running");
   }
 
   private Host laneHolderBesideNodeOne() {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Learned;
@@ -79,9 +80,9 @@ public final class Controller implements Actor, Consensus.Listener {
   }
 
   @Override
-  public void stored(ClusterMap map) {
+  public void stored(ClusterMap map, Ancestry ancestry) {
     remember(map);
-    context.send(Address.agent(context.self().node()), new Stored(map));
+    context.send(Address.agent(context.self().node()), new Stored(map, ancestry));
   }
 
   @Override

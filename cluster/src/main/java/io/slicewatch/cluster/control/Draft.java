@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapDelta;
@@ -55,6 +56,11 @@ final class Draft {
   void propose() {
     if (busy) {
       return;
+    }
+    Lineage lineage = map.control().lineage();
+    long lapsedNs = consensus.lapsedNs();
+    if (lapsedNs > lineage.resumedNs()) {
+      map = map.with(lineage.resumedAt(lapsedNs));
     }
     boolean newGeneration =
         !map.control().seats().equals(committed.control().seats()) || consensus.generationIsSpent();

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control;
 
+import java.util.TreeMap;
+import java.util.List;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import java.time.Duration;
@@ -19,7 +21,8 @@ final class Liveness {
 
   private final Map<Integer, Long> heardNs = new HashMap<>();
   private final Map<Integer, Long> downSinceNs = new HashMap<>();
-  private long listeningSinceNs;
+  private final Map<Integer, Long> partedNs = new TreeMap<>();
+ private long listeningSinceNs;
   private long nowNs;
   private long periodNs;
 
@@ -31,7 +34,16 @@ final class Liveness {
 
   void heard(int node, long atNs) {
     heardNs.put(node, atNs);
-    downSinceNs.remove(node);
+    downSinceNs.remove(node); partedNs.remove(node); }
+
+  /** A node runs, but does not count, because its map and the leader's have parted. */
+  void heardParted(int node, long atNs) {
+    partedNs.put(node, atNs);
+  }
+
+  List<Integer> parted() {
+    partedNs.values().removeIf(atNs -> nowNs - atNs > REBUILD_AFTER_NS);
+    return List.copyOf(partedNs.keySet());
   }
 
   /** Marks the silent members as down. Time in which the leader itself stalled does not count. */

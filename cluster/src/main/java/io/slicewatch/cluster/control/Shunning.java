@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control;
 
+import java.util.stream.Stream;
+import io.slicewatch.cluster.map.Seat;
 import io.slicewatch.cluster.control.ControlMessage.Health;
 import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -38,7 +40,7 @@ final class Shunning {
   /** For how many rounds on end each node has had a trouble, or if negative, has had none. */
   private final Map<Integer, Integer> rounds = new HashMap<>();
 
-  private Map<Integer, String> troubles = Map.of();
+  private Map<Integer, String> troubles = Map.of(); private int roundsDeaf;
 
   Shunning(int self, Liveness liveness) {
     this.self = self;
@@ -75,6 +77,29 @@ final class Shunning {
       }
     }
     return map;
+  }
+
+  /**
+   * A node that only the leader cannot hear is down for everyone. If the cluster cannot do without
+   * it, this gives the first seat, and so the lead, to a voter that hears it. Call it once a second.
+   */
+  ClusterMap giveWay(ClusterMap map) {
+    Seat heir =
+        map.control().seats().stream()
+            .filter(seat -> seat.node() != self && hearsADownNode(map, reports.get(seat.node())))
+            .findFirst()
+            .orElse(null);
+    roundsDeaf = heir == null || canDoWithout(map, List.of()) ? 0 : roundsDeaf + 1;
+    if (heir == null || roundsDeaf < ROUNDS_TO_BELIEVE) {
+      return map;
+    }
+    roundsDeaf = 0;
+    return map.withSeats(Stream.concat(Stream.of(heir), map.control().seats().stream()).distinct().toList());
+  }
+
+  private boolean hearsADownNode(ClusterMap map, @Nullable Health health) {
+    return health != null
+        && health.foundRunning().stream().anyMatch(node -> !map.isUp(node) && !liveness.parted().contains(node));
   }
 
   List<Wait> waits(ClusterMap map) {
@@ -120,7 +145,7 @@ final class Shunning {
     // The leader hears both ends, and the end with more failed links is the likelier cause.
     Comparator<Integer> blame =
         Comparator.<Integer, Boolean>comparing(found::containsKey)
-            .thenComparing(node -> isShunned(map.member(node)))
+            .thenComparing(node -> canDoWithout(map, map.members().stream().filter(member -> member.id() == node).toList())).thenComparing(node -> isShunned(map.member(node)))
             .thenComparing(node -> node != self)
             .thenComparingInt(node -> cuts.getOrDefault(node, Set.of()).size())
             .thenComparingInt(node -> node);

@@ -85,6 +85,12 @@ final class Waits {
     return waits;
   }
 
+  static Wait ofParted(int node) {
+    String reason =
+        "node %d runs, but knows of decisions that an override left out. See 'Two controllers' in docs/operations.md".formatted(node);
+    return new Wait(List.of(node), reason, "");
+  }
+
   private static void addShards(ClusterMap map, List<Wait> waits) {
     List<Range> ranges = Range.of(map);
     long single = ranges.stream().filter(range -> range.runningCopies(map) == 1).count();

@@ -23,6 +23,10 @@ public record Ancestry(Lineage lineage, long version) {
         .anyMatch(fork -> rival.lineage.resumedNs() < fork.atNs());
   }
 
+  public boolean hasMoreForksThan(Ancestry other) {
+    return lineage.forks().size() > other.lineage.forks().size();
+  }
+
   private boolean leadsTo(Ancestry later) {
     List<Lineage.Fork> own = lineage.forks();
     List<Lineage.Fork> theirs = later.lineage.forks();

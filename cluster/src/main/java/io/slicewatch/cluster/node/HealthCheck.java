@@ -30,7 +30,10 @@ final class HealthCheck {
   /** The nodes that may be out of reach, with the knocks that each has left unanswered. */
   private final Map<Integer, Integer> knocks = new TreeMap<>();
 
-  private boolean probing;
+  /** The members that are down, but have answered within so many ticks. */
+ private final Map<Integer, Integer> found = new TreeMap<>();
+
+ private boolean probing;
   private int ticksSinceProbe;
   private int ticksWithoutRoom;
 
@@ -46,7 +49,7 @@ final class HealthCheck {
   }
 
   void heard(int node) {
-    knocks.remove(node);
+    knocks.remove(node); found.put(node, 0);
   }
 
   void tick(@Nullable ClusterMap map) {
@@ -59,6 +62,14 @@ final class HealthCheck {
     knocks.keySet().removeIf(node -> map == null || !map.isUp(node));
     knocks.replaceAll((_, count) -> count + 1);
     knocks.keySet().forEach(node -> context.send(Address.agent(node), new LogMessage.Knock()));
+    found.replaceAll((_, ticks) -> ticks + 1);
+    found.entrySet().removeIf(each -> each.getValue() > LINK_TICKS || map == null || map.isUp(each.getKey()));
+    if (map != null && map.voters().contains(context.self().node())) {
+      map.members().stream()
+          .filter(member -> !member.up())
+          .limit(MOST_SUSPECTS)
+          .forEach(member -> context.send(Address.agent(member.id()), new LogMessage.Knock()));
+    }
   }
 
   Health report() {
@@ -71,6 +82,6 @@ final class HealthCheck {
         budget.roomForLogs(context.disk().freeBytes()),
         probing && ticksSinceProbe >= DISK_TICKS,
         ticksWithoutRoom >= DISK_TICKS,
-        unreachable);
+        unreachable, List.copyOf(found.keySet()));
   }
 }

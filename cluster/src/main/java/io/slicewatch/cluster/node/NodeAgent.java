@@ -160,7 +160,7 @@ public final class NodeAgent implements Actor {
       case Push push -> takePush(push);
       case Redirect redirect -> link.redirected(from.node(), redirect);
       case Answer answer -> errands.answered(answer);
-      case Stored stored -> peers.learn(stored.map());
+      case Stored stored -> peers.learn(stored.map(), stored.ancestry());
       case ControlMessage.Loaded _ -> loaded();
       case RuleDesk.Prepare done -> {
         preparing = false;
@@ -301,7 +301,7 @@ public final class NodeAgent implements Actor {
     }
     if (map == null || next.version() > map.version()) {
       map = next;
-      peers.learn(next);
+      peers.learn(next, next.ancestry());
       context.send(controller(), new Learned(next));
       Member listed = next.member(self.id());
       admitted |= listed != null && listed.bootId() == self.bootId();

@@ -31,7 +31,7 @@ final class Peers {
    */
   private final Map<Integer, String> vacated = new TreeMap<>();
 
-  private List<Integer> voters = List.of();
+  private List<Integer> voters = List.of(); private Ancestry ancestry = Ancestry.NONE;
   private @Nullable ClusterMap newest;
 
   Peers(Context context, NodeConfig config) {
@@ -53,7 +53,7 @@ final class Peers {
   }
 
   Ancestry ancestry() {
-    return newest == null ? Ancestry.NONE : newest.ancestry();
+    return ancestry;
   }
 
   List<Integer> contacts() {
@@ -73,13 +73,17 @@ final class Peers {
   }
 
   /** A few nodes that have left are kept, so that they can still be told so. */
-  void learn(ClusterMap map) {
+  void learn(ClusterMap map, Ancestry certain) {
+    if (certain.hasMoreForksThan(ancestry) || (!ancestry.hasMoreForksThan(certain) && certain.version() > ancestry.version())) {
+      ancestry = certain;
+      context.setBranch(certain.lineage().branch());
+    }
     ClusterMap before = newest;
     if (before != null && map.version() <= before.version()) {
       return;
     }
     newest = map;
-    context.setBranch(map.control().lineage().branch());
+    
     voters = map.voters();
     if (before != null && before.members().equals(map.members())) {
       return;

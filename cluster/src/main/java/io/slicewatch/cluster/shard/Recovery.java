@@ -185,7 +185,7 @@ final class Recovery {
   }
 
   private void fetch(ShardCopy donor, PositionRange range) {
-    phase = "fetching its state from copy %d on node %d".formatted(donor.id(), donor.node());
+    phase = ShardStatus.FETCHING + " from copy %d on node %d".formatted(donor.id(), donor.node());
     long id = home.context.random().nextLong();
     transfer = new Transfer(id, donor, range, new StateReader(home, range));
     ask(transfer);

@@ -34,7 +34,10 @@ public record ShardStatus(
     List<ShardLoad.HotKey> hotKeys)
     implements Message {
 
-  /** Asks a copy for its status. */
+  /** Starts the phase of a copy that has no state of its own, and asks another for it. */
+ public static final String FETCHING = "fetching its state";
+
+ /** Asks a copy for its status. */
   public record Query() implements Message {}
 
   /**

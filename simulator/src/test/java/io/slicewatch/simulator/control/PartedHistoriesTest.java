@@ -100,7 +100,45 @@ class PartedHistoriesTest {
 
       assertThat(rig.mapOrNull(0)).isNull();
       assertThat(reasons(rig, 0)).singleElement().asString().contains("second controller");
+      assertThat(reasons(rig, 2)).anyMatch(reason -> reason.startsWith("node 0 runs, but"));
+    rig.set(2, "later");
+  }}
+
+  @Test
+  void anOldLeaderFollowsAnOverrideThatLacksOnlyWhatWasNeverCommitted() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      List.of(1, 2).forEach(node -> rig.host(node).losePower());
+      rig.send(0, new Request.SetValue("never committed", ""), _ -> {});
+      rig.run(3);
+      rig.host(0).losePower();
+      rig.boot(2);
+      rig.run(5);
+      override(rig, 2, 0, 1);
+
+      List.of(0, 1).forEach(rig::boot);
+
+      rig.await("all run", 15, rig::allReady);
+    }
+  }
+
+  @Test
+  void votersThatWereSuspendedDuringAnOverrideDoNotMakeItsSideStandDown() {
+    try (ControlRig rig = ControlRig.started(1, 4, 4)) {
+      rig.run(5);
+      List.of(0, 1).forEach(node -> rig.host(node).suspend());
+      rig.world.network().setFilter((from, to, _) -> from.node() < 2 != to.node() < 2);
+      rig.run(5);
+      override(rig, 2, 0, 1);
+      rig.run(1);
+      List.of(0, 1).forEach(node -> rig.host(node).resume());
+      rig.set(0, "on the stale side");
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.run(15);
+
       rig.set(2, "later");
+      assertThat(reasons(rig, 2)).anyMatch(reason -> reason.contains("Two controllers"));
     }
   }
 

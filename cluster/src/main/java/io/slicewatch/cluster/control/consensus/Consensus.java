@@ -56,7 +56,7 @@ public final class Consensus {
   /** What the owner hears. */
   public interface Listener {
     /** The ledger starts from a new map, which may not be committed. It tells where nodes are. */
-    void stored(ClusterMap map);
+    void stored(ClusterMap map, Ancestry ancestry);
 
     /** The disk has been read, and any map on it has been told. */
     void loaded();
@@ -75,7 +75,7 @@ public final class Consensus {
   private final Listener listener;
   private final Ledger ledger;
   private final LearnedMaps learned;
-  private final Recovery recovery;
+  private final Recovery recovery; private final Lapses lapses;
   private final long startedNs;
   private @Nullable RaftGroup group;
   private @Nullable ClusterMap committed;
@@ -94,7 +94,7 @@ public final class Consensus {
     this.ledger = new Ledger(context, FOLDER);
     this.learned = new LearnedMaps(context, FOLDER + "/learned");
     this.recovery = new Recovery(context, this::standing);
-    this.startedNs = context.monotonicNs();
+    this.lapses = new Lapses(context); this.startedNs = context.monotonicNs();
     this.probedNs = startedNs;
   }
 
@@ -124,7 +124,7 @@ public final class Consensus {
     }
     ClusterMap newest = newest();
     if (newest != null) {
-      listener.stored(newest);
+      listener.stored(newest, ancestry());
     } else if (founding != null) {
       adopt(founding);
     }
@@ -180,6 +180,11 @@ public final class Consensus {
         context.wallNs());
   }
 
+  /** The wall clock when this voter was last out of touch with the others for seconds, or 0. */
+  public long lapsedNs() {
+    return voters().size() == 1 ? 0 : lapses.latestWallNs();
+  }
+
   /** The leader proposes one delta at a time, and then hears that it is committed, or resigns. */
   public void propose(MapDelta delta) {
     Objects.requireNonNull(group).propose(delta);
@@ -196,9 +201,7 @@ public final class Consensus {
     if (map.generation() > ledger.generation()) {
       adopt(map);
     }
-    if (group == null && map.version() > Objects.requireNonNull(ledger.base()).version()) {
-      learned.keep(map);
-    }
+    learned.keep(committed);
   }
 
   /** Takes an operator's word that this node's disk is not an old copy. */
@@ -265,7 +268,14 @@ public final class Consensus {
   }
 
   private boolean agreesWith(Ancestry other) {
-    return standing().ancestry().agreesWith(other);
+    return ancestry().agreesWith(other);
+  }
+
+  /** What was never committed was never acted on, so a fork need not have taken account of it. */
+  private Ancestry ancestry() {
+    ClusterMap base = ledger.base();
+    Ancestry started = base == null ? Ancestry.NONE : base.ancestry();
+    return committed == null || started.hasMoreForksThan(committed.ancestry()) ? started : committed.ancestry();
   }
 
   private void receiveRaft(Address from, RaftWire message) {
@@ -275,7 +285,8 @@ public final class Consensus {
     } else if (theirs > ledger.generation()) {
       context.send(from, new Probed(standing()));
     } else if (group != null) {
-      group.receive(from.node(), message);
+      if (message instanceof RaftWire.Append || message instanceof RaftWire.Appended) { lapses.heard(); }
+ group.receive(from.node(), message);
     }
   }
 
@@ -333,11 +344,11 @@ public final class Consensus {
   }
 
   /** Moves on to the generation of a map, and takes this process's seat in it if it has one. */
-  private void adopt(ClusterMap map) {
+  private void adopt(ClusterMap map) { if (group == null) { lapses.forget(); }
     leaveGroup();
     recovery.forget();
     ledger.rebase(map);
-    listener.stored(map);
+    listener.stored(map, ancestry());
     if (map.generation() >= promised && map.control().seats().contains(self)) {
       LOG.info("controller generation {} has voters {}", map.generation(), map.voters());
       vouched = false;
@@ -383,24 +394,18 @@ public final class Consensus {
     ClusterMap base = ledger.base();
     MapDelta last = ledger.lastDelta();
     List<Seat> seats = base == null ? List.of() : base.control().seats();
-    Ancestry newest =
-        last != null
-            ? new Ancestry(last.control().lineage(), last.toVersion())
-            : base != null ? base.ancestry() : Ancestry.NONE;
-    if (committed != null && committed.version() > newest.version()) {
-      newest = committed.ancestry();
-    }
+    long committedVersion = committed == null ? -1 : committed.version();
+    long version = Math.max(base == null ? -1 : base.version(), committedVersion);
     return new Standing(
         self,
         ledger.generation(),
         ledger.lastTerm(),
         ledger.lastIndex(),
-        newest.version(),
-        committed == null ? -1 : committed.version(),
+        last == null ? version : Math.max(version, last.toVersion()), committedVersion,
         seats,
         last == null ? seats : last.control().seats(),
         base == null ? null : base.control().standby(),
-        newest.lineage(),
+        ancestry(),
         promised,
         group != null,
         leader() != NOBODY,

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps on disk the newest committed map of a node that does not vote. Its logs and checkpoints
- * follow that map, so an override that started from an older one would disown them.
+ * Keeps on disk the newest map that a node knows to be committed. Its logs and checkpoints follow
+ * that map, so an override that started from an older one would disown them.
  *
  * <p>One difference is written at a time, and nothing waits for it: a node with a full disk must
  * still follow the map.

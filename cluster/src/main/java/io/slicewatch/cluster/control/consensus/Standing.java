@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param seats the voters of its generation
  * @param nextSeats the voters in its newest map. They differ if its log ends the generation
  * @param standby that of its generation
- * @param lineage that of its newest map
+ * @param ancestry what a map must descend from for it to take that map
  * @param promised it takes part in no generation below this
  * @param running whether it takes part in its generation
  * @param stalled whether its disk has not synced for seconds, so that it counts towards no commit
@@ -34,7 +34,7 @@ public record Standing(
     List<Seat> seats,
     List<Seat> nextSeats,
     @Nullable Seat standby,
-    Lineage lineage,
+    Ancestry ancestry,
     long promised,
     boolean running,
     boolean hearsLeader,
@@ -52,9 +52,7 @@ public record Standing(
     return process.node();
   }
 
-  Ancestry ancestry() {
-    return new Ancestry(lineage, version);
-  }
+  
 
   /** The nodes that could hold something newer. */
   List<Integer> voters() {
