@@ -25,7 +25,7 @@ be older than others that had it.
 
 Forgetting idle sources must be the same in every replay, because later notes name those that stay. It is therefore done when a frontier is applied, and not by the primary.
 
-**Cost.** Entries and heads are version 4, and batches version 5. Each post logs its used types again, about 25 bytes a field. A lane takes at most about 1,700 new keys a second for long. Receipts take up to 10 MiB,
+**Cost.** Entries and heads are version 4, and batches version 5. Each post logs its used types again, about 25 bytes a field. A lane takes at most about 1,700 new keys a second for long. Receipts take up to 11 MiB,
 twice on a primary. Emitters past a lane's first million are named in every batch. Speed was not measured.
 
 **Left.**

@@ -1,6 +1,6 @@
 # N30: one client's half-sent post held up every posted type for 24 s
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that was asked to break the fix of [V8](V8-slow-posts.md), which caused it. No release has it.
 
@@ -12,8 +12,8 @@ whatever anyone posted meanwhile was a gap. I had thought only of the slow clien
 **Fix.** The sweep waits 3 s for an unfinished request, and then passes it without counting it as turned away. If the post does end later, it is dated from its first
 byte, and is a gap for its own types.
 
-**Test.** `ArrivalsTest.aPostThatNeverEndsIsSoonPassedAndTurnsNobodyAway`.
+A body that took over 1 s still made the lane await retries. The lane is now told how long the upload took, and gives such a post a gap of its own types and keys.
+
+**Tests.** `ArrivalsTest.aPostThatNeverEndsIsSoonPassedAndTurnsNobodyAway`, `OwnTimesTest`.
 
 **Cost.** A half-sent post still delays the alerts of types without times by up to 3 s.
-
-**Left.** A body that takes over 1 s to arrive makes the lane await retries, which puts other clients' posts in doubt.

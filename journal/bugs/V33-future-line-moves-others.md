@@ -9,7 +9,7 @@ State: fixed
 **Cause.** The refused event was given the present as an exact time, which became its source's last time.
 
 **Fix.** It moves nothing. If only its tag is wrong, its own time or stamp stands. Otherwise it lies after its source's last event and promise, and before its next event or the present. That stretch is its
-bound, and a gap for its type if it is over 2 s. The post's promise was suggested as the end, but says nothing of the events in that post. This also places a Kafka record from the future where it lies (part of V9).
+bound, and a gap for its type if it is over 1 s. The post's promise was suggested as the end, but says nothing of the events in that post. This also places a Kafka record from the future where it lies (part of V9).
 
 **Tests.** `OwnTimesTest`. Both scripts pass.
 

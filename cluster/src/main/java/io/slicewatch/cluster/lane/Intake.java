@@ -322,12 +322,11 @@ final class Intake {
       logRefused(source, reason, Math.max(source.lastNs, timeNs), errorNs, refusals);
       return;
     }
-    long middleNs = when.fromNs + (when.untilNs - when.fromNs) / 2;
-    errorNs += when.untilNs - middleNs;
-    if (errorNs > Protocol.MAX_ERROR_NS) {
-      stretchOfRecord(source, middleNs - errorNs, middleNs + errorNs);
+    // Rules doubt what comes after a drop's place, so that is the earliest that it may have had.
+    if (errorNs + when.untilNs - when.fromNs > Protocol.MAX_ERROR_NS) {
+      stretchOfRecord(source, when.fromNs - errorNs, when.untilNs + errorNs);
     }
-    logRefused(source, reason, middleNs, errorNs, refusals);
+    logRefused(source, reason, when.fromNs, errorNs + when.untilNs - when.fromNs, refusals);
   }
 
   /** An emitter that drops an event for its own time gives it the earliest that it can have had. */

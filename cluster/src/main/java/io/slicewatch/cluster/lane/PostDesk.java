@@ -50,6 +50,7 @@ public final class PostDesk implements Actor {
    * @param earliestNs the last moment at which it had not reached the node
    * @param change the newest change that the node knew when it read the events
    * @param again the answer that made the node read this post again, if one did
+   * @param uploadNs see {@link Post.Arrival}
    */
   public record Submit(
       Post post,
@@ -58,8 +59,21 @@ public final class PostDesk implements Actor {
       long earliestNs,
       long readNs,
       int change,
-      @Nullable Reread again)
+      @Nullable Reread again,
+      long uploadNs)
       implements Message {
+    /** Submits a post that arrived all at once. */
+    public Submit(
+        Post post,
+        boolean refused,
+        boolean onArrival,
+        long earliestNs,
+        long readNs,
+        int change,
+        @Nullable Reread again) {
+      this(post, refused, onArrival, earliestNs, readNs, change, again, 0);
+    }
+
     /** Submits a post whose reading no change of rules can outdate. */
     public Submit(Post post, boolean refused, boolean onArrival, long earliestNs, long readNs) {
       this(post, refused, onArrival, earliestNs, readNs, Integer.MAX_VALUE, null);
@@ -205,7 +219,10 @@ public final class PostDesk implements Actor {
     long offsetNs = clock.nowNs() - context.monotonicNs();
     Post.Arrival arrival =
         new Post.Arrival(
-            earliestAt(submit.earliestNs()), submit.readNs() + offsetNs, clock.errorNs());
+            earliestAt(submit.earliestNs()),
+            submit.readNs() + offsetNs,
+            clock.errorNs(),
+            submit.uploadNs());
     List<Post.Part> parts = submit.post().parts();
     Post.Part first = parts.getFirst();
     Open before = submit.again() == null ? null : rereading.remove(submit.again().id());

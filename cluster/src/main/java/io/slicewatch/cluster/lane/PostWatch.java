@@ -103,14 +103,18 @@ final class PostWatch {
   /**
    * Events of these types are about to be stamped, having arrived no earlier than {@code
    * earliestNs}. Tells whether they fall in a gap that reaches back to that time.
+   *
+   * @param isSlow whether they need such a gap even if no retries are awaited
    */
-  boolean arrived(Collection<String> types, long earliestNs) {
+  boolean arrived(Collection<String> types, long earliestNs, boolean isSlow) {
     expect(types);
     noticeSilence();
     if (awaitsRetries()) {
       openGaps(types, earliestNs);
+    } else if (isSlow && !types.isEmpty()) {
+      gaps.delayed(List.copyOf(types), earliestNs, clock.nowNs() + Protocol.MAX_AHEAD_NS);
     }
-    return awaitsRetries();
+    return awaitsRetries() || isSlow;
   }
 
   /**

@@ -278,10 +278,13 @@ final class Posts {
         Math.clamp(openNs, arrival.earliestNs() - arrival.errorNs(), arrival.earliestNs());
     if (post.arrival() != null && !types.isEmpty()) {
       earliestNs = Math.min(earliestNs, refusedFromNs);
-      if (firstNs - earliestNs > Protocol.MAX_ERROR_NS) {
+      // A slow upload says nothing of what other clients' posts may have met.
+      long wholeNs = Math.min(arrival.earliestNs() + arrival.uploadNs(), refusedFromNs);
+      boolean isSlow = firstNs - earliestNs > Protocol.MAX_ERROR_NS;
+      if (isSlow && (arrival.uploadNs() == 0 || firstNs - wholeNs > Protocol.MAX_ERROR_NS)) {
         postWatch.keptOut(earliestNs);
       }
-      if (postWatch.arrived(awaited(post, types), earliestNs)) {
+      if (postWatch.arrived(awaited(post, types), earliestNs, isSlow)) {
         // The gap stands for the wait, so the bound need not.
         earliestNs = Math.max(earliestNs, Math.max(latestOpenNs, firstNs - arrival.errorNs()));
       }

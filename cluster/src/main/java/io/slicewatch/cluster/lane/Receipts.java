@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Receipts come in batches, each sorted by a hash of the sources' identities. The newer batches
  * have each source's next sequence number. The older ones have only the hashes, which is enough to
  * refuse a retry. A receipt is dropped only when it is both old and one of very many, and the lane
- * takes no new keys while it has too many that are not old. In all they take about 10 MiB at most.
+ * takes no new keys while it has too many that are not old. In all they take about 11 MiB at most.
  */
 final class Receipts {
   static final Duration KEPT_FOR = Duration.ofMinutes(10);
@@ -32,8 +32,8 @@ final class Receipts {
    *
    * @param settledNs see {@link Source#settledNs}
    */
-  record Receipt(long nextSequence, boolean hadRefusals, long settledNs) {
-    private static final Receipt UNNUMBERED = new Receipt(-1, false, 0);
+  record Receipt(long firstSequence, long nextSequence, boolean hadRefusals, long settledNs) {
+    private static final Receipt UNNUMBERED = new Receipt(0, -1, false, 0);
 
     private Receipt later(Receipt other) {
       return other.nextSequence >= nextSequence ? other : this;
@@ -45,16 +45,22 @@ final class Receipts {
    *
    * @param numbers for each ID, twice its next sequence number, plus one if it had refusals. It is
    *     empty in an older batch
-   * @param settledNs one for each number. It is null before version 4 of the head
+   * @param firsts one for each number. It is null before version 4 of the head, as is the next
    * @param leftNs when the last of them left
    */
-  record Batch(long[] ids, long[] numbers, long @Nullable [] settledNs, long leftNs) {
+  record Batch(
+      long[] ids,
+      long[] numbers,
+      long @Nullable [] firsts,
+      long @Nullable [] settledNs,
+      long leftNs) {
     private static Batch of(SortedMap<Long, Receipt> receipts, long leftNs) {
       List<Receipt> numbered =
           receipts.values().stream().filter(receipt -> receipt.nextSequence >= 0).toList();
       return new Batch(
           receipts.keySet().stream().mapToLong(Long::longValue).toArray(),
           numbered.stream().mapToLong(r -> 2 * r.nextSequence + (r.hadRefusals ? 1 : 0)).toArray(),
+          numbered.stream().mapToLong(Receipt::firstSequence).toArray(),
           numbered.stream().mapToLong(Receipt::settledNs).toArray(),
           leftNs);
     }
@@ -66,7 +72,10 @@ final class Receipts {
     private Receipt at(int index) {
       return hasNumbers()
           ? new Receipt(
-              numbers[index] / 2, numbers[index] % 2 == 1, settledNs == null ? 0 : settledNs[index])
+              firsts == null ? 0 : firsts[index],
+              numbers[index] / 2,
+              numbers[index] % 2 == 1,
+              settledNs == null ? 0 : settledNs[index])
           : Receipt.UNNUMBERED;
     }
 
@@ -129,7 +138,7 @@ final class Receipts {
         long settledNs = Math.max(source.settledNs, source.postedPromiseNs);
         receipts.merge(
             idOf(source.info, source.visit),
-            new Receipt(source.nextSequence, source.refused > 0, settledNs),
+            new Receipt(source.firstSequence, source.nextSequence, source.refused > 0, settledNs),
             Receipt::later);
       }
       Batch newest = Batch.of(receipts, nowNs);
@@ -168,7 +177,7 @@ final class Receipts {
         hasDropped = true;
         return;
       } else if (size > LEAST_NUMBERED && batch.hasNumbers()) {
-        batches.set(i, new Batch(batch.ids, new long[0], null, batch.leftNs));
+        batches.set(i, new Batch(batch.ids, new long[0], null, null, batch.leftNs));
       }
       size += batch.ids.length;
     }

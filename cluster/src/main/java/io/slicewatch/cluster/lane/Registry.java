@@ -122,7 +122,7 @@ final class Registry {
       return known;
     }
     long next = receipt.nextSequence();
-    draft.note(new Note.Opened(ref, info.encode(), visit, 0, next, 0));
+    draft.note(new Note.Opened(ref, info.encode(), visit, receipt.firstSequence(), next, 0));
     draft.note(new Note.Wrote(ref, next, receipt.hadRefusals() ? 1 : 0, 0, receipt.settledNs()));
     draft.note(new Note.Standing(ref, Note.Phase.RETIRED, 0, 0));
     state.source(ref).promiseNs = termStartNs;

@@ -193,7 +193,8 @@ final class EventRoutes {
         call.arrival().earliestNs(),
         call.arrival().readNs(),
         change,
-        again);
+        again,
+        Math.max(0, call.arrival().wholeNs() - call.arrival().earliestNs()));
   }
 
   CompletableFuture<Message> submit(PostDesk.Submit submit) {

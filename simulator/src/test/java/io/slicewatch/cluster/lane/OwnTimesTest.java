@@ -95,8 +95,8 @@ class OwnTimesTest {
     send(posted.as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(0, startNs + 200 * MS, false)));
 
     assertThat(rig.timesNs).containsExactly(startNs + 100 * MS, startNs + 200 * MS);
-    assertThat(rig.refusals.getFirst().originalNs()).isEqualTo(startNs + 150 * MS);
-    assertThat(rig.refusals.getFirst().errorNs()).isEqualTo(50 * MS);
+    assertThat(rig.refusals.getFirst().originalNs()).isEqualTo(startNs + 100 * MS);
+    assertThat(rig.refusals.getFirst().errorNs()).isEqualTo(100 * MS);
     assertThat(rig.notices).isEmpty();
   }
 
@@ -303,6 +303,22 @@ class OwnTimesTest {
     assertThat(rig.answers().getLast())
         .isEqualTo(new Post.Conflict(Post.Conflict.Cause.OUT_OF_SEQUENCE, 5, 7L));
     assertThat(rig.toAgent).contains(new LaneMessage.Retired(List.of(""), List.of()));
+  }
+
+  @Test
+  void aSlowUploadIsAGapForItsOwnTypesAndKeysAndMakesNobodyAwaitRetries() {
+    rig.run(3000);
+    Post slow = new Posted(RULES).event("", "login", "slow").unnumbered();
+    long nowNs = rig.nowNs();
+    send(slow.with(slow.parts(), new Post.Arrival(nowNs - 1500 * MS, nowNs, 0, 1490 * MS)));
+    Post prompt = new Posted(RULES).event("", "tick", "prompt").as(Post.Numbering.NODE, 9, 0, null);
+    send(prompt.with(prompt.parts(), new Post.Arrival(rig.nowNs(), rig.nowNs(), 0)));
+    rig.run(500);
+
+    assertThat(rig.transcript).containsExactly("Stretch", "slow", "Narrowed", "prompt");
+    Gap gap = ((GapNotice.Stretch) rig.notices.getFirst()).gap();
+    assertThat(gap.types()).containsExactly("login");
+    assertThat(gap.fromNs()).isEqualTo(nowNs - 1500 * MS);
   }
 
   private void promise(long promiseNs, boolean closes) {

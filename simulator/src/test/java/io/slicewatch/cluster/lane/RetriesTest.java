@@ -39,7 +39,7 @@ class RetriesTest {
     receipts.add(List.of(old), 0);
 
     fill(receipts, 0, 100_000);
-    assertThat(receipts.find(old.info, 0)).isEqualTo(new Receipts.Receipt(5, false, 0));
+    assertThat(receipts.find(old.info, 0)).isEqualTo(new Receipts.Receipt(0, 5, false, 0));
 
     fill(receipts, 100_000, 500_000);
     assertThat(receipts.find(old.info, 0)).isNull();
@@ -95,6 +95,24 @@ class RetriesTest {
     rig.run(1500);
 
     assertThat(rig.transcript).containsExactly("a", "b", "c");
+  }
+
+  /** An earlier release let a source's first post start at any number. */
+  @Test
+  void eventsFromBeforeAnOldSourcesFirstNumberAreRefusedEvenFromItsReceipt() {
+    LaneState old = LaneState.fromHead(rig.head());
+    byte[] info = new SourceInfo("shop", 1, Posts.HOST, 0, true, List.of()).encode();
+    old.note(new Note.Opened(0, info, 0, 1, 2, 0));
+    old.note(new Note.Standing(0, Note.Phase.RETIRED, 0, 0));
+    rig.fallBackTo(old.toHead());
+    rig.run(500);
+    rig.trim();
+    assertThat(LaneState.fromHead(rig.head()).sources()).isEmpty();
+
+    assertThat(answerTo(tick("shop", "first", 0)))
+        .isEqualTo(new Post.Conflict(Post.Conflict.Cause.FORGOTTEN, 2));
+    rig.run(1500);
+    assertThat(rig.transcript).containsExactly("refused first");
   }
 
   @Test
