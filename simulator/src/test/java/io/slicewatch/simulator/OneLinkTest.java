@@ -24,7 +24,6 @@ class OneLinkTest {
       """;
 
   private final World world = new World(1);
-  
 
   @AfterEach
   void shutDown() {

@@ -1,12 +1,11 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.shard.ShardStatus;
-import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -17,6 +16,7 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -65,10 +65,11 @@ class VouchesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoredDiskMakesAGapAndATrueOneDoesNot(boolean restored) {
-    
+
     Host survivor = laneHolderBesideNodeOne();
     List<Host> machine = List.of(world.host(0), world.host(2));
-    List<FakeDisk.Image> old = machine.stream().map(host -> host.disk().image()).toList();  emit("open");
+    List<FakeDisk.Image> old = machine.stream().map(host -> host.disk().image()).toList();
+    emit("open");
     cluster.hosts().forEach(Host::losePower);
     for (int i = 0; i < 2; i++) {
       restart(machine.get(i), restored ? old.get(i) : machine.get(i).disk().image());
@@ -105,7 +106,13 @@ class VouchesTest {
 
     assertThat(cluster.map().shards())
         .filteredOn(copy -> copy.node() == survivor.id())
-        .map(copy -> operator.await(Address.shard(copy.node(), copy.id()), new ShardStatus.Query(), Duration.ofSeconds(1)).orElseThrow())
+        .map(copy ->
+            operator
+                .await(
+                    Address.shard(copy.node(), copy.id()),
+                    new ShardStatus.Query(),
+                    Duration.ofSeconds(1))
+                .orElseThrow())
         .map(status -> ((ShardStatus) status).phase())
         .containsOnly("running");
   }

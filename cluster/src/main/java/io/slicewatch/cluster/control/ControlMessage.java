@@ -62,10 +62,14 @@ public sealed interface ControlMessage extends Message {
    * @param diskIsStuck whether a small write has taken many seconds, as on a full or hung disk
    * @param lacksRoom whether its disk has had no room for a checkpoint for as long
    * @param unreachable members that it needs, and that do not answer it
- * @param foundRunning members that are down in the map, but answer it
+   * @param foundRunning members that are down in the map, but answer it
    */
   record Health(
-      long roomBytes, boolean diskIsStuck, boolean lacksRoom, List<Integer> unreachable, List<Integer> foundRunning) {}
+      long roomBytes,
+      boolean diskIsStuck,
+      boolean lacksRoom,
+      List<Integer> unreachable,
+      List<Integer> foundRunning) {}
 
   /** From an actor to its own agent: it has had no answer from another node for seconds. */
   record Unheard(int node) implements ControlMessage {}

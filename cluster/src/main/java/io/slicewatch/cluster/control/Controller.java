@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Learned;
@@ -8,6 +7,7 @@ import io.slicewatch.cluster.control.ControlMessage.Redirect;
 import io.slicewatch.cluster.control.ControlMessage.Stored;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.control.consensus.Impasse;
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;

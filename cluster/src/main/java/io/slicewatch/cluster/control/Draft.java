@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.runtime.Context;
 import java.util.ArrayList;

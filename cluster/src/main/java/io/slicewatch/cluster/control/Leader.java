@@ -104,7 +104,10 @@ final class Leader {
   void receive(Address from, Message message) {
     ClusterMap map = draft.map();
     switch (message) {
-      case Heartbeat heartbeat when !heartbeat.ancestry().agreesWith(feed.map().ancestry()) -> { liveness.heardParted(from.node(), context.monotonicNs()); feed.call(from.node(), leadership()); }
+      case Heartbeat heartbeat when !heartbeat.ancestry().agreesWith(feed.map().ancestry()) -> {
+        liveness.heardParted(from.node(), context.monotonicNs());
+        feed.call(from.node(), leadership());
+      }
       case Heartbeat heartbeat -> hear(from, heartbeat);
       case Forward forward when forward.token() == token ->
           requests.take(from, forward, consensus.term());
@@ -227,7 +230,8 @@ final class Leader {
     if (history.lowDisks().isEmpty()) {
       checkpoints.forgiveLaggards();
     }
-    draft.set(upkeep.run(shunning.review(reviewed, checkpoints.laggards(reviewed)))); draft.set(shunning.giveWay(draft.map()));
+    draft.set(upkeep.run(shunning.review(reviewed, checkpoints.laggards(reviewed))));
+    draft.set(shunning.giveWay(draft.map()));
     for (LaneLeveller.Order order : lanes.advance(feed.map())) {
       context.send(feed.map().log(order.lane()).primary(), order.shed());
     }

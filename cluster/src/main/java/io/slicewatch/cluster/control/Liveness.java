@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.control;
 
-import java.util.TreeMap;
-import java.util.List;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * When the leader last heard from each node. No failover waits for this: logs watch their own
@@ -22,7 +22,7 @@ final class Liveness {
   private final Map<Integer, Long> heardNs = new HashMap<>();
   private final Map<Integer, Long> downSinceNs = new HashMap<>();
   private final Map<Integer, Long> partedNs = new TreeMap<>();
- private long listeningSinceNs;
+  private long listeningSinceNs;
   private long nowNs;
   private long periodNs;
 
@@ -34,7 +34,9 @@ final class Liveness {
 
   void heard(int node, long atNs) {
     heardNs.put(node, atNs);
-    downSinceNs.remove(node); partedNs.remove(node); }
+    downSinceNs.remove(node);
+    partedNs.remove(node);
+  }
 
   /** A node runs, but does not count, because its map and the leader's have parted. */
   void heardParted(int node, long atNs) {

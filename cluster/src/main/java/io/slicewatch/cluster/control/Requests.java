@@ -252,7 +252,8 @@ final class Requests {
             node, new NodeLoad(node, load.cpuCores(), 0, 0, load.connections()), NodeLoad::plus);
       }
     }
-    List<ControllerStatus.Wait> waits = new ArrayList<>(shunning.waits(map)); liveness.parted().stream().map(Waits::ofParted).forEach(waits::add);
+    List<ControllerStatus.Wait> waits = new ArrayList<>(shunning.waits(map));
+    liveness.parted().stream().map(Waits::ofParted).forEach(waits::add);
     waits.addAll(
         Waits.of(
             map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven));

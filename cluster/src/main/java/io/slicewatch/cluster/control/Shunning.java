@@ -1,12 +1,11 @@
 package io.slicewatch.cluster.control;
 
-import java.util.stream.Stream;
-import io.slicewatch.cluster.map.Seat;
 import io.slicewatch.cluster.control.ControlMessage.Health;
 import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Seat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,8 @@ final class Shunning {
   /** For how many rounds on end each node has had a trouble, or if negative, has had none. */
   private final Map<Integer, Integer> rounds = new HashMap<>();
 
-  private Map<Integer, String> troubles = Map.of(); private int roundsDeaf;
+  private Map<Integer, String> troubles = Map.of();
+  private int roundsDeaf;
 
   Shunning(int self, Liveness liveness) {
     this.self = self;
@@ -81,7 +82,8 @@ final class Shunning {
 
   /**
    * A node that only the leader cannot hear is down for everyone. If the cluster cannot do without
-   * it, this gives the first seat, and so the lead, to a voter that hears it. Call it once a second.
+   * it, this gives the first seat, and so the lead, to a voter that hears it. Call it once a
+   * second.
    */
   ClusterMap giveWay(ClusterMap map) {
     Seat heir =
@@ -94,12 +96,14 @@ final class Shunning {
       return map;
     }
     roundsDeaf = 0;
-    return map.withSeats(Stream.concat(Stream.of(heir), map.control().seats().stream()).distinct().toList());
+    return map.withSeats(
+        Stream.concat(Stream.of(heir), map.control().seats().stream()).distinct().toList());
   }
 
   private boolean hearsADownNode(ClusterMap map, @Nullable Health health) {
     return health != null
-        && health.foundRunning().stream().anyMatch(node -> !map.isUp(node) && !liveness.parted().contains(node));
+        && health.foundRunning().stream()
+            .anyMatch(node -> !map.isUp(node) && !liveness.parted().contains(node));
   }
 
   List<Wait> waits(ClusterMap map) {
@@ -145,7 +149,10 @@ final class Shunning {
     // The leader hears both ends, and the end with more failed links is the likelier cause.
     Comparator<Integer> blame =
         Comparator.<Integer, Boolean>comparing(found::containsKey)
-            .thenComparing(node -> canDoWithout(map, map.members().stream().filter(member -> member.id() == node).toList())).thenComparing(node -> isShunned(map.member(node)))
+            .thenComparing(node ->
+                canDoWithout(
+                    map, map.members().stream().filter(member -> member.id() == node).toList()))
+            .thenComparing(node -> isShunned(map.member(node)))
             .thenComparing(node -> node != self)
             .thenComparingInt(node -> cuts.getOrDefault(node, Set.of()).size())
             .thenComparingInt(node -> node);

@@ -87,7 +87,8 @@ final class Waits {
 
   static Wait ofParted(int node) {
     String reason =
-        "node %d runs, but knows of decisions that an override left out. See 'Two controllers' in docs/operations.md".formatted(node);
+        "node %d runs, but knows of decisions that an override left out. See 'Two controllers' in docs/operations.md"
+            .formatted(node);
     return new Wait(List.of(node), reason, "");
   }
 

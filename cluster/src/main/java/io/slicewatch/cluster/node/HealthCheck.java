@@ -31,9 +31,9 @@ final class HealthCheck {
   private final Map<Integer, Integer> knocks = new TreeMap<>();
 
   /** The members that are down, but have answered within so many ticks. */
- private final Map<Integer, Integer> found = new TreeMap<>();
+  private final Map<Integer, Integer> found = new TreeMap<>();
 
- private boolean probing;
+  private boolean probing;
   private int ticksSinceProbe;
   private int ticksWithoutRoom;
 
@@ -49,7 +49,8 @@ final class HealthCheck {
   }
 
   void heard(int node) {
-    knocks.remove(node); found.put(node, 0);
+    knocks.remove(node);
+    found.put(node, 0);
   }
 
   void tick(@Nullable ClusterMap map) {
@@ -63,7 +64,9 @@ final class HealthCheck {
     knocks.replaceAll((_, count) -> count + 1);
     knocks.keySet().forEach(node -> context.send(Address.agent(node), new LogMessage.Knock()));
     found.replaceAll((_, ticks) -> ticks + 1);
-    found.entrySet().removeIf(each -> each.getValue() > LINK_TICKS || map == null || map.isUp(each.getKey()));
+    found
+        .entrySet()
+        .removeIf(each -> each.getValue() > LINK_TICKS || map == null || map.isUp(each.getKey()));
     if (map != null && map.voters().contains(context.self().node())) {
       map.members().stream()
           .filter(member -> !member.up())
@@ -82,6 +85,7 @@ final class HealthCheck {
         budget.roomForLogs(context.disk().freeBytes()),
         probing && ticksSinceProbe >= DISK_TICKS,
         ticksWithoutRoom >= DISK_TICKS,
-        unreachable, List.copyOf(found.keySet()));
+        unreachable,
+        List.copyOf(found.keySet()));
   }
 }

@@ -31,7 +31,8 @@ final class Peers {
    */
   private final Map<Integer, String> vacated = new TreeMap<>();
 
-  private List<Integer> voters = List.of(); private Ancestry ancestry = Ancestry.NONE;
+  private List<Integer> voters = List.of();
+  private Ancestry ancestry = Ancestry.NONE;
   private @Nullable ClusterMap newest;
 
   Peers(Context context, NodeConfig config) {
@@ -74,7 +75,8 @@ final class Peers {
 
   /** A few nodes that have left are kept, so that they can still be told so. */
   void learn(ClusterMap map, Ancestry certain) {
-    if (certain.hasMoreForksThan(ancestry) || (!ancestry.hasMoreForksThan(certain) && certain.version() > ancestry.version())) {
+    if (certain.hasMoreForksThan(ancestry)
+        || (!ancestry.hasMoreForksThan(certain) && certain.version() > ancestry.version())) {
       ancestry = certain;
       context.setBranch(certain.lineage().branch());
     }
@@ -83,7 +85,7 @@ final class Peers {
       return;
     }
     newest = map;
-    
+
     voters = map.voters();
     if (before != null && before.members().equals(map.members())) {
       return;

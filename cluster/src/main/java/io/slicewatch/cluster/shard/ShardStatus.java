@@ -35,9 +35,9 @@ public record ShardStatus(
     implements Message {
 
   /** Starts the phase of a copy that has no state of its own, and asks another for it. */
- public static final String FETCHING = "fetching its state";
+  public static final String FETCHING = "fetching its state";
 
- /** Asks a copy for its status. */
+  /** Asks a copy for its status. */
   public record Query() implements Message {}
 
   /**

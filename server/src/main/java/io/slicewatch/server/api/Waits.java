@@ -159,25 +159,32 @@ final class Waits {
   }
 
   /** A copy that is not live yet is being made, and others cover its positions meanwhile. */
-  private static void addShard(List<Wait> waits, ShardCopy copy, Survey survey) { ShardStatus shard = survey.shards().get(copy.id());
+  private static void addShard(List<Wait> waits, ShardCopy copy, Survey survey) {
+    ShardStatus shard = survey.shards().get(copy.id());
     if (shard != null && copy.live() && !WORKING_PHASES.contains(shard.phase())) {
       String reason = "shard %d on node %d is %s".formatted(copy.id(), copy.node(), shard.phase());
       waits.add(Wait.onNodes(reason, List.of(copy.node()), ""));
-      if (survey.map().shards().stream().filter(other -> overlap(copy, other)).allMatch(other -> lacksState(survey, other))) {
+      if (survey.map().shards().stream()
+          .filter(other -> overlap(copy, other))
+          .allMatch(other -> lacksState(survey, other))) {
         String lost =
-            "no running node has the state of shard %d. Unless one that is down returns with it, the cluster must be founded anew".formatted(copy.id());
+            "no running node has the state of shard %d. Unless one that is down returns with it, the cluster must be founded anew"
+                .formatted(copy.id());
         waits.add(Wait.onNodes(lost, List.of(copy.node()), ""));
       }
     }
   }
 
   private static boolean overlap(ShardCopy one, ShardCopy other) {
-    return Long.compareUnsigned(one.firstPosition(), other.lastPosition()) <= 0 && Long.compareUnsigned(other.firstPosition(), one.lastPosition()) <= 0;
+    return Long.compareUnsigned(one.firstPosition(), other.lastPosition()) <= 0
+        && Long.compareUnsigned(other.firstPosition(), one.lastPosition()) <= 0;
   }
 
   private static boolean lacksState(Survey survey, ShardCopy copy) {
     ShardStatus shard = survey.shards().get(copy.id());
-    return shard == null ? !survey.map().isUp(copy.node()) : shard.phase().startsWith(ShardStatus.FETCHING);
+    return shard == null
+        ? !survey.map().isUp(copy.node())
+        : shard.phase().startsWith(ShardStatus.FETCHING);
   }
 
   private static void addLog(List<Wait> waits, LogStatus log) {

@@ -252,7 +252,9 @@ class ConsensusTest {
       assertThat(rig.map(0).generation()).isEqualTo(2);
       assertThat(rig.status(0).leader()).isEqualTo(leader);
       assertThat(rig.host(1).disk().paths())
-          .filteredOn(p -> p.startsWith("controller/")).map(p -> p.replaceFirst("[0-9]+$", "")).containsExactly("controller/", "controller/learned/");
+          .filteredOn(p -> p.startsWith("controller/"))
+          .map(p -> p.replaceFirst("[0-9]+$", ""))
+          .containsExactly("controller/", "controller/learned/");
     }
   }
 

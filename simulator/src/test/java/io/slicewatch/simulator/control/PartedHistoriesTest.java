@@ -101,8 +101,9 @@ class PartedHistoriesTest {
       assertThat(rig.mapOrNull(0)).isNull();
       assertThat(reasons(rig, 0)).singleElement().asString().contains("second controller");
       assertThat(reasons(rig, 2)).anyMatch(reason -> reason.startsWith("node 0 runs, but"));
-    rig.set(2, "later");
-  }}
+      rig.set(2, "later");
+    }
+  }
 
   @Test
   void anOldLeaderFollowsAnOverrideThatLacksOnlyWhatWasNeverCommitted() {

@@ -75,7 +75,8 @@ public final class Consensus {
   private final Listener listener;
   private final Ledger ledger;
   private final LearnedMaps learned;
-  private final Recovery recovery; private final Lapses lapses;
+  private final Recovery recovery;
+  private final Lapses lapses;
   private final long startedNs;
   private @Nullable RaftGroup group;
   private @Nullable ClusterMap committed;
@@ -94,7 +95,8 @@ public final class Consensus {
     this.ledger = new Ledger(context, FOLDER);
     this.learned = new LearnedMaps(context, FOLDER + "/learned");
     this.recovery = new Recovery(context, this::standing);
-    this.lapses = new Lapses(context); this.startedNs = context.monotonicNs();
+    this.lapses = new Lapses(context);
+    this.startedNs = context.monotonicNs();
     this.probedNs = startedNs;
   }
 
@@ -275,7 +277,9 @@ public final class Consensus {
   private Ancestry ancestry() {
     ClusterMap base = ledger.base();
     Ancestry started = base == null ? Ancestry.NONE : base.ancestry();
-    return committed == null || started.hasMoreForksThan(committed.ancestry()) ? started : committed.ancestry();
+    return committed == null || started.hasMoreForksThan(committed.ancestry())
+        ? started
+        : committed.ancestry();
   }
 
   private void receiveRaft(Address from, RaftWire message) {
@@ -285,8 +289,10 @@ public final class Consensus {
     } else if (theirs > ledger.generation()) {
       context.send(from, new Probed(standing()));
     } else if (group != null) {
-      if (message instanceof RaftWire.Append || message instanceof RaftWire.Appended) { lapses.heard(); }
- group.receive(from.node(), message);
+      if (message instanceof RaftWire.Append || message instanceof RaftWire.Appended) {
+        lapses.heard();
+      }
+      group.receive(from.node(), message);
     }
   }
 
@@ -344,7 +350,10 @@ public final class Consensus {
   }
 
   /** Moves on to the generation of a map, and takes this process's seat in it if it has one. */
-  private void adopt(ClusterMap map) { if (group == null) { lapses.forget(); }
+  private void adopt(ClusterMap map) {
+    if (group == null) {
+      lapses.forget();
+    }
     leaveGroup();
     recovery.forget();
     ledger.rebase(map);
@@ -401,7 +410,8 @@ public final class Consensus {
         ledger.generation(),
         ledger.lastTerm(),
         ledger.lastIndex(),
-        last == null ? version : Math.max(version, last.toVersion()), committedVersion,
+        last == null ? version : Math.max(version, last.toVersion()),
+        committedVersion,
         seats,
         last == null ? seats : last.control().seats(),
         base == null ? null : base.control().standby(),

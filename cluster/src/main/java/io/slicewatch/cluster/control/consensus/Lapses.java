@@ -32,7 +32,9 @@ final class Lapses {
   /** When the last lapse ended, which is now if it goes on, or 0 if there was none. */
   long latestWallNs() {
     long wallNs = context.wallNs();
-    return Math.max(context.monotonicNs() - heardNs, wallNs - heardWallNs) > LEAST_NS ? wallNs : endedWallNs;
+    return Math.max(context.monotonicNs() - heardNs, wallNs - heardWallNs) > LEAST_NS
+        ? wallNs
+        : endedWallNs;
   }
 
   /** A process that is newly seated has missed nothing that the map does not show. */

@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.control.consensus;
 
 import io.slicewatch.cluster.map.Ancestry;
-import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.Seat;
 import java.util.Collection;
 import java.util.Comparator;
@@ -51,8 +50,6 @@ public record Standing(
   int node() {
     return process.node();
   }
-
-  
 
   /** The nodes that could hold something newer. */
   List<Integer> voters() {
