@@ -12,4 +12,6 @@ State: fixed
 
 **Test.** `TruthfulAnswersTest.everyRefusedLineIsListedAndARetryClaimsNoneAsAccepted`.
 
+The tester's script passes for the long list. For the retry it looks for a count, and now finds none, which its report had named as a right answer.
+
 **Cost.** `accepted` is no longer in every 422. A source that has ever had a refusal gets that answer for every retry, since the lane does not keep which events they were.

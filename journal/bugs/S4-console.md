@@ -14,9 +14,10 @@ State: partly fixed
 | Matches fell to 0 at a restart, unexplained | The table says since when they count |
 | Look up and a rule's page kept old data | Both refresh |
 | `account=bob-1`, as commands print it, found nothing, and a pasted blank went unnoticed | The filter drops the name, and Look up warns of the blank |
-| "Not answering" stayed with Live off; two Escapes closed the sign-in for good; the list of rules lost the focus; Live came back on | Each mended |
+| "Not answering" stayed with Live off; two Escapes closed the sign-in for good; the list of rules lost the focus; Live came back on; going back from an alert lost the place | Each mended |
 
 **Tests.** `ConsoleDoubtTest`, and the Escapes in `SecuredClusterTest`.
 
 **Left.** Alerts are listed in the order in which they were stored. One that passed a storm lies under that storm's later verdicts, so it can be missing from the first
-200. The list now says that it shows those stored last. Going back from an alert loses the place among older rows.
+200. The list now says that it shows those stored last. A search in the order of time would need an index of the log.
+`ConsoleDoubtTest.anAlertThatPassedAStormIsListedAmongTheNewest` is expected to fail.

@@ -1,9 +1,11 @@
 package io.slicewatch.cli;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.util.stream.Collectors.joining;
 
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
+import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -72,13 +75,13 @@ class ConsoleDoubtTest {
 
   @Test
   void aStepThatWasDroppedIsMarked() {
-    post("{'event':'close','account':'gone','lost':true}");
-    post("{'event':'hold','account':'gone','hold':'h','amount':1}");
+    post("{'event':'close','account':'gone'}");
+    post("{'event':'hold','account':'gone','hold':'h','amount':1,'lost':true}");
 
     open("alerts?rule=no_hold_on_closed_account&verdict=suspect&text=gone");
     page.locator("tbody a").click();
 
-    assertThat(page.locator(".timeline li:has(.pill:text('dropped')) b")).hasText("close");
+    assertThat(page.locator(".timeline li:has(.pill:text('dropped')) b")).hasText("hold");
   }
 
   @Test
@@ -94,6 +97,44 @@ class ConsoleDoubtTest {
 
     assertThat(page.getByText("What is shown may be out of date")).isHidden();
     assertThat(page.getByText("This list may be out of date")).isHidden();
+  }
+
+  @Test
+  void goingBackFromAnAlertKeepsThePlaceAmongOlderRows() {
+    post("{'event':'close','account':'busy'}");
+    post(holdsOf("busy", 300));
+    open("alerts?rule=no_hold_on_closed_account&text=busy");
+    assertThat(page.locator("tbody tr")).hasCount(200);
+    page.getByText("Older").click();
+    assertThat(page.locator("tbody tr")).hasCount(300);
+    page.getByLabel("Live").uncheck();
+
+    page.locator("tbody a").nth(280).click();
+    assertThat(page.locator(".timeline")).isVisible();
+    page.goBack();
+
+    assertThat(page.locator("tbody a").nth(280)).isInViewport();
+  }
+
+  /** The later alert passes the storm on its way to the log, unless the storm is stored first. */
+  @Test
+  @KnownBug(value = "S4", always = false)
+  void anAlertThatPassedAStormIsListedAmongTheNewest() {
+    post("{'event':'close','account':'stormy'}");
+    post("{'event':'hold','account':'calm','hold':'after-the-storm','amount':1}");
+    String last = "{'event':'capture','hold':'after-the-storm','amount':2}";
+    post(holdsOf("stormy", 2000) + last);
+    open("alerts?text=stormy-1999");
+    assertThat(page.locator("tbody tr")).hasCount(1);
+
+    open("alerts");
+
+    assertThat(page.locator("tbody").getByText("after-the-storm")).isVisible();
+  }
+
+  private static String holdsOf(String account, int count) {
+    String hold = "{'event':'hold','account':'%1$s','hold':'%1$s-%2$d','amount':1}\n";
+    return IntStream.range(0, count).mapToObj(n -> hold.formatted(account, n)).collect(joining());
   }
 
   @Test

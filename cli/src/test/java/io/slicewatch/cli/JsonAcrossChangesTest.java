@@ -93,7 +93,7 @@ class JsonAcrossChangesTest {
   void oldInstancesStillGetTheEventsAndFieldsThatTheNewFilesLack() {
     apply(
         """
-        event hold(id: key) event release(id: key) event audit(id: key, n: int, fee: int)
+        event hold(id: key) event release(id: key) event audit(id: key, n: int, fee: int, unread: text)
         rule r per id {
           state start { on hold -> open }
           state open { on release -> done
@@ -140,6 +140,18 @@ class JsonAcrossChangesTest {
     assertThat(judged("r", "kept"))
         .filteredOn(verdict -> verdict.startsWith("violation"))
         .containsExactly("violation kept");
+  }
+
+  @Test
+  void aLineThatCannotBeReadCountsOnceHoweverOftenItsTypeHasChanged() {
+    String rules = "event hold(id: key%s) rule r per id { expect hold at most once in any 1h }";
+    apply(rules.formatted(""), true);
+    apply(rules.formatted(", note: text"), true);
+
+    api.post("/v1/events?on_arrival=true", "{\"event\":\"hold\",\"id\":null}\n".repeat(1200));
+
+    assertThat(eventually(() -> verdicts(client, "lost_events"), found -> !found.isEmpty()))
+        .allMatch(verdict -> verdict.path("lost_events").asInt() == 1200);
   }
 
   @Test

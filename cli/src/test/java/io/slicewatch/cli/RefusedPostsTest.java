@@ -47,7 +47,7 @@ class RefusedPostsTest {
           "percent",
           "space",
           "head",
-          "packed");
+          "packed", "cut");
 
   private static final String RULE =
       """
@@ -221,6 +221,20 @@ class RefusedPostsTest {
     assertThat(postRaw(query, baggage, payment("head", "a", "1"))).contains(" 400 ");
 
     assertThat(audit("head")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
+  }
+
+  @Test
+  void aConnectionThatClosesWithinAHeadLeavesNoGap() throws IOException {
+    order("cut");
+    URI node = URI.create("http://" + endpoints.getFirst());
+    try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+      socket.getOutputStream().write("POST /v1/events HTTP/1.1\r\nHost: local".getBytes(UTF_8));
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    }
+    first.post("/v1/events", payment("cut", "a", "1"));
+
+    assertThat(audit("cut")).containsExactlyInAnyOrder("b unpaid", "c unpaid");
   }
 
   /** Its gap is for every type, so it comes last. */

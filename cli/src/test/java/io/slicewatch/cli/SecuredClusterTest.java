@@ -180,6 +180,15 @@ class SecuredClusterTest {
   }
 
   @Test
+  void aNodeThatCannotAskTheControllerTakesNoOrderThatCouldBeCarriedOutLater() throws IOException {
+    ClusterClient admin = startCluster(3);
+    nodes.subList(1, 3).forEach(node -> node.destroyForcibly().onExit().join());
+
+    assertThatThrownBy(() -> admin.call("POST", "/v1/retention", Map.of("age_ms", 1000)))
+        .hasMessageContaining("cannot check the token");
+  }
+
+  @Test
   void aLongPollThatOutlastsItsTokenGetsNoVerdict() throws IOException {
     ClusterClient admin = startCluster(2);
     admin.applyRules(Map.of("quiet.rules", RULES), false, false);

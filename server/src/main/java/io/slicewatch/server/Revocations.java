@@ -4,6 +4,7 @@ import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.TokenRoutes;
 import io.slicewatch.server.http.HttpFailure;
@@ -48,7 +49,10 @@ final class Revocations {
   void catchUp(Route route) {
     if (route.role() == Role.ADMIN) {
       Address agent = Address.agent(cluster.node());
-      ClusterAccess.await(cluster.ask(agent, new Request.CatchUp(), CONTROLLER_PATIENCE));
+      Message reply = ClusterAccess.await(cluster.ask(agent, new Request.CatchUp(), CONTROLLER_PATIENCE));
+      if (!(reply instanceof Reply.Done) && !RECOVERY_PATHS.contains(route.path())) {
+        throw HttpFailure.unavailable("the controller does not answer, so this node cannot check the token");
+      }
     } else if (hasHeard) {
       return;
     }

@@ -1,5 +1,7 @@
 package io.slicewatch.server.api;
 
+import static java.util.Comparator.comparing;
+
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.EventType;
@@ -161,9 +163,14 @@ final class DeclarationHistory {
             List.of(
                 together(event, wholes, true),
                 together(required, needs, true),
-                together(required, needs, false),
-                event,
-                required));
+                together(required, needs, false)));
+    // A source that no longer suits every version may still suit one.
+    needs.stream()
+        .map(need -> together(required, List.of(need), true))
+        .filter(type -> !type.equals(required))
+        .sorted(comparing(type -> -type.schema().fields().size()))
+        .forEach(tries::add);
+    tries.addAll(List.of(event, required));
     if (program.history().getLast().fromNs() == AppliedRules.PENDING) {
       // Until a change is in force, what the rules before it took is not refused.
       running.stream()

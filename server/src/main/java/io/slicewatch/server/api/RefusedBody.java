@@ -14,6 +14,7 @@ import io.slicewatch.wire.EventSchema;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,7 +85,8 @@ final class RefusedBody implements PostLines {
 
   /** Adds any number of events of these types, of which nothing else is known. */
   RefusedBody unread(Collection<EventSchema> types) {
-    types.forEach(this::addKeyless);
+    Set<String> names = new HashSet<>();
+    types.stream().filter(type -> names.add(type.name())).forEach(this::addKeyless);
     return this;
   }
 

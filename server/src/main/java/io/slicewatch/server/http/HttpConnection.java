@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -114,6 +115,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void refuseBroken(HttpObject part) {
     HttpFailure broken =
         HttpFailure.badRequest("this is not valid HTTP, or its head is over 16 KiB");
+    if (part.decoderResult().cause() instanceof PrematureChannelClosureException) {
+      // Nobody hears an answer, so the client will try again.
+      refuseAndClose(broken);
+      return;
+    }
     if (part instanceof HttpRequest head && decoder.mayBePostOfEvents()) {
       head.setMethod(HttpMethod.POST).headers().remove(HttpHeaderNames.CONTENT_LENGTH);
       HttpUtil.set100ContinueExpected(head, false);

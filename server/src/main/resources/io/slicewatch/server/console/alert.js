@@ -36,8 +36,9 @@ async function findSuccessor(verdict, after, signal) {
   return { successor, end };
 }
 
-/** A drop with known keys is a gap of its source at its own time. */
-const wasDropped = (step, verdict) => (verdict.gaps ?? []).some((gap) => gap.source === step.source && gap.from === step.time && gap.until === step.time);
+/** A drop with known keys is a gap of its source: at its own time, or in its own verdict for its whole second. */
+const wasDropped = (step, verdict) => (verdict.gaps ?? []).some((gap) => gap.source === step.source
+  && (gap.from === step.time && gap.until === step.time || step.time === verdict.time && gap.until?.endsWith('.999999999Z')));
 
 /** Says what kind of verdict this is, and what has become of it. */
 function standing(verdict, status, successor) {

@@ -11,6 +11,9 @@ const TYPING_MS = 250;
 /** It outlasts the page, so that coming back from an alert does not set the list moving. */
 let isLive = true;
 
+/** The list that was left for an alert while it stood still, and how far down it was. */
+let left;
+
 const link = ({ cursor, verdict }) => route('alert', { from: cursor, id: verdict.id });
 
 const columns = (withdrawn, status) => [
@@ -134,6 +137,7 @@ async function follow(matches, list, trouble, isFollowing, signal) {
 export function showFeed(page, query, signal) {
   let searching = new AbortController();
   let typing;
+  let matches;
   const list = h('div', { class: 'verdicts' });
   const trouble = h('div', { role: 'status' });
   const typed = () => {
@@ -165,9 +169,17 @@ export function showFeed(page, query, signal) {
     history.replaceState(null, '', route('alerts', filter));
     searching.abort();
     searching = new AbortController();
-    follow(new Matches(filter), list, trouble, () => live.checked && !document.hidden, AbortSignal.any([signal, searching.signal]));
+    const resumed = JSON.stringify(left?.matches.filter) === JSON.stringify(filter) && left;
+    left = undefined;
+    matches = resumed ? resumed.matches : new Matches(filter);
+    follow(matches, list, trouble, () => live.checked && !document.hidden, AbortSignal.any([signal, searching.signal]));
+    if (resumed) scrollTo(0, resumed.scrollY);
   }
 
+  signal.addEventListener('abort', () => {
+    const isForAlert = location.hash.startsWith('#/alert?');
+    left = isForAlert && !live.checked ? { matches, scrollY } : undefined;
+  });
   text.value = query.get('text') ?? '';
   kind.value = query.get('verdict') ?? '';
   offerRules([], query.get('rule') ?? '');
