@@ -17,6 +17,7 @@ import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,9 +62,11 @@ public final class Controller implements Actor, Consensus.Listener {
           consensus.diagnose(impasse -> context.send(from, status(impasse)));
       case Request.OverrideVoters(List<Integer> gone) ->
           consensus.override(gone, impasse -> context.send(from, overridden(impasse, gone)));
-      case Request.Vouch _ -> {
+      case Request.Vouch word -> {
         consensus.vouch();
-        context.send(from, new ControlMessage.Vouched());
+        Stream.of(from, Address.agent(context.self().node()))
+            .distinct()
+            .forEach(agent -> context.send(agent, new ControlMessage.Vouched(word)));
       }
       case Heartbeat _ when leader == null || !leader.isActive() -> context.send(from, redirect());
       default -> {

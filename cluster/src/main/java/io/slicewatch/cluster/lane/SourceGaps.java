@@ -3,14 +3,18 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.KeyHashes;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Writes the gaps of a lane's sources into its log, each at the earliest place still open.
@@ -25,6 +29,11 @@ final class SourceGaps {
 
   private static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** With its frontier this far behind, a lane may be held by shards that are full of doubt. */
+  private static final long HELD_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final int MOST_ENDED_SILENCES = 1024;
+
   private final Draft draft;
   private final ClusterClock clock;
   private final RandomGenerator random;
@@ -32,6 +41,8 @@ final class SourceGaps {
   private final MassLoss massLoss = new MassLoss();
   private final Map<Long, Set<Source>> sourcesByOpenGap = new HashMap<>();
   private final Map<List<String>, Gap> sharedByTypes = new HashMap<>();
+  private final Queue<Long> endedSilences = new ArrayDeque<>();
+  private long reliefNs;
   private long periodEndNs;
   private int gapsInPeriod;
 
@@ -41,6 +52,13 @@ final class SourceGaps {
     this.random = random;
     this.pool = new GapPool(draft, this::newId);
     draft.state().sources().stream().filter(Source::hasOpenGap).forEach(this::join);
+  }
+
+  /** Tells the next primary for how long a source has been awaited. */
+  void noteSilence(Source source, long forNs) {
+    if (forNs != source.silentNs) {
+      draft.note(new Note.Silent(source.ref(), forNs));
+    }
   }
 
   /** Opens a gap after a silent source's last promise. */
@@ -137,6 +155,28 @@ final class SourceGaps {
     }
   }
 
+  /** Records a stretch in which posts may have been delayed. It can be narrowed if it has an ID. */
+  void delayed(List<String> types, long fromNs, long untilNs) {
+    if (isOneOfMany()) {
+      pool.add(new Gap(0, Posts.HOST, types, fromNs, Gap.Reason.DELAYED), untilNs, 0);
+    } else {
+      Gap gap = new Gap(newId(), Posts.HOST, types, fromNs, Gap.Reason.DELAYED);
+      draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
+      draft.note(new Note.Delay(List.of(gap.id()), List.of()));
+    }
+  }
+
+  /** Tells the keys of those stretches, which are over. */
+  void narrowDelays() {
+    Delays delays = draft.state().delays();
+    if (!delays.hasTooManyKeys()) {
+      long atNs = Math.max(clock.nowNs(), commonNs()) + 1;
+      KeyHashes keys = new KeyHashes(delays.all().keys().stream().mapToInt(Integer::intValue));
+      delays.all().gapIds().forEach(id -> draft.gap(new GapNotice.Narrowed(atNs, id, keys)));
+    }
+    draft.note(new Note.DelayOver());
+  }
+
   /** Records the events of one refused post that has too many for their keys to be logged. */
   void massLoss(String source, List<String> types, long count, long fromNs, long untilNs) {
     pool.add(new Gap(0, source, types, fromNs, Gap.Reason.MALFORMED), untilNs, count);
@@ -164,6 +204,10 @@ final class SourceGaps {
       stretch(source, types, source.promiseNs + 1, untilNs, Gap.Reason.DIED);
     } else if (leave(source)) {
       pool.forgetSilencesIn(source.gapId);
+      endedSilences.add(source.gapId);
+      if (endedSilences.size() > MOST_ENDED_SILENCES) {
+        endedSilences.remove();
+      }
       draft.gap(new GapNotice.Ended(untilNs + 1, source.gapId, untilNs, false));
     } else if (source.phase != Note.Phase.DISMISSED) {
       // The others may yet return and clear the shared gap, so this source's part must stay.
@@ -191,6 +235,14 @@ final class SourceGaps {
       ids.add(gapId);
     }
     ids.forEach(id -> draft.gap(new GapNotice.Dismissed(atNs, id)));
+    reliefNs = Math.max(reliefNs, atNs);
+    if (atNs - commonNs() > HELD_NS) {
+      // All that a silence held back is reported when it is dismissed, so sooner changes no more.
+      Stream.concat(sourcesByOpenGap.keySet().stream(), endedSilences.stream())
+          .filter(id -> gapId == Gap.ALL || id == gapId)
+          .sorted()
+          .forEach(id -> draft.gap(new GapNotice.Dismissed(commonNs() + 1, id)));
+    }
     for (Source source : draft.state().sources()) {
       if (source.phase == Note.Phase.SILENT && (gapId == Gap.ALL || gapId == source.gapId)) {
         draft.note(
@@ -199,11 +251,17 @@ final class SourceGaps {
     }
   }
 
+  /** The place of the latest notice of this term that may end doubt, or 0. */
+  long reliefNs() {
+    return reliefNs;
+  }
+
   private void endKnown(Source source) {
     long untilNs = Math.max(source.sinceNs, draft.state().floorNs(source));
     if (leave(source)) {
-      draft.gap(
-          new GapNotice.Ended(Math.max(untilNs, commonNs()) + 1, source.gapId, untilNs, true));
+      long atNs = Math.max(untilNs, commonNs()) + 1;
+      draft.gap(new GapNotice.Ended(atNs, source.gapId, untilNs, true));
+      reliefNs = Math.max(reliefNs, atNs);
     }
   }
 

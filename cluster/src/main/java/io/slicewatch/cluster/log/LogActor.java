@@ -58,6 +58,7 @@ public final class LogActor implements Actor {
   private final LogSite site;
   private final LogReader reader;
   private final Auditor auditor;
+  private final ForgottenSegments forgotten;
   private final LinkedHashMap<Long, OpenCopy> prepared = new LinkedHashMap<>();
   private final List<Runnable> waitingProbes = new ArrayList<>();
   private long epoch = -1;
@@ -82,8 +83,9 @@ public final class LogActor implements Actor {
       int logId,
       Function<ClusterMap, LogOwner> owners) {
     this.context = context;
-    this.site = new LogSite(context, services.diskBudget(), map, logId, owners);
+    this.site = new LogSite(context, services, map, logId, owners);
     this.reader = new LogReader(site);
+    this.forgotten = new ForgottenSegments(site);
     this.auditor = new Auditor(site, reader, this::committedEnd);
   }
 
@@ -95,7 +97,9 @@ public final class LogActor implements Actor {
         () -> {
           site.folder().sweep(site.chain());
           auditor.sweep();
+          forgotten.remind();
         });
+    forgotten.find();
     followChain();
   }
 

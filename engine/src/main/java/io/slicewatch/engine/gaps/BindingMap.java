@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.rules.program.Program;
@@ -26,14 +27,13 @@ public final class BindingMap {
 
   /** Hashes the part of an entry on which twins agree at a cut, or gives 0 to leave it out. */
   interface Fingerprint {
-    int of(byte[] value, long dueNs);
+    int of(Binding binding, byte[] value, long dueNs);
   }
 
   private final Room room;
   private final Fingerprint fingerprint;
 
-  /** For its hashes, which stay the same when rules change. */
-  private final Program program;
+  private final Hasher64 keyHasher;
 
   /** Index 0 is by the whole binding, and index i + 1 by the part of it in the i-th of these. */
   private final int[] partMasks;
@@ -43,14 +43,14 @@ public final class BindingMap {
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
   public BindingMap(Room room, Program program, int[] partMasks) {
-    this(room, program, partMasks, (value, _) -> Hashing.komihash5_0().hashBytesToInt(value));
+    this(room, program, partMasks, (_, value, _) -> Hashing.komihash5_0().hashBytesToInt(value));
   }
 
   /** Does the same for values of which only a part goes into the {@link #digest}. */
   BindingMap(Room room, Program program, int[] partMasks, Fingerprint fingerprint) {
     this.fingerprint = fingerprint;
     this.room = room;
-    this.program = program;
+    this.keyHasher = program.keyHasher();
     this.partMasks = partMasks;
     this.countByPartMask = new int[partMasks.length];
   }
@@ -92,7 +92,7 @@ public final class BindingMap {
   }
 
   public void put(Binding binding, byte[] value, long dueNs) {
-    int print = fingerprint.of(value, dueNs) * hash(binding);
+    int print = fingerprint.of(binding, value, dueNs) * hash(binding);
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots == null || slot == Slots.NONE) {
       count(binding, 1);
@@ -271,7 +271,7 @@ public final class BindingMap {
   }
 
   private int hash(Binding binding) {
-    return hash(binding.mask(), binding.hash(program));
+    return hash(binding.mask(), binding.hash(keyHasher));
   }
 
   /** Is never 0. */

@@ -127,14 +127,18 @@ public final class Doubts implements GapHooks {
     reach(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
     if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
+      // It is nothing to this text, but an earlier one may have judged its time.
+      if (drop.gap().reason() == Gap.Reason.LATE
+          && engine.program().rulesNamed(rule.name()).size() > 1) {
+        tellOfLate(dropped, drop);
+      }
       return;
     }
     Tracker tracker = tracker(rule);
     tracker.reach(dropped.timeNs());
     if (drop.gap().reason() == Gap.Reason.LATE) {
       if (tracker.cases.shape().isWriter(route.trigger()) && tracker.isSurprisedBy(drop)) {
-        lateNews.accept(
-            new LateNews(rule.name(), dropped.binding().toMap(rule), Drops.span(dropped, drop)));
+        tellOfLate(dropped, drop);
       }
       tracker.losses.late(dropped, drop);
     } else {
@@ -151,6 +155,12 @@ public final class Doubts implements GapHooks {
     }
   }
 
+  private void tellOfLate(Occasion.Event event, Stretch drop) {
+    RuleVersion rule = event.route().rule();
+    lateNews.accept(
+        new LateNews(rule.name(), event.binding().toMap(rule), Drops.span(event, drop)));
+  }
+
   @Override
   public void notice(int index, GapNotice notice) {
     RuleVersion rule = engine.program().rule(index);
@@ -165,7 +175,10 @@ public final class Doubts implements GapHooks {
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->
           tracker.dismiss(word.covering(rule.eventNames()), word.atNs());
-      case Ended _, Dismissed _ -> {}
+      // A replaced text may read as a key what the events had as something else.
+      case GapNotice.Narrowed keys when tracker != null && keys.atNs() < rule.drainFromNs() ->
+          tracker.narrow(keys);
+      case Ended _, Dismissed _, GapNotice.Narrowed _ -> {}
     }
   }
 
@@ -292,8 +305,28 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
+  public void abandoned(int index, long checkedNs) {
+    RuleVersion rule = engine.program().rule(index);
+    tracker(rule).close();
+    trackers[index] = null;
+    started.set(index);
+    long fromNs = Math.max(Math.max(checkedNs + 1, rule.fromNs()), Presumption.BEGINNING_NS);
+    long id = (rule.key() - fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
+    List<String> types = List.copyOf(rule.eventNames());
+    Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, types, fromNs, Gap.Reason.ABANDONED);
+    Stretch endless = new Stretch(fromNs, gap, Timeline.OPEN);
+    Tracker tracker = tracker(rule);
+    tracker.cases.timeline.add(endless, Cause.ALL_TYPES);
+    tracker.judge.gap(endless, fromNs);
+  }
+
+  @Override
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
     Tracker tracker = find(rule);
+    if (tracker != null && engine.cutNs(rule) == Engine.ABANDONED) {
+      boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
+      return Explanations.describe(isInForce ? gapsOf(tracker) : List.of());
+    }
     return tracker == null
         ? List.of()
         : Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
@@ -416,11 +449,14 @@ public final class Doubts implements GapHooks {
   @Override
   public boolean hasLocalGap(int rule) {
     Tracker tracker = find(rule);
-    Cause ever = new Cause(Cause.ALL_TYPES, Long.MIN_VALUE, Long.MAX_VALUE);
     return tracker != null
         && !holdsNothing(rule)
-        && tracker.cases.timeline.blamedFor(ever, Integer.MAX_VALUE).stream()
-            .anyMatch(stretch -> stretch.gap().isLocal());
+        && gapsOf(tracker).stream().anyMatch(stretch -> stretch.gap().isLocal());
+  }
+
+  private static List<Stretch> gapsOf(Tracker tracker) {
+    Cause ever = new Cause(Cause.ALL_TYPES, Long.MIN_VALUE, Long.MAX_VALUE);
+    return tracker.cases.timeline.blamedFor(ever, Integer.MAX_VALUE);
   }
 
   @Override

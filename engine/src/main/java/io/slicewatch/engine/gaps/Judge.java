@@ -58,7 +58,13 @@ final class Judge implements Case.TimerListener {
     this.sink = sink;
     this.awaited =
         new ScratchMap<>(room, rows.program(), Decision::write, (_, in) -> Decision.read(in));
-    this.heldBack = new HeldBack(room, rows.program(), cases.shape().masks, cases.timeline);
+    this.heldBack =
+        new HeldBack(
+            room,
+            rows.program(),
+            cases.shape().masks,
+            cases.timeline,
+            binding -> rows.range().contains(binding.range(rows.program(), rule())));
   }
 
   @Override
@@ -324,8 +330,9 @@ final class Judge implements Case.TimerListener {
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
             && coming.isEmpty()
-            && cases.canOnlyHaveHastened(
-                Objects.requireNonNull(decision.cause()), draft.timeNs()))) {
+            && (cases.timeline.spares(binding, Objects.requireNonNull(decision.cause()))
+                || cases.canOnlyHaveHastened(
+                    Objects.requireNonNull(decision.cause()), draft.timeNs())))) {
       sink.accept(violation);
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
@@ -29,6 +30,7 @@ final class Timeline {
   static final long OPEN = Long.MAX_VALUE;
   private static final int MAX_CLOSED_GAPS = 32;
   private static final int MAX_WINDOWS = 8;
+  private static final int MAX_PARTS = 1024;
 
   /** A gap, and the events that it may hold, of the types that can change an instance. */
   private record Entry(Stretch stretch, Cause reach) {
@@ -46,6 +48,7 @@ final class Timeline {
   private final Map<Long, Entry> open;
   private final Map<Long, TreeSet<Entry>> openByTypes;
   private final List<Entry> closed;
+  private final Narrowings narrowings;
   private final long marginNs;
   private final List<Cause> windows;
 
@@ -54,6 +57,7 @@ final class Timeline {
     this.openByTypes = new TreeMap<>();
     this.closed = new ArrayList<>();
     this.windows = new ArrayList<>();
+    this.narrowings = new Narrowings();
     this.marginNs = 0;
   }
 
@@ -62,6 +66,7 @@ final class Timeline {
     this.openByTypes = exact.openByTypes;
     this.closed = exact.closed;
     this.windows = exact.windows.stream().map(window -> window.widened(marginNs)).toList();
+    this.narrowings = exact.narrowings;
     this.marginNs = marginNs;
   }
 
@@ -71,7 +76,8 @@ final class Timeline {
   }
 
   boolean has(long gapId) {
-    return open.containsKey(gapId) || closed.stream().anyMatch(entry -> entry.id() == gapId);
+    return open.containsKey(gapId)
+        || closed.stream().anyMatch(entry -> Joined.has(entry.stretch, gapId));
   }
 
   /** Adds a gap, which is open if it lasts until {@link #OPEN}, without a window. */
@@ -100,6 +106,7 @@ final class Timeline {
               : oldestByKind.putIfAbsent(entry.stretch.isMassLoss(), entry);
       if (older != null) {
         closed.set(i, merge(older, entry));
+        narrowings.merged(older.id(), entry.id(), closed.get(i).id());
         closed.remove(older);
         return;
       }
@@ -112,12 +119,15 @@ final class Timeline {
     }
   }
 
-  /** The result has an ID of its own, so that dismissing one part does not dismiss the other. */
   private static Entry merge(Entry first, Entry second) {
-    return merge(first, second, (first.id() * 0x9E37_79B9_7F4A_7C15L + second.id()) | 1);
+    return merge(
+        first,
+        second,
+        Joined.id(first.id(), second.id()),
+        Joined.parts(first.stretch, second.stretch, MAX_PARTS));
   }
 
-  private static Entry merge(Entry first, Entry second, long id) {
+  private static Entry merge(Entry first, Entry second, long id, List<Long> parts) {
     Gap one = first.stretch.gap();
     Gap other = second.stretch.gap();
     Cause reach = first.reach.join(second.reach);
@@ -134,7 +144,7 @@ final class Timeline {
             ? Math.max(first.stretch.lostEvents(), second.stretch.lostEvents())
             : 0;
     long atNs = Math.max(first.stretch.atNs(), second.stretch.atNs());
-    return new Entry(new Stretch(atNs, both, reach.untilNs(), lostEvents), reach);
+    return new Entry(new Stretch(atNs, both, reach.untilNs(), lostEvents, parts), reach);
   }
 
   /** Gives an open gap an end. */
@@ -155,7 +165,16 @@ final class Timeline {
   void dismiss(Predicate<Stretch> covered, long atNs) {
     List<Stretch> wereOpen = open.values().stream().map(Entry::stretch).filter(covered).toList();
     wereOpen.forEach(stretch -> clear(stretch.gapId(), atNs));
-    closed.removeIf(entry -> covered.test(entry.stretch));
+    List<Entry> before = List.copyOf(closed);
+    closed.clear();
+    for (Entry entry : before) {
+      Stretch left = Joined.without(entry.stretch, covered);
+      if (left != null) {
+        closed.add(new Entry(left, entry.reach));
+      } else {
+        narrowings.forget(entry.id());
+      }
+    }
   }
 
   /**
@@ -163,7 +182,8 @@ final class Timeline {
    * in it. That instance may have been accepted, and have left no mark because the overflow stood
    * for it: see {@link Marker}.
    */
-  void bequeath(Predicate<Stretch> covered, RuleShape shape) {
+  void bequeath(Predicate<Stretch> dismissed, RuleShape shape) {
+    Predicate<Stretch> covered = gap -> Joined.without(gap, dismissed) == null;
     for (Entry leaving : closed.stream().filter(entry -> covered.test(entry.stretch)).toList()) {
       bequeath(leaving, covered, shape);
     }
@@ -177,9 +197,12 @@ final class Timeline {
     }
     long untilNs = Value.later(leaving.reach.untilNs(), shape.longestStayNs());
     Cause lives = new Cause(Cause.ALL_TYPES, leaving.reach.fromNs(), untilNs);
+    closed.stream()
+        .filter(heir -> heir.reach.overlaps(lives))
+        .forEach(heir -> narrowings.forget(heir.id()));
     closed.replaceAll(heir ->
         !covered.test(heir.stretch) && heir.reach.overlaps(lives)
-            ? merge(leaving, heir, heir.id())
+            ? merge(leaving, heir, heir.id(), heir.stretch.parts())
             : heir);
     closed.sort(Entry.BY_END);
   }
@@ -209,7 +232,41 @@ final class Timeline {
     return closedAllows(cause);
   }
 
-  boolean closedAllows(Cause cause) {
+  /** Returns the latest end of a closed gap that allows a cause, or {@code Long.MIN_VALUE}. */
+  long lastClosedNs(Cause cause) {
+    return closed.stream()
+        .filter(entry -> entry.reach.overlaps(cause))
+        .mapToLong(entry -> entry.reach.untilNs())
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  /** Takes the keys of a gap, unless it has gone or has had another joined to it. */
+  boolean narrow(GapNotice.Narrowed notice) {
+    boolean isHere =
+        closed.stream()
+            .map(entry -> entry.stretch.gap())
+            .anyMatch(
+                gap -> gap.id() == notice.gapId() && !gap.source().equals(Gap.SEVERAL_SOURCES));
+    if (isHere) {
+      narrowings.add(notice);
+    }
+    return isHere;
+  }
+
+  /**
+   * Whether gaps allow a cause, but only ones that are known to have held none of a binding's keys.
+   */
+  boolean spares(Binding binding, Cause cause) {
+    return !narrowings.isEmpty()
+        && closedAllows(cause)
+        && openByTypes.values().stream().noneMatch(same -> same.first().reach.overlaps(cause))
+        && closed.stream()
+            .noneMatch(
+                entry -> entry.reach.overlaps(cause) && narrowings.mayConcern(entry.id(), binding));
+  }
+
+  private boolean closedAllows(Cause cause) {
     for (Entry entry : closed) {
       if (entry.reach.overlaps(cause)) {
         return true;
@@ -392,15 +449,20 @@ final class Timeline {
   void write(ByteWriter out) {
     List<Entry> entries = new ArrayList<>(closed);
     openByTypes.values().forEach(entries::addAll);
-    DoubtCodec.writeAll(
-        out, entries.stream().map(Entry::stretch).toList(), DoubtCodec::writeNotice);
+    List<GapNotice> notices = new ArrayList<>(entries.stream().map(Entry::stretch).toList());
+    notices.addAll(narrowings.all());
+    DoubtCodec.writeAll(out, notices, DoubtCodec::writeNotice);
     DoubtCodec.writeAll(out, windows, DoubtCodec::writeCause);
   }
 
   /** Adds what {@link #write} wrote to what is here. */
   void read(ByteReader in, RuleShape shape) {
-    for (Stretch stretch : in.readAll(DoubtCodec::readStretch)) {
-      addIfNew(stretch, shape.hiddenBy(stretch.gap()));
+    for (GapNotice notice : in.readAll(DoubtCodec::readNotice)) {
+      if (notice instanceof Stretch stretch) {
+        addIfNew(stretch, shape.hiddenBy(stretch.gap()));
+      } else {
+        narrowings.add((GapNotice.Narrowed) notice);
+      }
     }
     in.readAll(DoubtCodec::readCause).stream()
         .filter(window -> !windows.contains(window))

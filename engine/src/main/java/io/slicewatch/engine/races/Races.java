@@ -73,8 +73,8 @@ public final class Races implements Lookahead, VerdictSink {
    */
   private @Nullable FailureJudge[] judges = {};
 
-  private final Overlaps overlaps = new Overlaps();
-  private final DueKeys dueKeys = new DueKeys();
+  private Overlaps overlaps = new Overlaps();
+  private DueKeys dueKeys = new DueKeys();
   private final BitSet judging = new BitSet();
   private @Nullable Program program;
   private @Nullable KeyChains chains;
@@ -216,6 +216,14 @@ public final class Races implements Lookahead, VerdictSink {
       chains = null;
       kinds = new ChainKinds(this::ofRule);
     }
+  }
+
+  @Override
+  public void dropArrays() {
+    chains = null;
+    kinds = new ChainKinds(this::ofRule);
+    overlaps = new Overlaps();
+    dueKeys = new DueKeys();
   }
 
   /** Forgets what the rule's rows have gone past. */
@@ -397,6 +405,12 @@ public final class Races implements Lookahead, VerdictSink {
   /** Returns about how much memory is held. */
   public long bytes() {
     return room.usedBytes();
+  }
+
+  /** Frees what is held for one rule. */
+  public void forget(int rule) {
+    followProgram();
+    ofRule(rule).clear();
   }
 
   /** Frees what is held. */

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,6 +13,7 @@ import io.slicewatch.traces.relay.RelayedLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -96,8 +99,7 @@ final class Starts {
     if (before != null && !before.id().equals(topic.id())) {
       LOG.warn("{} was deleted and made again. What was unread of it is a gap", topic.name());
       deleted.add(before.id());
-      RelayBatch.Loss unread = new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs() + errorNs);
-      before.all().forEach(id -> close(logOf(before, id), List.of(unread), relay));
+      before.all().forEach(id -> close(logOf(before, id), List.of(untilNow()), relay));
     }
   }
 
@@ -111,29 +113,55 @@ final class Starts {
       return startMs;
     }
     // An earlier release kept no such time, so a partition that it never read is an added one.
-    boolean wasRead =
-        topic.all().stream()
-            .anyMatch(id -> ask(logOf(topic, id), relay).position() != RelayBatch.NO_POSITION);
-    return send(log, wasRead ? FROM_THE_START : proposedMs, List.of(), false, relay).position();
+    boolean wasRead = !where(topic.all(), id -> isKnown(topic, id)).isEmpty();
+    return send(log, wasRead ? FROM_THE_START : proposedMs, List.of(), relay).position();
   }
 
   private void registerPartitions(Brokers.Topic topic, long startMs) {
-    topic.all().stream()
-        .map(id ->
-            CompletableFuture.runAsync(
-                () -> register(topic, id, MILLISECONDS.toNanos(startMs)),
-                Thread::startVirtualThread))
-        .toList()
-        .forEach(CompletableFuture::join);
+    List<TopicPartition> unknown = where(topic.all(), id -> !isKnown(topic, id));
+    where(unknown, id -> register(topic, id, MILLISECONDS.toNanos(startMs)));
+    Brokers.Topic before = registered.get(topic.name());
+    List<TopicPartition> added = new ArrayList<>(unknown);
+    if (before != null && before.id().equals(topic.id())) {
+      added.addAll(
+          topic
+              .all()
+              .subList(Math.min(before.partitions(), topic.partitions()), topic.partitions()));
+    }
+    TopicPartition sibling =
+        topic.all().stream().filter(id -> !added.contains(id)).findFirst().orElse(null);
+    if (sibling != null && !where(added, id -> brokers.oldest(id).offset() >= 0).isEmpty()) {
+      // Those records may be late in their own lane. This partition has held the rules until now.
+      LOG.warn(
+          "a new partition of {} had records before it was found, which are a gap", topic.name());
+      tell(logOf(topic, sibling), List.of(untilNow()), false, new Relay(nodes.forLog(0)));
+    }
     registered.put(topic.name(), topic);
   }
 
-  private void register(Brokers.Topic topic, TopicPartition id, long startNs) {
+  /** Tests partitions side by side. */
+  private static List<TopicPartition> where(
+      List<TopicPartition> ids, Predicate<TopicPartition> test) {
+    Map<TopicPartition, CompletableFuture<Boolean>> results = new HashMap<>();
+    ids.forEach(id ->
+        results.put(
+            id, CompletableFuture.supplyAsync(() -> test.test(id), Thread::startVirtualThread)));
+    return ids.stream().filter(id -> requireNonNull(results.get(id)).join()).toList();
+  }
+
+  private boolean isKnown(Brokers.Topic topic, TopicPartition id) {
+    Relay relay = new Relay(nodes.forLog(id.partition()));
+    return ask(logOf(topic, id), relay).position() != RelayBatch.NO_POSITION;
+  }
+
+  private RelayBatch.Loss untilNow() {
+    return new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs() + errorNs);
+  }
+
+  /** Tells whether the partition starts where this command says, and not where another did. */
+  private boolean register(Brokers.Topic topic, TopicPartition id, long startNs) {
     Relay relay = new Relay(nodes.forLog(id.partition()));
     RelayedLog log = logOf(topic, id);
-    if (ask(log, relay).position() != RelayBatch.NO_POSITION) {
-      return;
-    }
     long first = brokers.start(id);
     long start = startNs == FROM_THE_START ? first : brokers.firstFrom(id, startNs);
     Brokers.Oldest oldest = brokers.oldest(id);
@@ -150,7 +178,7 @@ final class Starts {
           new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, startNs), nowNs() + errorNs));
       LOG.warn("offsets 0 to {} of {} were deleted unread, and are a gap", first - 1, id);
     }
-    send(log, start, losses, false, relay);
+    return send(log, start, losses, relay).position() == start;
   }
 
   /** Starts at the cluster's position. */
@@ -193,21 +221,30 @@ final class Starts {
   }
 
   private void close(RelayedLog log, List<RelayBatch.Loss> losses, Relay relay) {
-    for (long asked = RelayBatch.NO_POSITION, kept = ask(log, relay).position(); kept != asked; ) {
-      asked = kept;
-      kept = send(log, asked, losses, true, relay).position();
+    tell(log, losses, true, relay);
+  }
+
+  /** Says something of a log at whatever position it has, and leaves it there. */
+  private void tell(RelayedLog log, List<RelayBatch.Loss> losses, boolean closes, Relay relay) {
+    long position = RelayBatch.NO_POSITION;
+    for (RelayBatch.Receipt kept = ask(log, relay); kept.position() != position; ) {
+      position = kept.position();
+      RelayBatch.Header header =
+          new RelayBatch.Header(
+              log, position, position, errorNs, 0, 0, losses, closes, kept.bookmark());
+      kept = relay.receiptOf(new RelayBatch(header, List.of()), _ -> "");
     }
   }
 
   private RelayBatch.Receipt ask(RelayedLog log, Relay relay) {
-    return send(log, RelayBatch.NO_POSITION, List.of(), false, relay);
+    return send(log, RelayBatch.NO_POSITION, List.of(), relay);
   }
 
   /** Sends a batch without records or a promise. */
   private RelayBatch.Receipt send(
-      RelayedLog log, long position, List<RelayBatch.Loss> losses, boolean closes, Relay relay) {
+      RelayedLog log, long position, List<RelayBatch.Loss> losses, Relay relay) {
     RelayBatch.Header header =
-        new RelayBatch.Header(log, position, position, errorNs, 0, 0, losses, closes);
+        new RelayBatch.Header(log, position, position, errorNs, 0, 0, losses, false);
     return relay.receiptOf(new RelayBatch(header, List.of()), _ -> "");
   }
 

@@ -32,10 +32,16 @@ public enum Invariant {
   HELD_BACK_IS_RELEASED,
   /** Only a fault of a source makes a gap, and only a gap or a race makes a suspect. */
   NO_NEEDLESS_DOUBT,
+  /** Cluster time neither gains nor loses on the true time, unless a gap says that it may have. */
+  KEEPS_TRUE_TIME,
   /** Once the faults are over, every event is accepted and all has two copies again. */
   PROGRESS,
   /** No actor throws. */
-  NO_CRASH;
+  NO_CRASH,
+  /** No step that the scout calls a violation is a suspect too, for a gap that was told late. */
+  SCOUT_AGREES,
+  /** Every copy doubts the same failures of rules that read dates. */
+  DATES_AGREE;
 
   /** A run has broken an invariant. */
   public static final class Broken extends RuntimeException {
