@@ -47,7 +47,8 @@ class RefusedPostsTest {
           "percent",
           "space",
           "head",
-          "packed", "cut");
+          "packed",
+          "cut");
 
   private static final String RULE =
       """

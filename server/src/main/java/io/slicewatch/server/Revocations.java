@@ -49,9 +49,11 @@ final class Revocations {
   void catchUp(Route route) {
     if (route.role() == Role.ADMIN) {
       Address agent = Address.agent(cluster.node());
-      Message reply = ClusterAccess.await(cluster.ask(agent, new Request.CatchUp(), CONTROLLER_PATIENCE));
+      Message reply =
+          ClusterAccess.await(cluster.ask(agent, new Request.CatchUp(), CONTROLLER_PATIENCE));
       if (!(reply instanceof Reply.Done) && !RECOVERY_PATHS.contains(route.path())) {
-        throw HttpFailure.unavailable("the controller does not answer, so this node cannot check the token");
+        throw HttpFailure.unavailable(
+            "the controller does not answer, so this node cannot check the token");
       }
     } else if (hasHeard) {
       return;
