@@ -128,8 +128,9 @@ class ConsoleDoubtTest {
     assertThat(page.locator("tbody tr")).hasCount(1);
 
     open("alerts");
+    assertThat(page.locator("tbody tr")).hasCount(200);
 
-    assertThat(page.locator("tbody").getByText("after-the-storm")).isVisible();
+    Assertions.assertThat(page.locator("tbody").getByText("after-the-storm").count()).isOne();
   }
 
   private static String holdsOf(String account, int count) {

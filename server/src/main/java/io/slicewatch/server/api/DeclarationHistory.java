@@ -1,6 +1,6 @@
 package io.slicewatch.server.api;
 
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
 
 import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.program.AppliedRules;
@@ -168,7 +168,7 @@ final class DeclarationHistory {
     needs.stream()
         .map(need -> together(required, List.of(need), true))
         .filter(type -> !type.equals(required))
-        .sorted(comparing(type -> -type.schema().fields().size()))
+        .sorted(comparingInt(type -> -type.schema().fields().size()))
         .forEach(tries::add);
     tries.addAll(List.of(event, required));
     if (program.history().getLast().fromNs() == AppliedRules.PENDING) {
