@@ -134,7 +134,11 @@ class ConsoleDoubtTest {
   }
 
   private static String holdsOf(String account, int count) {
-    return IntStream.range(0, count).mapToObj(n -> "{'event':'hold','account':'%1$s','hold':'%1$s-%2$d','amount':1}\n".formatted(account, n)).collect(joining());
+    return IntStream.range(0, count)
+        .mapToObj(n ->
+            "{'event':'hold','account':'%1$s','hold':'%1$s-%2$d','amount':1}\n"
+                .formatted(account, n))
+        .collect(joining());
   }
 
   @Test
