@@ -1,8 +1,8 @@
-# A rule that threw stopped both twins and every other rule
+# N91: a rule that threw stopped both twins and every other rule
 
 State: fixed
 
-**Found by** a model, as what [L5](L5-edited-message.md) had in common with any later mistake of its kind. It has no row of its own.
+**Found by** a model, as what [L5](L5-edited-message.md) had in common with any later mistake of its kind.
 
 **Cause.** An exception in a copy's turn stopped its node. The input is in the log, so it stopped the twin too, and both again at every start. With two
 voters dead, the rule could not even be removed.

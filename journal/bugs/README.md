@@ -1,0 +1,142 @@
+# Bugs
+
+One file for each kind of bug: who found it, how it showed, its cause, its fix, its test, what it cost and what is left. All the testers were models.
+
+L is lost data or a cluster that does not come back, V a wrong verdict, H a crash or hang, and S an answer that misleads. Those were known in release baf7057.
+N was found while they were being fixed, and some of those came from a fix. Numbers are names, not ranks.
+
+| Bug | State | What went wrong |
+|---|---|---|
+| [L1](L1-replacing-machines.md) | fixed | replacing machines one at a time destroyed verdicts and shards |
+| [L2](L2-parted-maps.md) | fixed | a forgotten node or a wrong override destroyed a healthy cluster |
+| [L3](L3-state-of-another-cluster.md) | fixed | another cluster's `state/` took over the cluster that its node joined |
+| [L4](L4-override-forgets.md) | fixed | a true override forgot failovers, rules and revocations |
+| [L5](L5-edited-message.md) | fixed | editing a rule's message killed both twins |
+| [L6](L6-keys-and-names-fill-lanes.md) | partly fixed | keys, source names and lists of types filled lanes and shards |
+| [L7](L7-large-parents.md) | fixed | one event of a parent with 500,000 children killed both twins |
+| [L8](L8-heap-under-overload.md) | fixed | overload, or a backlog, exhausted the heap in place of pushing back |
+| [L9](L9-busy-receiver.md) | fixed | a receiver that was only busy lost violations for good |
+| [L10](L10-unreachable-primary.md) | fixed | a source that could not reach its lane's primary lost all its events |
+| [L11](L11-stuck-election.md) | fixed | two live voters of three never elected a leader |
+| [L12](L12-forgotten-request.md) | fixed | an emitter waited for ever for an answer |
+| [L13](L13-revoked-token-on-a-starting-node.md) | fixed | a starting node obeyed a revoked admin token |
+| [L14](L14-one-request-stops-nodes.md) | fixed | one request stopped node after node |
+| [L15](L15-stale-subscriber.md) | fixed | a node that woke from a long pause crashed healthy nodes |
+| [L16](L16-dropped-verdicts.md) | fixed | stored verdicts were dropped for a briefly full disk, a step of the time, or a missing unit |
+| [L17](L17-drain-returns-early.md) | fixed | `node drain` said that a node had left while it held copies |
+| [L18](L18-json-for-old-instances.md) | fixed | after a change, JSON that old instances needed was answered for and ignored |
+| [L19](L19-python-loses-events.md) | fixed | Python lost events while `emit` returned true |
+| [L20](L20-refused-batch-taken-for-accepted.md) | fixed | a restarted agent took a refused batch for accepted |
+| [L21](L21-kafka-records-skipped.md) | fixed | Kafka records were skipped with no gap |
+| [L22](L22-example-client.md) | fixed | the example HTTP client lost every event after one 422 |
+| [L23](L23-vanished-spool.md) | open | a killed process's spool vanished during a partition |
+| [L24](L24-old-checkpoint-widths.md) | fixed | the upgrade from 0.1.0 misread the checkpoints of some one-line rules |
+| [L25](L25-full-disk.md) | fixed | one full or hung disk stopped the whole cluster |
+| [L26](L26-crowds-and-large-verdicts.md) | fixed | accepted input killed both twins, again at every restart |
+| [L27](L27-restored-founder.md) | fixed | the first node, restored from its founding, became a second cluster |
+| [L28](L28-exit-loses-events.md) | partly fixed | a clean exit of a busy Java service lost events and left sources open |
+| [L29](L29-spool-never-adopted.md) | fixed | a killed process's spool was never adopted |
+| [L30](L30-emitter-stops-for-good.md) | fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
+| [L31](L31-violations-notify-nobody.md) | fixed | violations notified nobody |
+| [L32](L32-nodes-that-cannot-start.md) | fixed | a node, or a whole cluster, could not start again |
+| [L33](L33-revoked-tokens-and-strangers.md) | partly fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
+| [V1](V1-kafka-producers-taken-for-one.md) | fixed | two Kafka producers in one partition were taken for one source |
+| [V2](V2-steps-that-do-not-commute.md) | fixed | steps were taken to commute that do not |
+| [V3](V3-doubt-with-parents.md) | fixed | a rule with parents forgot a doubt too early |
+| [V4](V4-races-at-the-edges-of-gaps.md) | partly fixed | races left out dropped events, late events and the edges of gaps |
+| [V5](V5-unsigned-tags.md) | partly fixed | an unsigned tag passed for a proof about a source that never gave it |
+| [V6](V6-stored-times-lose-their-bounds.md) | fixed | a stored time lost its error bound |
+| [V7](V7-refused-posts-without-gaps.md) | fixed | a refused post left no gap, or one in the wrong place |
+| [V8](V8-slow-posts.md) | partly fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
+| [V9](V9-kafka-promises-too-much.md) | partly fixed | Kafka partitions promised too much |
+| [V10](V10-sources-not-waited-for.md) | fixed | new sources and drops that nobody waited for |
+| [V11](V11-withdrawals-that-never-came.md) | partly fixed | a false violation was never withdrawn |
+| [V12](V12-lost-suspension.md) | partly fixed | cluster time lost a suspension |
+| [V13](V13-timers-forget-clock-error.md) | partly fixed | timers forgot the error of cluster time |
+| [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
+| [V15](V15-timely-event-taken-for-future.md) | partly fixed | a waking node or emitter took a timely event for one from the future |
+| [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
+| [V17](V17-needless-withdrawals.md) | partly fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
+| [V18](V18-a-dropped-event-that-fails.md) | fixed | a failing event that was itself dropped or late was not even a suspect |
+| [V19](V19-stale-promise-reopens.md) | fixed | a stale promise reopened a source that had closed |
+| [V20](V20-needless-clock-gaps.md) | partly fixed | needless gaps that never ended |
+| [V21](V21-delayed-gap-blinds-every-key.md) | partly fixed | a node's restart under posts without times blinded rules for every key |
+| [V22](V22-doubt-that-never-ends.md) | partly fixed | doubt never ended in a rule that rounds, or whose parent renews a timer |
+| [V23](V23-violation-or-suspect-by-chance.md) | partly fixed | whether a step was a violation or a suspect depended on batches, restarts and the scout |
+| [V24](V24-types-names-a-removed-event.md) | fixed | a source that named a removed type got 400 for every post |
+| [V25](V25-required-violations-were-suspects.md) | partly fixed | violations that the contract requires were only suspects |
+| [V26](V26-wrong-exit-statuses.md) | fixed | `check` read part of a gzip file, `alerts --from` skipped verdicts, and `rules test` failed a right test |
+| [V27](V27-failover-joins-firing-alert.md) | fixed | after a failover, new violations joined an alert that already fired |
+| [V28](V28-held-back-for-a-day.md) | fixed | a held-back violation was forgotten a day after it happened |
+| [V28](V28-restored-vouch.md) | fixed | a vouch for a restored disk lost events with no gap |
+| [V29](V29-posts-during-a-change.md) | fixed | posts during a change of rules were read by the old declarations |
+| [V30](V30-past-of-spelt-events.md) | fixed | a new rule had no past if its events were spelt otherwise |
+| [V31](V31-dismiss-all-takes-later-gaps.md) | fixed | `gaps dismiss --all` dismissed gaps that opened later |
+| [V32](V32-refused-batches.md) | fixed | a refused batch was a gap only at its first event's time |
+| [V33](V33-future-line-moves-others.md) | fixed | a line from the future moved its source's next events |
+| [V34](V34-live-hosts.md) | fixed | `sources retire --live-hosts` retired sources of live hosts |
+| [V35](V35-sources-not-awaited.md) | fixed | nobody waited for a source that backpressure turned away, or for a new type of a source of all types |
+| [V36](V36-two-clusters-one-group.md) | fixed | two clusters on one topic each judged half of it |
+| [V37](V37-handing-keys-to-a-new-text.md) | partly fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
+| [V38](V38-old-past-and-old-keys.md) | fixed | an old text blinded other rules, and a rule with a cycle never got over its past |
+| [V39](V39-reboot-withdraws.md) | fixed | a reboot with spools on disk withdrew true violations |
+| [V40](V40-gap-kept-after-new-type.md) | fixed | a source that returned kept its gap, and `--types` never narrowed one |
+| [V41](V41-flush-says-accepted.md) | fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
+| [H1](H1-one-link.md) | fixed | one failed link stopped every alert |
+| [H2](H2-full-of-doubt.md) | fixed | once doubt had filled the memory, dismissing and removing did nothing |
+| [H3](H3-hand-offs-fill-the-memory.md) | partly fixed | untagged hand-offs fill the memory with no live instance |
+| [H4](H4-refused-client-stops-alerts.md) | fixed | one client whose posts were refused stopped all alerts of its types |
+| [H5](H5-partition-stands-still.md) | fixed | a Kafka partition that stood still never became a gap |
+| [H7](H7-races-without-a-bound-on-work.md) | partly fixed | races had no bound on their work |
+| [H8](H8-machines-and-addresses.md) | fixed | a drain to one machine, a reboot and two new addresses each stopped a cluster |
+| [H9](H9-full-node.md) | fixed | sources that a full node turned away were blamed as silent, and stayed out |
+| [H11](H11-commands-that-hang.md) | fixed | commands that hung or could not start |
+| [H12](H12-lane-without-voters.md) | fixed | with most voters down, a lane stopped accepting after 5 s |
+| [H13](H13-agent-backlog.md) | partly fixed | a backlog exhausted the agent's heap |
+| [H15](H15-two-voters-left.md) | fixed | after a long pause, one more kill stopped two healthy nodes |
+| [H16](H16-204-with-a-length.md) | partly fixed | a 204 with a length counted as a failure |
+| [H16](H16-kafka-record-too-large.md) | fixed | one large record ended `kafka` at every start |
+| [S1](S1-ready-but-not.md) | fixed | `/readyz` and `status` said ready while nothing was accepted or judged |
+| [S2](S2-look-up.md) | fixed | Look up said "ended, or never began" of a live key, and showed doubt as certain |
+| [S3](S3-twins-differ-for-nothing.md) | fixed | "twins differ" when nothing was wrong |
+| [S4](S4-console.md) | partly fixed | the console showed health, rates and steps that were not so |
+| [S6](S6-pages-that-disagreed.md) | partly fixed | pages contradicted the product, or each other |
+| [S7](S7-troubles-and-false-losses.md) | fixed | destinations were told wrong things about troubles and losses |
+| [S8](S8-inspect-and-dry-run.md) | fixed | `inspect` hid instances after an edit, `--dry-run` was wrong about the past, and undeclared events were late |
+| [S9](S9-speeds-not-met.md) | open | speeds that were aimed for, and are not met |
+| [N1](N1-leaders-clock-jumps-ahead.md) | partly fixed | a jump of the leader's monotonic clock became cluster time |
+| [N2](N2-followers-clock-jumps-ahead.md) | fixed | a jump of a follower's clock put its lane's frontier in the future |
+| [N3](N3-the-scouts-evidence.md) | fixed | the scout's violations had other evidence than the engine's |
+| [N4](N4-bound-reaches-judged-time.md) | fixed | a newcomer's event whose bound reached judged time withdrew nothing |
+| [N5](N5-refused-lines.md) | fixed | a 422 listed only 100 refused lines, and its retry claimed them as accepted |
+| [N6](N6-status-omits-a-blind-rule.md) | fixed | with over 200 silent sources in a lane, `status` left out the rules that later ones made blind |
+| [N8](N8-failover-restarts-source-wait.md) | fixed | each change of a lane's primary started the source wait again |
+| [N10](N10-tag-of-own-times-in-java.md) | fixed | the tag of a Java emitter with its own times proved too much |
+| [N10](N10-tag-of-own-times.md) | fixed | the tag of a post with its own times proved the order of that source's later events |
+| [N11](N11-missing-first-post.md) | fixed | a numbered source's missing first post was not caught |
+| [N12](N12-drop-forgets-its-tag.md) | fixed | a Python or Node drop forgot its causal tag |
+| [N13](N13-kafka-backlog-after-outage.md) | fixed | a Kafka backlog that spanned a broker's restart was not judged in full |
+| [N14](N14-send-and-undeclared-rows.md) | fixed | `send` refused a table because of rows whose type no rule declared |
+| [N15](N15-relay-stays-with-a-cut-off-node.md) | fixed | the agent never left a node that was cut off from the others |
+| [N16](N16-spool-in-own-tmpdir.md) | fixed | a spool in the application's own temporary folder was never adopted |
+| [N17](N17-kafka-export-recipe.md) | partly fixed | the recipe for judging old Kafka records hid violations |
+| [N18](N18-cut-off-kafka-command.md) | fixed | a `kafka` command that was cut off from the cluster kept its partitions |
+| [N19](N19-trace-overwrites-field.md) | fixed | Python's `trace=` overwrote a field named `trace` |
+| [N20](N20-dismissing-a-joined-gap.md) | fixed | dismissing a gap did nothing once a shard had joined it to another |
+| [N21](N21-old-vouch.md) | fixed | a true vouch later covered a restored or empty disk |
+| [N22](N22-two-nodes-one-id.md) | fixed | two processes ran as one node |
+| [N23](N23-stale-apply.md) | fixed | a node that woke from a pause applied an old `rules apply` over later ones |
+| [N25](N25-drain-makes-a-gap.md) | fixed | draining a node made a gap for types that are posted without times |
+| [N26](N26-dismissal-covers-another-gap.md) | fixed | dismissing a gap also dismissed later drops of other sources |
+| [N30](N30-half-sent-post.md) | fixed | one client's half-sent post held up every posted type for 24 s |
+| [N31](N31-deflated-post.md) | fixed | a refused post with a deflated body often left no gap |
+| [N32](N32-refused-post-after-rename.md) | fixed | after a rename, a refused post was no gap for the old text |
+| [N33](N33-missing-post-of-another-type.md) | fixed | the gap of a missing post had only the types of the post that came |
+| [N34](N34-future-line-placed-too-late.md) | fixed | a line from the future at the end of a post was placed after its source's next events |
+| [N35](N35-old-text-loses-a-sent-field.md) | fixed | an old text did not get a field that was sent |
+| [N36](N36-mass-loss-counted-twice.md) | fixed | 600 refused lines were reported as a mass loss of 1,200 |
+| [N37](N37-revoked-admin-through-a-cut.md) | fixed | a revoked admin's order was carried out after a cut of a few seconds |
+| [N38](N38-receipt-forgets-first-number.md) | fixed | after the upgrade, a post that was never taken was acknowledged as a repeat |
+| [N39](N39-closed-connection-is-a-gap.md) | fixed | a connection that closed within a post's head was a gap of every type |
+| [N90](N90-bridge-overflow-before-contact.md) | fixed | a bridge's overflow before its first contact left a gap that was too short |
+| [N91](N91-rule-that-throws.md) | fixed | a rule that threw stopped both twins and every other rule |

@@ -1,0 +1,21 @@
+# S6: pages contradicted the product, or each other
+
+State: partly fixed
+
+**Found by** a model that tried each limit that the docs admitted.
+
+| It said | But | Now |
+|---|---|---|
+| README: a false violation needs one of five cases | There were about twice as many, and most had a fix | Its limits hold only what no design can know. Every open bug is under known issues |
+| faults.md: a fault makes a gap only by overflow or posts | So does an outage of over 13 minutes, or one that no clock measured | It says so |
+| promises.md: clocks have "two exceptions" | faults.md listed more | It links to the list, and gives no count |
+| promises.md: a retry is a repeat however many sources came between | Keys are forgotten in the end | It gives the time |
+| "At least once", "sources that have gone do not add up", "retire and dismiss to end the cost of doubt" | L9, L6 and H2 | The product was fixed, and the sentences stand |
+| The changelog's formats | Lacked the relayed batch and the files of Python and Node, and had the wrong version of the fault check's history | Listed |
+| `destinations list` exited with 0 when it could not write | It printed past the checked writer | It exits with 3 |
+
+**Cause.** Several limits had been written down in place of a fix, each on one page, and the other pages kept the promise.
+
+**Test.** `TruthfulAnswersTest` for the exit status. Nothing tests prose.
+
+**Left.** The runbooks have not been followed to the letter since the fixes.
