@@ -175,6 +175,38 @@ class UpAndNodeTest {
   }
 
   @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aReplacedMachineStaysOutAlsoWhileItsSuccessorRestarts() throws IOException {
+    int port = LocalCluster.freePorts(4);
+    String first = "127.0.0.1:" + port;
+    ClusterClient client = new ClusterClient(List.of(first), null);
+    startNode("first", port, "--init");
+    startNode("second", port + 1, "--join=" + first);
+    awaitMembers(client, first, 2);
+    Process old = startNode("old", port + 2, "--join=" + first);
+    awaitMembers(client, first, 3);
+    old.destroyForcibly().onExit().join();
+    Process successor = startNode("successor", port + 2, "--join=" + first);
+    eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == successor.pid());
+    awaitMembers(client, first, 3);
+    successor.destroyForcibly().onExit().join();
+    String[] elsewhere = {"node", "--data", folder.resolve("old").toString(), "--port=" + (port + 3)};
+
+    assertRefused(slicewatch(elsewhere), "has replaced this one");
+    stop();
+    assertRefused(slicewatch(elsewhere), "has replaced this one");
+  }
+
+  private Process startNode(String name, int port, String entry) throws IOException {
+    return start("node", "--data=" + folder.resolve(name), "--port=" + port, "--cores=1", entry);
+  }
+
+  private static void awaitMembers(ClusterClient client, String endpoint, int count) {
+    eventually(() -> client.isReady(endpoint), ready -> ready);
+    eventually(client::status, status -> status.path("nodes").size() == count && status.path("waits").isEmpty());
+  }
+
+  @Test
   void anUnsafeOrUnclearStartIsRefused() {
     String data = folder.resolve("node").toString();
     String port = "" + LocalCluster.freePorts(1);

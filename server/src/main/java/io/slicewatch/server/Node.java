@@ -104,13 +104,15 @@ public final class Node {
    */
   public void start(Entry entry, List<String> contacts) throws IOException {
     Membership membership = entry.membership();
-    StoredState.of(folder).requireNoOtherThan(membership.clusterId());
+    StoredState state = StoredState.of(folder); state.requireNoOtherThan(membership.clusterId());
+ // A local cluster can have new ports and an emptied folder at once.
+ long folderId = entry.seedsAreCurrent() ? 0 : FolderIdentity.of(folder, state);
     settings.write(folder);
     membership.write(folder);
     if (guard != null) {
       guard.revoke(membership.revokedTokens());
     }
-    Member self = settings.asMember(membership.node(), folder.path());
+    Member self = settings.asMember(membership.node(), folder.path()).withFolder(folderId);
     FileDisk disk = new FileDisk(folder.state(), Fatal::stop);
     NodeRuntime runtime = new NodeRuntime(membership.clusterId(), self, disk, guard, Fatal::stop);
     if (entry.seedsAreCurrent()) {

@@ -1,5 +1,9 @@
 package io.slicewatch.server;
 
+import io.slicewatch.server.process.Fatal;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -26,6 +30,7 @@ final class ProcessKeeper implements Actor {
   private final Context context;
   private final NodeRuntime runtime;
   private final MembershipKeeper membership;
+  private final DataFolder folder;
   private final Port port;
   private final Consumer<ClusterMap> onMap;
   private final long startNs = System.nanoTime();
@@ -40,6 +45,7 @@ final class ProcessKeeper implements Actor {
       Consumer<ClusterMap> onMap) {
     this.context = context;
     this.runtime = runtime;
+    this.folder = folder;
     this.port = port;
     this.membership = new MembershipKeeper(folder, membership);
     this.onMap = onMap;
@@ -60,8 +66,17 @@ final class ProcessKeeper implements Actor {
       }
     } else if (message instanceof Reply.NodeView view) {
       services = view.services();
-    } else if (message instanceof ProcessStatus.Query) {
+    } else if (message instanceof ControlMessage.Replaced replaced) { stopForGood(replaced.endpoint());
+ } else if (message instanceof ProcessStatus.Query) {
       context.send(from, status());
+    }
+  }
+
+  private void stopForGood(String successor) {
+    try {
+      Fatal.refuse(FolderIdentity.markReplaced(folder, successor));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -106,7 +106,10 @@ public sealed interface ControlMessage extends Message {
       @Nullable PackedMap whole)
       implements ControlMessage {}
 
-  /** Anyone else's answer to a heartbeat: where the voters are, and perhaps which of them leads. */
+  /** The leader's answer to a process whose node ID has passed to a new folder, at this address. */
+ record Replaced(long bootId, String endpoint) implements ControlMessage {}
+
+ /** Anyone else's answer to a heartbeat: where the voters are, and perhaps which of them leads. */
   record Redirect(int leader, Map<Integer, String> voters) implements ControlMessage {}
 
   /**

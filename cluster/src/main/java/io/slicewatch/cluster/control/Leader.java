@@ -151,6 +151,11 @@ final class Leader {
   private void hear(Address from, Heartbeat heartbeat) {
     long nowNs = context.monotonicNs();
     Member member = draft.map().member(from.node());
+    // Once its successor is lost, an old folder may have the last copy of something.
+    if (member != null && member.hasReplaced(heartbeat.node()) && !liveness.isLost(draft.map(), member.id())) {
+      context.send(from, new ControlMessage.Replaced(heartbeat.node().bootId(), member.endpoint()));
+      return;
+    }
     if (member != null) {
       liveness.heard(member.id(), nowNs);
       ControlMessage.Echo echo = heartbeat.echo();

@@ -7,6 +7,7 @@ package io.slicewatch.cluster.map;
  * @param endpoint its {@code host:port}, for HTTP, emitters and peers alike
  * @param machine equal for nodes that fail together
  * @param cores the cores that it can count on: its share, if nodes share a machine's
+ * @param folderId tells its data folder from one that had this ID before, or 0 if it does not say
  * @param bootId its latest process that the controller has heard from, or {@link #NO_BOOT}. A map
  *     that names a process was decided after that process started
  * @param up whether the controller hears from it
@@ -18,8 +19,7 @@ public record Member(
     String endpoint,
     String machine,
     int cores,
-    long memoryBytes,
-    long bootId,
+    long memoryBytes, long folderId, long bootId,
     boolean up,
     boolean draining,
     boolean shunned) {
@@ -30,23 +30,32 @@ public record Member(
 
   /** A member that is up and takes work. */
   public static Member of(int id, String endpoint, String machine, int cores, long memoryBytes) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, NO_BOOT, true, false, false);
+    return new Member(id, endpoint, machine, cores, memoryBytes, 0, NO_BOOT, true, false, false);
   }
 
   public Member withState(boolean up, boolean draining) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, bootId, up, draining, shunned);
+    return new Member(id, endpoint, machine, cores, memoryBytes, folderId, bootId, up, draining, shunned);
   }
 
   public Member withBoot(long newBootId) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, newBootId, up, draining, shunned);
+    return new Member(id, endpoint, machine, cores, memoryBytes, folderId, newBootId, up, draining, shunned);
+  }
+
+  public Member withFolder(long newFolderId) {
+    return new Member(id, endpoint, machine, cores, memoryBytes, newFolderId, bootId, up, draining, shunned);
+  }
+
+  /** A new folder takes a member's ID only at its address, and a member moves only with its folder. */
+  public boolean hasReplaced(Member other) {
+    return folderId != 0 && other.folderId != 0 && folderId != other.folderId && !endpoint.equals(other.endpoint);
   }
 
   public Member withMachine(String name) {
-    return new Member(id, endpoint, name, cores, memoryBytes, bootId, up, draining, shunned);
+    return new Member(id, endpoint, name, cores, memoryBytes, folderId, bootId, up, draining, shunned);
   }
 
   public Member withShunned(boolean now) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, bootId, up, draining, now);
+    return new Member(id, endpoint, machine, cores, memoryBytes, folderId, bootId, up, draining, now);
   }
 
   /** Whether the work that it has should move away. */

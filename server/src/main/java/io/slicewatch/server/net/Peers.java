@@ -199,8 +199,8 @@ public final class Peers implements AutoCloseable {
   /** Another node has found this one to be such a second process. */
   void displaced(int by) {
     onDisplaced.accept(
-        ("%s hears another process that is node %d. If that has replaced this one, empty this folder"
-                + " and join again. Otherwise stop it first")
+        ("%s hears another process that is node %d. Stop whichever of the two has been"
+ + " replaced, and empty its folder")
             .formatted(endpointOf(by), self.id()));
   }
 

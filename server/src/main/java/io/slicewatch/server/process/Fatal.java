@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
  * Stops the node at once. Carrying on after a broken invariant or a failed sync could lose data.
  */
 public final class Fatal {
-  private static final int EXIT_STATUS = 3;
+  private static final int EXIT_STATUS = 3; private static final int REFUSED_STATUS = 2;
   private static final Logger LOG = LoggerFactory.getLogger(Fatal.class);
 
   private Fatal() {}
@@ -17,6 +17,15 @@ public final class Fatal {
       LOG.error("Stopping the node: {}", what, cause);
     } finally {
       Runtime.getRuntime().halt(EXIT_STATUS);
+    }
+  }
+
+  /** Stops a node that its operator must put right, with the status that asks for no restart. */
+  public static void refuse(String why) {
+    try {
+      LOG.error("Stopping the node: {}", why);
+    } finally {
+      Runtime.getRuntime().halt(REFUSED_STATUS);
     }
   }
 }
