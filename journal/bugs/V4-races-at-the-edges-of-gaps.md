@@ -15,6 +15,7 @@ that raced with a dropped `unlock` stamped just after it, or with the `lock` tha
 - The replay of a failure widens each gap by the worst bound that the row remembers (`Timeline.widened`).
 - A failing event that has a racer is held back by any gap that still bears on its binding.
 - A case that dropped events have made stray from the rows is kept until nothing can race with its last such step (`Straying`).
+- A merge of shards that were cut inside a key keeps both sides' lists of the held-back failures that race. One list replaced the other, so a gap that proved empty released false violations. A tester found this by reading.
 - An observer is tried before a deadline by the race judge of V2.
 
 **Tests.** `GapsInRacesTest`, and `GapsInRacesPropertyTest`, which loses events from stamped traces.

@@ -68,7 +68,6 @@ class WithdrawalHolesTest {
 
   /** The order is stamped 400 ms late, within its bound, so the shipping seems to come first. */
   @Test
-  @KnownBug("V11")
   void theLateEventRacesWithOneWhoseBoundIsOver50Ms() {
     Application shop = connect("order");
     Application store = startCutOff("ship");

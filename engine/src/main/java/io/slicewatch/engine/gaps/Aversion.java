@@ -46,7 +46,11 @@ record Aversion(
 
   static Aversion of(
       RuleVersion rule, Verdict violation, LateNews news, boolean mayHaveFailedBefore) {
-    List<Evidence> known = violation.evidence().stream().filter(e -> !e.from().isEmpty()).toList();
+    List<Evidence> all = violation.evidence();
+    // After a dropped event, the steps before the failure may not have been the true instance's.
+    boolean hasDrop = all.stream().anyMatch(e -> e.to().isEmpty());
+    List<Evidence> known =
+        all.stream().skip(hasDrop ? all.size() - 1 : 0).filter(e -> !e.from().isEmpty()).toList();
     long spanNs = known.isEmpty() ? 0 : known.getFirst().timeNs() - news.fromNs();
     return new Aversion(
         rule,

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -157,8 +158,14 @@ public final class Doubts implements GapHooks {
 
   private void tellOfLate(Occasion.Event event, Stretch drop) {
     RuleVersion rule = event.route().rule();
+    tell(rule, event.binding().toMap(rule), Drops.span(event, drop));
+  }
+
+  /** Verdicts keep no error bounds, so the worst that this shard has met since stands for them. */
+  private void tell(RuleVersion rule, Map<String, String> keys, Stretch span) {
+    long sinceNs = Times.plus(span.gap().fromNs(), -Protocol.MAX_ERROR_NS);
     lateNews.accept(
-        new LateNews(rule.name(), event.binding().toMap(rule), Drops.span(event, drop)));
+        new LateNews(rule.name(), keys, LateNews.among(span, engine.races().worstErrorNs(sinceNs))));
   }
 
   @Override
@@ -191,7 +198,7 @@ public final class Doubts implements GapHooks {
     Tracker tracker = tracker(rule);
     tracker.reach(stretch.atNs());
     if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch)) {
-      lateNews.accept(new LateNews(rule.name(), Map.of(), LateNews.widened(stretch, 0, 0)));
+      tell(rule, Map.of(), LateNews.widened(stretch, 0, 0));
     }
     if (tracker.open(stretch, rule.fromNs())
         && (engine.range().contains(0) || stretch.gap().isLocal())

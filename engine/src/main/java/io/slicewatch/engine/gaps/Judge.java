@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.Comparator;
 import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
@@ -76,7 +77,8 @@ final class Judge implements Case.TimerListener {
   void stepped(Case doubt, Outcome outcome, Occasion occasion) {
     Ruling ruling = withDrops(Ruling.on(outcome, doubt.reported), doubt, outcome, occasion);
     boolean isSilent = ruling.kind() == Ruling.Kind.SILENT;
-    Decision decision = Decision.of(ruling, doubt.drops);
+    boolean isAsInRow = ruling.plainFailure() != null && !outcome.wasAstray();
+    Decision decision = Decision.of(ruling, isAsInRow ? List.of() : doubt.drops);
     boolean isReader = occasion instanceof Occasion.Event event && event.route().isReader();
     if (outcome.inRow().fails()) {
       awaited.put(key(occasion.id(VIOLATION, doubt.binding)), decision);
@@ -282,8 +284,21 @@ final class Judge implements Case.TimerListener {
     } else if (owned) {
       Decision exact =
           new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of());
-      carryOut(decision == null ? exact : decision, binding, violation, sparing);
+      Decision decided = decision == null ? exact : decision;
+      carryOut(decided, binding, afterDrops(violation, decided), sparing);
     }
+  }
+
+  /** Shows that dropped events had made the true instance other than the one in the evidence. */
+  private Verdict afterDrops(Verdict violation, Decision decision) {
+    if (decision.drops().isEmpty() || decision.kind() == Ruling.Kind.DOUBTFUL) {
+      return violation;
+    }
+    List<Evidence> evidence = new ArrayList<>();
+    decision.drops().forEach(drop -> evidence.add(Drops.evidence(drop)));
+    evidence.addAll(violation.evidence());
+    evidence.subList(0, evidence.size() - 1).sort(Comparator.comparingLong(Evidence::timeNs));
+    return reworded(violation, violation.message(), evidence);
   }
 
   /** Takes a violation from the engine that an overflow may well have prevented. */
@@ -326,7 +341,7 @@ final class Judge implements Case.TimerListener {
       decision =
           new Decision(Ruling.Kind.DOUBTFUL, decided.isSuspect(), decided.message(), null, drops);
     }
-    Verdict violation = reworded(draft, decision.message());
+    Verdict violation = reworded(draft, decision.message(), draft.evidence());
     if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
             && coming.isEmpty()
@@ -402,7 +417,7 @@ final class Judge implements Case.TimerListener {
         0);
   }
 
-  private static Verdict reworded(Verdict v, String message) {
+  private static Verdict reworded(Verdict v, String message, List<Evidence> evidence) {
     return new Verdict(
         v.id(),
         v.kind(),
@@ -411,7 +426,7 @@ final class Judge implements Case.TimerListener {
         v.timeNs(),
         v.decidedNs(),
         message,
-        v.evidence(),
+        evidence,
         v.reason(),
         v.gaps());
   }

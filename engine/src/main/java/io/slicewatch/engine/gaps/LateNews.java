@@ -39,6 +39,12 @@ public record LateNews(String rule, Map<String, String> keys, Stretch stretch) {
         stretch.lostEvents());
   }
 
+  /** Widens such a stretch again, if the other events' bounds may be larger than usual. */
+  static Stretch among(Stretch span, long othersErrorNs) {
+    long moreNs = othersErrorNs - OTHERS_ERROR_NS;
+    return moreNs > 0 ? widened(span, moreNs, moreNs) : span;
+  }
+
   public long fromNs() {
     return stretch.gap().fromNs();
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.BinaryOperator;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -59,6 +60,19 @@ public final class SavedEntries {
   public static void read(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
     while (in.hasMore()) {
       DoubtCodec.readEntry(in, map, isWanted);
+    }
+  }
+
+  /** Does the same, and joins each value with the one that its binding has already. */
+  public static void read(ByteReader in, BindingMap map, Predicate<Binding> isWanted, BinaryOperator<byte[]> join) {
+    while (in.hasMore()) {
+      Binding binding = DoubtCodec.readBinding(in);
+      byte[] value = in.readBytes();
+      long dueNs = in.readLong();
+      byte[] before = map.get(binding);
+      if (isWanted.test(binding)) {
+        map.put(binding, before == null ? value : join.apply(before, value), dueNs);
+      }
     }
   }
 

@@ -243,7 +243,7 @@ public final class Races implements Lookahead, VerdictSink {
   }
 
   /** The worst error of any event that was applied from a time on. */
-  private int worstErrorNs(long oldestNs) {
+  public int worstErrorNs(long oldestNs) {
     int grade = gradeUntilNs.length - 1;
     while (grade > 0 && (gradeUntilNs[grade] == Long.MIN_VALUE || gradeUntilNs[grade] < oldestNs)) {
       grade--;
@@ -382,7 +382,7 @@ public final class Races implements Lookahead, VerdictSink {
   public void restoreEntries(byte[] piece) {
     ByteReader in = new ByteReader(piece, 0, piece.length);
     RuleRaces races = saved(in.readCount());
-    SavedEntries.read(in, races.maps().get(in.readCount()), isIn(engine.range(), races));
+    races.readEntries(in, isIn(engine.range(), races));
   }
 
   private RuleRaces saved(int rule) {

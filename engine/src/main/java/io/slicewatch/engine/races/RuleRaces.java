@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Engine;
@@ -223,6 +224,25 @@ final class RuleRaces {
   /** All that a snapshot carries. The order is part of the stored format. */
   List<BindingMap> maps() {
     return List.of(raced, crossings, heldBack, badTimes);
+  }
+
+  /** Takes in a piece of one map. Each shard of a key that was cut has held back its own readers. */
+  void readEntries(ByteReader in, Predicate<Binding> isWanted) {
+    BindingMap map = maps().get(in.readCount());
+    if (map.equals(heldBack)) {
+      SavedEntries.read(in, map, isWanted, RuleRaces::union);
+    } else {
+      SavedEntries.read(in, map, isWanted);
+    }
+  }
+
+  private static byte[] union(byte[] ids, byte[] more) {
+    long[] all = new long[(ids.length + more.length) / Long.BYTES];
+    ByteBuffer.allocate(ids.length + more.length).put(ids).put(more).flip().asLongBuffer().get(all);
+    long[] distinct = Arrays.stream(all).distinct().toArray();
+    ByteBuffer joined = ByteBuffer.allocate(distinct.length * Long.BYTES);
+    joined.asLongBuffer().put(distinct);
+    return joined.array();
   }
 
   /** Takes in the maps as format 1 had them. */

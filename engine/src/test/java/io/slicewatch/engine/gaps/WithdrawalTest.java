@@ -11,7 +11,6 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -118,7 +117,6 @@ class WithdrawalTest extends Scenarios {
 
   /** The dropped event's instance ended at 8, so the late one began another, with a 2. */
   @Test
-  @KnownBug("V11")
   void aLateEventWithdrawsWhatItAvertsAfterADrop() {
     program =
         Program.of(

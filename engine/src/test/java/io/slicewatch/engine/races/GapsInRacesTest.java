@@ -48,6 +48,20 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  void aGapThatProvesEmptyReleasesNoRacingFailureThoughItsShardsHaveMerged() {
+    notice(new GapNotice.Opened(at(1000), new Gap(1, "s", List.of("unlock"), at(1000), Gap.Reason.SILENT)));
+    emit(5000, 50, "guard", "lock");
+    for (int ms = 5001; ms <= 5020; ms++) {
+      emit(ms, 50, "visitor", "open");
+    }
+    emit(7000, 0, "guard", "lock");
+    emit(8500, 0, "guard", "lock");
+    notice(new GapNotice.Ended(at(9000), 1, at(9000), true));
+
+    assertThat(failuresAcrossMerge(DOOR)).hasSize(20).allMatch(each -> each.startsWith("suspect"));
+  }
+
+  @Test
   void aGapThatStartsWithinADeadlinesBoundMayHaveMetIt() {
     emit(0, 400, "shop", "order");
     gap("ship", 10_100, 10_200);

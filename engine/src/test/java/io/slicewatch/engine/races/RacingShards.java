@@ -108,6 +108,25 @@ final class RacingShards {
     return this;
   }
 
+  /** Runs two engines that are cut at a position, and merges them before the last entry. */
+  RacingShards mergedAt(long position) {
+    List<Shard> halves =
+        List.of(
+            new Shard(PositionRange.ALL.below(position), 0),
+            new Shard(PositionRange.ALL.from(position), 0));
+    Shard whole = new Shard(PositionRange.ALL, log.size() - 1);
+    Restore restore = whole.engine.restore();
+    for (Shard half : halves) {
+      half.runTo(log.size() - 1, Long.MAX_VALUE);
+      half.copy(half.range, restore);
+      half.engine.close();
+    }
+    restore.finish();
+    whole.runTo(log.size(), Long.MAX_VALUE);
+    finish(whole);
+    return this;
+  }
+
   private void finish(Shard shard) {
     keptBindings += shard.engine.races().bindings();
     shard.engine.close();
@@ -189,13 +208,17 @@ final class RacingShards {
     Shard restarted(PositionRange part) {
       Shard copy = new Shard(part, (int) Math.min(next, inbox.lowestOffset(0)));
       Restore restore = copy.engine.restore();
+      copy(part, restore);
+      restore.finish();
+      return copy;
+    }
+
+    void copy(PositionRange part, Restore restore) {
       try (Snapshot snapshot = engine.snapshot(part)) {
         for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
           restore.add(chunk);
         }
       }
-      restore.finish();
-      return copy;
     }
   }
 }

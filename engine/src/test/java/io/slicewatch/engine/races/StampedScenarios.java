@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Binding;
 import static io.slicewatch.engine.RandomCase.START_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +76,13 @@ abstract class StampedScenarios {
           .isEqualTo(whole);
     }
     return whole;
+  }
+
+  /** Does the same for shards that are cut inside the key, and merge before the last event. */
+  List<String> failuresAcrossMerge(String rules) {
+    Program program = Program.of(RuleSet.compile(rules));
+    PositionRange key = Binding.of(program.rule(0), Map.of("k", "k1")).range(program, program.rule(0));
+    return failures(shards(program, 1).mergedAt(key.first() + ((key.last() - key.first()) >>> 1)));
   }
 
   private RacingShards shards(Program program, int entryEvents) {
