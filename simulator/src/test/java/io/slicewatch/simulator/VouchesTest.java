@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -14,6 +16,7 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +37,7 @@ class VouchesTest {
   private final World world = new World(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          world, new Shape(3, 2, 1, 1, 1L << 30, Duration.ofSeconds(3)), Map.of("all", RULES));
+          world, new Shape(3, 2, 1, 4, 1L << 30, Duration.ofSeconds(3)), Map.of("all", RULES));
   private final Subscriber subscriber = new Subscriber(cluster);
   private final Operator operator = new Operator(cluster);
 
@@ -62,6 +65,7 @@ class VouchesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoredDiskMakesAGapAndATrueOneDoesNot(boolean restored) {
+
     Host survivor = laneHolderBesideNodeOne();
     List<Host> machine = List.of(world.host(0), world.host(2));
     List<FakeDisk.Image> old = machine.stream().map(host -> host.disk().image()).toList();
@@ -85,6 +89,32 @@ class VouchesTest {
                 .anyMatch(Map.of("case", "c")::equals))
         .isEqualTo(restored);
     assertThat(subscriber.verdicts().isEmpty()).isEqualTo(!restored);
+  }
+
+  @Test
+  @KnownBug("N43")
+  void shardsGoOnFromACopyThatIsOlderThanTheLastTrim() {
+    Host survivor = laneHolderBesideNodeOne();
+    FakeDisk.Image old = survivor.disk().image();
+    world.runFor(Duration.ofMinutes(5));
+    world.host(1).losePower();
+    restart(survivor, old);
+    vouch(survivor, true);
+    vouch(survivor, true);
+    joinOnTheOtherMachine();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.map().shards())
+        .filteredOn(copy -> copy.node() == survivor.id())
+        .map(copy ->
+            operator
+                .await(
+                    Address.shard(copy.node(), copy.id()),
+                    new ShardStatus.Query(),
+                    Duration.ofSeconds(1))
+                .orElseThrow())
+        .map(status -> ((ShardStatus) status).phase())
+        .containsOnly("running");
   }
 
   private Host laneHolderBesideNodeOne() {

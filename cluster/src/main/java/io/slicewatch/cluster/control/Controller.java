@@ -7,6 +7,7 @@ import io.slicewatch.cluster.control.ControlMessage.Redirect;
 import io.slicewatch.cluster.control.ControlMessage.Stored;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.control.consensus.Impasse;
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;
@@ -79,9 +80,9 @@ public final class Controller implements Actor, Consensus.Listener {
   }
 
   @Override
-  public void stored(ClusterMap map) {
+  public void stored(ClusterMap map, Ancestry ancestry) {
     remember(map);
-    context.send(Address.agent(context.self().node()), new Stored(map));
+    context.send(Address.agent(context.self().node()), new Stored(map, ancestry));
   }
 
   @Override

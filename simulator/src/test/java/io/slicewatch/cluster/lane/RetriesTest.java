@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.Tags;
 import java.util.List;
@@ -38,7 +39,7 @@ class RetriesTest {
     receipts.add(List.of(old), 0);
 
     fill(receipts, 0, 100_000);
-    assertThat(receipts.find(old.info, 0)).isEqualTo(new Receipts.Receipt(5, false, 0));
+    assertThat(receipts.find(old.info, 0)).isEqualTo(new Receipts.Receipt(0, 5, false, 0));
 
     fill(receipts, 100_000, 500_000);
     assertThat(receipts.find(old.info, 0)).isNull();
@@ -96,6 +97,24 @@ class RetriesTest {
     assertThat(rig.transcript).containsExactly("a", "b", "c");
   }
 
+  /** An earlier release let a source's first post start at any number. */
+  @Test
+  void eventsFromBeforeAnOldSourcesFirstNumberAreRefusedEvenFromItsReceipt() {
+    LaneState old = LaneState.fromHead(rig.head());
+    byte[] info = new SourceInfo("shop", 1, Posts.HOST, 0, true, List.of()).encode();
+    old.note(new Note.Opened(0, info, 0, 1, 2, 0));
+    old.note(new Note.Standing(0, Note.Phase.RETIRED, 0, 0));
+    rig.fallBackTo(old.toHead());
+    rig.run(500);
+    rig.trim();
+    assertThat(LaneState.fromHead(rig.head()).sources()).isEmpty();
+
+    assertThat(answerTo(tick("shop", "first", 0)))
+        .isEqualTo(new Post.Conflict(Post.Conflict.Cause.FORGOTTEN, 2));
+    rig.run(1500);
+    assertThat(rig.transcript).containsExactly("refused first");
+  }
+
   @Test
   void aKeyIsGoodForOneBody() {
     rig.post(new Posted(RULES).event("", "tick", "a").as(Post.Numbering.KEY, 7, 500, null));
@@ -103,6 +122,17 @@ class RetriesTest {
     assertThat(
             answerTo(new Posted(RULES).event("", "tick", "b").as(Post.Numbering.KEY, 7, 9, null)))
         .isEqualTo(new Post.Conflict(Post.Conflict.Cause.KEY_REUSED, 501));
+  }
+
+  @Test
+  @KnownBug("L6")
+  void aKeyIsGoodForOneBodyWhateverItsFirstSource() {
+    rig.post(new Posted(RULES).event("one", "tick", "a").as(Post.Numbering.KEY, 7, 500, null));
+
+    assertThat(
+            answerTo(
+                new Posted(RULES).event("two", "tick", "b").as(Post.Numbering.KEY, 7, 9, null)))
+        .isInstanceOf(Post.Conflict.class);
   }
 
   @Test
