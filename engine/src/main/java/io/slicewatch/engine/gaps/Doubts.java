@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -10,6 +9,7 @@ import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
@@ -165,7 +165,8 @@ public final class Doubts implements GapHooks {
   private void tell(RuleVersion rule, Map<String, String> keys, Stretch span) {
     long sinceNs = Times.plus(span.gap().fromNs(), -Protocol.MAX_ERROR_NS);
     lateNews.accept(
-        new LateNews(rule.name(), keys, LateNews.among(span, engine.races().worstErrorNs(sinceNs))));
+        new LateNews(
+            rule.name(), keys, LateNews.among(span, engine.races().worstErrorNs(sinceNs))));
   }
 
   @Override

@@ -1,11 +1,11 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.function.BinaryOperator;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,8 @@ public final class SavedEntries {
   }
 
   /** Does the same, and joins each value with the one that its binding has already. */
-  public static void read(ByteReader in, BindingMap map, Predicate<Binding> isWanted, BinaryOperator<byte[]> join) {
+  public static void read(
+      ByteReader in, BindingMap map, Predicate<Binding> isWanted, BinaryOperator<byte[]> join) {
     while (in.hasMore()) {
       Binding binding = DoubtCodec.readBinding(in);
       byte[] value = in.readBytes();

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Engine;
@@ -11,6 +10,7 @@ import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.BindingMap;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
@@ -226,7 +226,9 @@ final class RuleRaces {
     return List.of(raced, crossings, heldBack, badTimes);
   }
 
-  /** Takes in a piece of one map. Each shard of a key that was cut has held back its own readers. */
+  /**
+   * Takes in a piece of one map. Each shard of a key that was cut has held back its own readers.
+   */
   void readEntries(ByteReader in, Predicate<Binding> isWanted) {
     BindingMap map = maps().get(in.readCount());
     if (map.equals(heldBack)) {

@@ -49,7 +49,9 @@ final class GapsInRacesTest extends StampedScenarios {
 
   @Test
   void aGapThatProvesEmptyReleasesNoRacingFailureThoughItsShardsHaveMerged() {
-    notice(new GapNotice.Opened(at(1000), new Gap(1, "s", List.of("unlock"), at(1000), Gap.Reason.SILENT)));
+    notice(
+        new GapNotice.Opened(
+            at(1000), new Gap(1, "s", List.of("unlock"), at(1000), Gap.Reason.SILENT)));
     emit(5000, 50, "guard", "lock");
     for (int ms = 5001; ms <= 5020; ms++) {
       emit(ms, 50, "visitor", "open");

@@ -1,10 +1,10 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.Binding;
 import static io.slicewatch.engine.RandomCase.START_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -81,7 +81,8 @@ abstract class StampedScenarios {
   /** Does the same for shards that are cut inside the key, and merge before the last event. */
   List<String> failuresAcrossMerge(String rules) {
     Program program = Program.of(RuleSet.compile(rules));
-    PositionRange key = Binding.of(program.rule(0), Map.of("k", "k1")).range(program, program.rule(0));
+    PositionRange key =
+        Binding.of(program.rule(0), Map.of("k", "k1")).range(program, program.rule(0));
     return failures(shards(program, 1).mergedAt(key.first() + ((key.last() - key.first()) >>> 1)));
   }
 
