@@ -224,6 +224,10 @@ final class Checker {
     if (limitNs <= cutNs) {
       return limitNs;
     }
+    long fromNs = engine.program().rule(rule).fromNs();
+    if (fromNs > cutNs + 1) {
+      return Math.min(limitNs, fromNs - 1);
+    }
     long leftNs = limitNs - cutNs;
     long usualNs = scouting.isOut() ? SCOUTED_STEP_NS : STEP_NS;
     long stepNs = fewRows ? leftNs : Math.min(leftNs, Math.max(usualNs, leftNs / STEPS_WHEN_FAR));
