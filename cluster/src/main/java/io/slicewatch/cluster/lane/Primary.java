@@ -107,6 +107,9 @@ final class Primary implements ClientListener {
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
     rollback = new Rollback(services, draft, gaps);
+    if (log.mayHaveLostEntries()) {
+      rollback.coverLostEntries(map);
+    }
     if (!newLane) {
       rollback.coverGuessedTime(map, lane);
     }
@@ -166,7 +169,7 @@ final class Primary implements ClientListener {
                 ? new Post.Stale(change)
                 : posts.take(forward.post(), forward.refused(), admission.horizonNs());
         draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));
-        endLargeEntry();
+        finishTaking();
         prompter.postWaits();
       }
       case Post.Expect expect -> postWatch.expect(expect.types());
@@ -276,10 +279,11 @@ final class Primary implements ClientListener {
       heldBackFrames++;
       watch.heldBack(source);
     }
-    endLargeEntry();
+    finishTaking();
   }
 
-  private void endLargeEntry() {
+  private void finishTaking() {
+    intake.settle();
     if (draft.size() >= ENTRY_BYTES) {
       draft.frontier(draft.state().frontier());
     }

@@ -6,6 +6,7 @@ import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.log.LogStatus.Role;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
@@ -171,7 +172,9 @@ class LogTest {
     rig.run(5_000);
     assertThat(rig.generation()).isEqualTo(1);
 
-    rig.change(new LogCommand.Vouch(0, rig.chain().open().epoch(), survivor.id())::applyTo);
+    rig.change(
+        new LogCommand.Vouch(0, rig.chain().open().epoch(), new Voucher(survivor.id(), 0, false))
+            ::applyTo);
     rig.run(1_000);
     assertCommits();
     assertThat(ledger.readsBack(rig.world, 0)).isTrue();
