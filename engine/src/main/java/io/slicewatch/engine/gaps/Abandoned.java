@@ -53,9 +53,9 @@ final class Abandoned {
   }
 
   void dismiss(Predicate<Stretch> covered) {
-    for (Binding binding : dropsByBinding.bindings()) {
-      put(binding, Drops.without(drops(binding), covered));
-    }
+    dropsByBinding
+        .choose((_, _) -> 0)
+        .forEach(binding -> put(binding, Drops.without(drops(binding), covered)));
     if (isEmpty()) {
       clear();
     }

@@ -1,5 +1,8 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
+import java.util.Objects;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * and the one that is due first.
  */
 public final class BindingMap {
+  static final long UNCHOSEN = Long.MAX_VALUE;
+
   private static final int LEAST_CAPACITY = 16;
   private static final int LEAST_SPARE_BYTES = 4096;
 
@@ -48,9 +53,13 @@ public final class BindingMap {
 
   /** Does the same for values of which only a part goes into the {@link #digest}. */
   BindingMap(Room room, Program program, int[] partMasks, Fingerprint fingerprint) {
+    this(room, program.keyHasher(), partMasks, fingerprint);
+  }
+
+  private BindingMap(Room room, Hasher64 keyHasher, int[] partMasks, Fingerprint fingerprint) {
     this.fingerprint = fingerprint;
     this.room = room;
-    this.keyHasher = program.keyHasher();
+    this.keyHasher = keyHasher;
     this.partMasks = partMasks;
     this.countByPartMask = new int[partMasks.length];
   }
@@ -172,12 +181,28 @@ public final class BindingMap {
         });
   }
 
-  /** Returns all bindings, each after those inside it. */
-  List<Binding> bindings() {
-    List<Binding> all = new ArrayList<>(size());
-    forEach((binding, _, _) -> all.add(binding));
-    Collections.sort(all);
-    return all;
+  /**
+   * Chooses some bindings, which may be millions and so wait off the heap. The caller must take
+   * them all, once, and may change the map meanwhile.
+   *
+   * @param rank gives an entry's place in the order, or {@link #UNCHOSEN}
+   */
+  Stream<Binding> choose(ToLongBiFunction<Binding, byte[]> rank) {
+    BindingMap chosen = new BindingMap(room, keyHasher, new int[0], (_, _) -> 0);
+    forEach((binding, value, _) -> {
+      long place = rank.applyAsLong(binding, value);
+      if (place != UNCHOSEN) {
+        chosen.put(binding, new byte[0], place);
+      }
+    });
+    return Stream.generate(chosen::takeFirst).limit(chosen.size());
+  }
+
+  private Binding takeFirst() {
+    Binding first = Objects.requireNonNull(firstDueBy(UNCHOSEN));
+    remove(first);
+    trim();
+    return first;
   }
 
   /** Visits every entry, in no fixed order. The visitor must not change the map. */

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.stream.Stream;
+import java.util.Iterator;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -115,16 +117,15 @@ final class HeldBack {
     return nowNs - held.timeNs > WAIT_FOR_DISMISSAL_NS && timeline.closedAllows(held.cause);
   }
 
-  private List<Held> select(Predicate<Held> test) {
-    List<Held> selected = new ArrayList<>();
-    map.forEach((key, value, _) -> {
-      Held held = head(key, value);
-      if (test.test(held)) {
-        selected.add(held);
-      }
-    });
-    selected.sort(Comparator.comparingLong(Held::timeNs).thenComparing(Held::key));
-    return selected;
+  /** Those that pass a test, oldest first. The caller must take them all, once. */
+  private Iterable<Held> select(Predicate<Held> test) {
+    Stream<Binding> keys =
+        map.choose((key, value) -> {
+          Held held = head(key, value);
+          return test.test(held) ? held.timeNs : BindingMap.UNCHOSEN;
+        });
+    Iterator<Held> each = keys.map(key -> head(key, value(key))).iterator();
+    return () -> each;
   }
 
   private void put(Held held, byte[] verdict, long waitFromNs) {

@@ -166,14 +166,14 @@ final class Marks {
 
   /** Removes the marks of whole bindings whose doubt no gap accounts for any longer. */
   void keepOnly(Predicate<Cause> isPossible) {
-    List<Binding> idle = new ArrayList<>();
-    map.forEach((binding, bytes, _) -> {
-      Mark mark = binding.mask() == fullMask ? decode(bytes) : null;
-      if (mark != null && !isPossible.test(new Cause(Cause.ALL_TYPES, mark.fromNs, mark.timeNs))) {
-        idle.add(binding);
-      }
-    });
-    idle.forEach(map::remove);
+    map.choose((binding, bytes) -> {
+          Mark mark = binding.mask() == fullMask ? decode(bytes) : null;
+          return mark == null
+                  || isPossible.test(new Cause(Cause.ALL_TYPES, mark.fromNs, mark.timeNs))
+              ? BindingMap.UNCHOSEN
+              : 0;
+        })
+        .forEach(map::remove);
   }
 
   private boolean hasRowOpenedBy(Binding binding, long timeNs) {

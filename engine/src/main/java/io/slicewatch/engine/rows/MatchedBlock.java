@@ -74,7 +74,7 @@ final class MatchedBlock {
     events.clear();
     int flags = 0;
     int event = from;
-    for (; event < block.size() && events.sizeBytes() < partBytes(); event++) {
+    for (; event < block.size() && events.sizeBytes() < partBytes() && !matches.isFull(); event++) {
       flags |= block.flags(event);
       TypePlan type = typePlan(block.type(event));
       match(type, events.add(block, event, type, program), block, rules);

@@ -11,6 +11,9 @@ final class Matches {
   /** Stands for a guest's match once its step has been taken with the host's. */
   static final long TAKEN = -1;
 
+  /** The arrays for these, and for one event's more, take 5 MiB. */
+  private static final int ENOUGH = 220_000;
+
   private static final int CELL_BITS = 20;
   private static final int CELL_MASK = (1 << CELL_BITS) - 1;
 
@@ -56,6 +59,11 @@ final class Matches {
       ends = new int[ruleCount];
       starts = new int[ruleCount];
     }
+  }
+
+  /** Whether no more events should be added, since each may match thousands of rules. */
+  boolean isFull() {
+    return size >= ENOUGH;
   }
 
   /** Adds the match of a record with what {@link #of} gave. */

@@ -1,5 +1,9 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.wire.Keys;
+import io.slicewatch.engine.EventBlock;
+import java.util.BitSet;
+import com.sun.management.ThreadMXBean;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -175,6 +179,32 @@ class MemoryUseTest {
       assertThat(reads).isBetween(1, 200);
       rig.engine.setProgram(rig.engine.program());
       assertThat(rig.verdicts).hasSize(100_000);
+    }
+  }
+
+  @Test
+  void aBlockThatMatchesHundredsOfRulesTakesLittleHeap() {
+    String rules =
+        IntStream.range(0, 350)
+            .mapToObj(
+                i -> "rule r%d per id { state s { on look -> t } state t { on look -> t after %dd -> done } }"
+                    .formatted(i, i + 1))
+            .collect(Collectors.joining(" ", "event look(id: key) ", ""));
+    try (Rig rig = new Rig(rules)) {
+      EventBlock block = new EventBlock(10_000);
+      int source = rig.engine.sources().intern("app", 0);
+      for (int i = 0; i < block.capacity(); i++) {
+        block.add(0, 1, source, i, Keys.pack("c" + i % 10), 0);
+      }
+      BitSet all = new BitSet();
+      all.set(0, 350);
+      ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+      long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+      rig.engine.apply(block, all);
+
+      assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(32 * MIB);
+      assertThat(rig.engine.rows()).isEqualTo(3500);
     }
   }
 
