@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.verdicts;
 import static java.util.Objects.requireNonNull;
@@ -47,6 +48,9 @@ class OldDataFoldersTest {
                       after 36500d -> done }
       }
       """;
+
+  private static final String LIMIT =
+      "event swipe(badge: key) rule limit per badge { expect swipe at most %d times }";
 
   @TempDir Path folder;
 
@@ -123,6 +127,39 @@ class OldDataFoldersTest {
     }
   }
 
+  @Test
+  void twinsOfTheFirstReleaseAgreeThoughAGapWasOpen() throws IOException {
+    try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-doubt.zip"))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      audit(client, 3);
+      eventually(() -> verdicts(client, "balance"), found -> found.size() > 1);
+      eventually(
+          () -> client.status().findValuesAsString("phase"), List.of("running", "running")::equals);
+
+      // Twins compare their states every 5 s.
+      Instant compared = Instant.parse(client.status().path("time").asString()).plusSeconds(8);
+      JsonNode status =
+          eventually(client::status, now -> compared.isBefore(Instant.parse(now.path("time").asString())));
+
+      assertThat(status.path("warnings").toString()).doesNotContain("twin");
+    }
+  }
+
+  /** Release 0.1.0 stopped counting at the limit of 3, where it had seen five events of each key. */
+  @Test
+  @KnownBug("V42")
+  void raisingALimitOfTheFirstReleaseHidesNoViolation() throws IOException {
+    try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-doubt.zip"))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      client.applyRules(Map.of("limit.rules", LIMIT.formatted(5)), false, false);
+      client.call("POST", "/v1/events?on_arrival=true", Map.of("event", "swipe", "badge", "b"));
+      audit(client, 3);
+      eventually(() -> verdicts(client, "balance"), found -> found.size() > 1);
+
+      assertThat(verdicts(client, "\"badge\":\"b\"")).hasSize(3);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = "baf7057")
   void keepsItsRacesDoubtsEditsAndReceipts(String version) throws Exception {
@@ -159,7 +196,11 @@ class OldDataFoldersTest {
     StoredForms forms = new StoredForms(client, isFirstRelease);
     StoredDoubts doubts = new StoredDoubts(client, endpoint);
     String more = forms.rules() + StoredDoubts.RULES + "event padding(filler: text)";
-    client.applyRules(Map.of("balance.rules", RULES, "more.rules", more), false, false);
+    client.applyRules(
+        Map.of("balance.rules", RULES, "more.rules", more, "limit.rules", LIMIT.formatted(3)), false, false);
+    for (int i = 0; i < 5; i++) {
+      client.call("POST", "/v1/events?on_arrival=true", Map.of("event", "swipe", "badge", "b"));
+    }
     deposit(client, 0, "12.50", "in a checkpoint");
     audit(client, 1);
     JsonNode verdict =
@@ -168,6 +209,8 @@ class OldDataFoldersTest {
     forms.write();
     if (!isFirstRelease) {
       doubts.write();
+    } else {
+      doubts.writeSilence();
     }
     // After two checkpoints the lane has been trimmed, and its head has the receipts.
     for (int round = 0; round < 2; round++) {

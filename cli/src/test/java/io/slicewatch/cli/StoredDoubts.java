@@ -71,6 +71,12 @@ final class StoredDoubts {
     post("freeze", "user", "dropped");
     post(Map.of("event", "thaw", "user", "dropped", "lost", true));
 
+    writeSilence();
+    bill("in a checkpoint");
+  }
+
+  /** Leaves an open gap, and a violation that it holds back. */
+  void writeSilence() {
     post("lock", "door", "held back");
     post("lock", "door", "doubted");
     String silent = "source=porter&types=unlock&incarnation=1&sequence=0&promise=";
@@ -79,8 +85,6 @@ final class StoredDoubts {
     eventually(this::now, promised::isBefore);
     post("enter", "door", "held back");
     awaitVerdicts("silent", "inconclusive held back");
-
-    bill("in a checkpoint");
   }
 
   /** Leaves what only the log will hold. */

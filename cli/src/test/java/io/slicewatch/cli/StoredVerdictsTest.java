@@ -72,6 +72,21 @@ class StoredVerdictsTest {
   }
 
   @Test
+  void aCommandOfAnOlderReleaseIsToldToUpgrade() throws Exception {
+    HttpRequest page =
+        HttpRequest.newBuilder(URI.create("http://" + node + "/v1/verdicts"))
+            .header("Accept", "application/vnd.slicewatch.verdicts.v1")
+            .build();
+
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpResponse<String> answer = http.send(page, HttpResponse.BodyHandlers.ofString());
+
+      assertThat(answer.statusCode()).isEqualTo(400);
+      assertThat(answer.body()).contains("Upgrade it");
+    }
+  }
+
+  @Test
   void aSearchFindsEachOnceAndAShorterRetentionDropsThemAndSaysSo() {
     store(5_000);
     List<String> keys = new ArrayList<>();
