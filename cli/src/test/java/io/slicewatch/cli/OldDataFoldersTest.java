@@ -127,8 +127,9 @@ class OldDataFoldersTest {
     }
   }
 
+  /** What becomes of such a checkpoint depends on its cut, and the twins' cuts differ. */
   @Test
-  void twinsOfTheFirstReleaseAgreeThoughAGapWasOpen() throws IOException {
+  void twinsUpgradeOneCheckpointOfTheFirstReleaseBetweenThem() throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-doubt.zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       audit(client, 3);
@@ -136,12 +137,8 @@ class OldDataFoldersTest {
       eventually(
           () -> client.status().findValuesAsString("phase"), List.of("running", "running")::equals);
 
-      // Twins compare their states every 5 s.
-      Instant compared = Instant.parse(client.status().path("time").asString()).plusSeconds(8);
-      JsonNode status =
-          eventually(client::status, now -> compared.isBefore(Instant.parse(now.path("time").asString())));
-
-      assertThat(status.path("warnings").toString()).doesNotContain("twin");
+      assertThat(Files.readString(cluster.logOf(0)) + Files.readString(cluster.logOf(1)))
+          .containsOnlyOnce("took its twin's state");
     }
   }
 

@@ -271,6 +271,9 @@ final class Recovery {
       return;
     }
     transfer = null;
+    if (!fallback.isEmpty()) {
+      Shard.LOG.info("{} took its twin's state in place of its own checkpoint", home);
+    }
     if (current.range.last() == home.range.last()) {
       finish();
     } else {
