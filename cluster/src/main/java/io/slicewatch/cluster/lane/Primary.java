@@ -106,12 +106,9 @@ final class Primary implements ClientListener {
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
-    rollback = new Rollback(services, draft, gaps);
+    rollback = new Rollback(services, draft, gaps, newLane);
     if (log.mayHaveLostEntries()) {
       rollback.coverLostEntries(map);
-    }
-    if (!newLane) {
-      rollback.coverGuessedTime(map, lane);
     }
     postWatch = new PostWatch(context, clock, draft, gaps);
     if (watch.isInOutage() && (newcomers.areAwaited() || postWatch.isWatching())) {
@@ -325,6 +322,7 @@ final class Primary implements ClientListener {
     planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     rollback.tick(map);
+    rollback.coverGuessedTime(map, lane);
     shedder.advise(this::move);
     admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());

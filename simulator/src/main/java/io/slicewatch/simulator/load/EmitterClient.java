@@ -4,6 +4,7 @@ import io.slicewatch.simulator.load.History.Cause;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -150,8 +151,13 @@ public final class EmitterClient implements Client {
   }
 
   @Override
-  public Runnable beginWrongClock() {
-    history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
+  public void allowClockGap(Duration reach) {
+    allowGap(Cause.LOSS, reach);
+  }
+
+  @Override
+  public Runnable beginWrongClock(Duration error) {
+    allowGap(Cause.LOSS, error);
     return beginSilence();
   }
 
@@ -183,6 +189,10 @@ public final class EmitterClient implements Client {
   }
 
   private void allowGap(Cause cause) {
+    allowGap(cause, Duration.ZERO);
+  }
+
+  private void allowGap(Cause cause, Duration reach) {
     Emission after = answered == 0 ? null : kept.get(answered - 1);
     // A new source with its own times may bring events from before the last source's.
     boolean mayReachBack =
@@ -190,7 +200,8 @@ public final class EmitterClient implements Client {
             && after != null
             && !after.source().equals(application.incarnation());
     history.allowGap(
-        new History.PossibleGap(typeNames(), mayReachBack ? null : after, bornNs, cause));
+        new History.PossibleGap(
+            typeNames(), mayReachBack ? null : after, bornNs, cause, reach.toNanos()));
   }
 
   private void allowLossOfUnanswered() {

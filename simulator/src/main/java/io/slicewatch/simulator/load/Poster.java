@@ -12,6 +12,7 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -163,8 +164,13 @@ final class Poster implements Client {
   }
 
   @Override
-  public Runnable beginWrongClock() {
-    history.allowGap(History.PossibleGap.ofWrongClock(typeNames()));
+  public void allowClockGap(Duration reach) {
+    allowGap(Cause.LOSS, reach);
+  }
+
+  @Override
+  public Runnable beginWrongClock(Duration error) {
+    allowGap(Cause.LOSS, error);
     return () -> {};
   }
 
@@ -314,6 +320,11 @@ final class Poster implements Client {
   }
 
   private void allowGap(Cause cause) {
-    history.allowGap(new History.PossibleGap(typeNames(), lastTaken, bornNs, cause));
+    allowGap(cause, Duration.ZERO);
+  }
+
+  private void allowGap(Cause cause, Duration reach) {
+    history.allowGap(
+        new History.PossibleGap(typeNames(), lastTaken, bornNs, cause, reach.toNanos()));
   }
 }
