@@ -1,11 +1,11 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.verdicts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -142,7 +142,9 @@ class OldDataFoldersTest {
     }
   }
 
-  /** Release 0.1.0 stopped counting at the limit of 3, where it had seen five events of each key. */
+  /**
+   * Release 0.1.0 stopped counting at the limit of 3, where it had seen five events of each key.
+   */
   @Test
   @KnownBug("V42")
   void raisingALimitOfTheFirstReleaseHidesNoViolation() throws IOException {
@@ -194,7 +196,9 @@ class OldDataFoldersTest {
     StoredDoubts doubts = new StoredDoubts(client, endpoint);
     String more = forms.rules() + StoredDoubts.RULES + "event padding(filler: text)";
     client.applyRules(
-        Map.of("balance.rules", RULES, "more.rules", more, "limit.rules", LIMIT.formatted(3)), false, false);
+        Map.of("balance.rules", RULES, "more.rules", more, "limit.rules", LIMIT.formatted(3)),
+        false,
+        false);
     for (int i = 0; i < 5; i++) {
       client.call("POST", "/v1/events?on_arrival=true", Map.of("event", "swipe", "badge", "b"));
     }

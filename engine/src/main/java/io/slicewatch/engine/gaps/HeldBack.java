@@ -1,7 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.stream.Stream;
-import java.util.Iterator;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -10,11 +8,10 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Violations that only a gap stands in the way of.

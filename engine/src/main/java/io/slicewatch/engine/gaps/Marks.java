@@ -169,13 +169,14 @@ final class Marks {
 
   /** Removes the marks of whole bindings whose doubt no gap accounts for any longer. */
   void keepOnly(Predicate<Cause> isPossible) {
-    map.choose((binding, bytes) -> {
-          Mark mark = binding.mask() == fullMask ? decode(bytes) : null;
-          return mark == null
-                  || isPossible.test(new Cause(Cause.ALL_TYPES, mark.fromNs, mark.timeNs))
-              ? BindingMap.UNCHOSEN
-              : 0;
-        })
+    map.choose(
+            (binding, bytes) -> {
+              Mark mark = binding.mask() == fullMask ? decode(bytes) : null;
+              return mark == null
+                      || isPossible.test(new Cause(Cause.ALL_TYPES, mark.fromNs, mark.timeNs))
+                  ? BindingMap.UNCHOSEN
+                  : 0;
+            })
         .forEach(map::remove);
   }
 

@@ -1,18 +1,18 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.wire.Keys;
-import io.slicewatch.engine.EventBlock;
-import java.util.BitSet;
-import com.sun.management.ThreadMXBean;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.HeapColdStore;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.RuleStats;
+import io.slicewatch.wire.Keys;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -186,8 +186,8 @@ class MemoryUseTest {
   void aBlockThatMatchesHundredsOfRulesTakesLittleHeap() {
     String rules =
         IntStream.range(0, 350)
-            .mapToObj(
-                i -> "rule r%d per id { state s { on look -> t } state t { on look -> t after %dd -> done } }"
+            .mapToObj(i ->
+                "rule r%d per id { state s { on look -> t } state t { on look -> t after %dd -> done } }"
                     .formatted(i, i + 1))
             .collect(Collectors.joining(" ", "event look(id: key) ", ""));
     try (Rig rig = new Rig(rules)) {
