@@ -188,7 +188,7 @@ public final class BindingMap {
    * @param rank gives an entry's place in the order, or {@link #UNCHOSEN}
    */
   Stream<Binding> choose(ToLongBiFunction<Binding, byte[]> rank) {
-    BindingMap chosen = new BindingMap(room, keyHasher, new int[0], (_, _) -> 0);
+    BindingMap chosen = new BindingMap(room, keyHasher, new int[0], (_, _, _) -> 0);
     forEach((binding, value, _) -> {
       long place = rank.applyAsLong(binding, value);
       if (place != UNCHOSEN) {
