@@ -253,6 +253,7 @@ final class Requests {
       }
     }
     List<ControllerStatus.Wait> waits = new ArrayList<>(shunning.waits(map));
+    liveness.parted().stream().map(Waits::ofParted).forEach(waits::add);
     waits.addAll(
         Waits.of(
             map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven));

@@ -253,7 +253,8 @@ class ConsensusTest {
       assertThat(rig.status(0).leader()).isEqualTo(leader);
       assertThat(rig.host(1).disk().paths())
           .filteredOn(p -> p.startsWith("controller/"))
-          .hasSize(1);
+          .map(p -> p.replaceFirst("[0-9]+$", ""))
+          .containsExactly("controller/", "controller/learned/");
     }
   }
 
