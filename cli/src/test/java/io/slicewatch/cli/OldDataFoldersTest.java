@@ -5,6 +5,7 @@ import static io.slicewatch.cli.Processes.verdicts;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -47,6 +48,9 @@ class OldDataFoldersTest {
                       after 36500d -> done }
       }
       """;
+
+  private static final String LIMIT =
+      "event swipe(badge: key) rule limit per badge { expect swipe at most %d times }";
 
   @TempDir Path folder;
 
@@ -123,6 +127,38 @@ class OldDataFoldersTest {
     }
   }
 
+  /** What becomes of such a checkpoint depends on its cut, and the twins' cuts differ. */
+  @Test
+  void twinsUpgradeOneCheckpointOfTheFirstReleaseBetweenThem() throws IOException {
+    try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-doubt.zip"))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      audit(client, 3);
+      eventually(() -> verdicts(client, "balance"), found -> found.size() > 1);
+      eventually(
+          () -> client.status().findValuesAsString("phase"), List.of("running", "running")::equals);
+
+      assertThat(Files.readString(cluster.logOf(0)) + Files.readString(cluster.logOf(1)))
+          .containsOnlyOnce("took its twin's state");
+    }
+  }
+
+  /**
+   * Release 0.1.0 stopped counting at the limit of 3, where it had seen five events of each key.
+   */
+  @Test
+  @KnownBug("V42")
+  void raisingALimitOfTheFirstReleaseHidesNoViolation() throws IOException {
+    try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-doubt.zip"))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      client.applyRules(Map.of("limit.rules", LIMIT.formatted(5)), false, false);
+      client.call("POST", "/v1/events?on_arrival=true", Map.of("event", "swipe", "badge", "b"));
+      audit(client, 3);
+      eventually(() -> verdicts(client, "balance"), found -> found.size() > 1);
+
+      assertThat(verdicts(client, "\"badge\":\"b\"")).hasSize(3);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = "baf7057")
   void keepsItsRacesDoubtsEditsAndReceipts(String version) throws Exception {
@@ -159,7 +195,13 @@ class OldDataFoldersTest {
     StoredForms forms = new StoredForms(client, isFirstRelease);
     StoredDoubts doubts = new StoredDoubts(client, endpoint);
     String more = forms.rules() + StoredDoubts.RULES + "event padding(filler: text)";
-    client.applyRules(Map.of("balance.rules", RULES, "more.rules", more), false, false);
+    client.applyRules(
+        Map.of("balance.rules", RULES, "more.rules", more, "limit.rules", LIMIT.formatted(3)),
+        false,
+        false);
+    for (int i = 0; i < 5; i++) {
+      client.call("POST", "/v1/events?on_arrival=true", Map.of("event", "swipe", "badge", "b"));
+    }
     deposit(client, 0, "12.50", "in a checkpoint");
     audit(client, 1);
     JsonNode verdict =
@@ -168,6 +210,8 @@ class OldDataFoldersTest {
     forms.write();
     if (!isFirstRelease) {
       doubts.write();
+    } else {
+      doubts.writeSilence();
     }
     // After two checkpoints the lane has been trimmed, and its head has the receipts.
     for (int round = 0; round < 2; round++) {

@@ -8,11 +8,10 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Violations that only a gap stands in the way of.
@@ -127,16 +126,15 @@ final class HeldBack {
         && nowNs - Math.max(held.timeNs, closedNs) > WAIT_FOR_DISMISSAL_NS;
   }
 
-  private List<Held> select(Predicate<Held> test) {
-    List<Held> selected = new ArrayList<>();
-    map.forEach((key, value, _) -> {
-      Held held = head(key, value);
-      if (test.test(held)) {
-        selected.add(held);
-      }
-    });
-    selected.sort(Comparator.comparingLong(Held::timeNs).thenComparing(Held::key));
-    return selected;
+  /** Those that pass a test, oldest first. The caller must take them all, once. */
+  private Iterable<Held> select(Predicate<Held> test) {
+    Stream<Binding> keys =
+        map.choose((key, value) -> {
+          Held held = head(key, value);
+          return test.test(held) ? held.timeNs : BindingMap.UNCHOSEN;
+        });
+    Iterator<Held> each = keys.map(key -> head(key, value(key))).iterator();
+    return () -> each;
   }
 
   private void put(Held held, byte[] verdict, long waitFromNs) {
