@@ -10,6 +10,7 @@ import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.BindingMap;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
@@ -223,6 +224,27 @@ final class RuleRaces {
   /** All that a snapshot carries. The order is part of the stored format. */
   List<BindingMap> maps() {
     return List.of(raced, crossings, heldBack, badTimes);
+  }
+
+  /**
+   * Takes in a piece of one map. Each shard of a key that was cut has held back its own readers.
+   */
+  void readEntries(ByteReader in, Predicate<Binding> isWanted) {
+    BindingMap map = maps().get(in.readCount());
+    if (map.equals(heldBack)) {
+      SavedEntries.read(in, map, isWanted, RuleRaces::union);
+    } else {
+      SavedEntries.read(in, map, isWanted);
+    }
+  }
+
+  private static byte[] union(byte[] ids, byte[] more) {
+    long[] all = new long[(ids.length + more.length) / Long.BYTES];
+    ByteBuffer.allocate(ids.length + more.length).put(ids).put(more).flip().asLongBuffer().get(all);
+    long[] distinct = Arrays.stream(all).distinct().toArray();
+    ByteBuffer joined = ByteBuffer.allocate(distinct.length * Long.BYTES);
+    joined.asLongBuffer().put(distinct);
+    return joined.array();
   }
 
   /** Takes in the maps as format 1 had them. */
