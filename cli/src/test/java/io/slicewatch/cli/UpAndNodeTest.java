@@ -190,7 +190,9 @@ class UpAndNodeTest {
     eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == successor.pid());
     awaitMembers(client, first, 3);
     successor.destroyForcibly().onExit().join();
-    String[] elsewhere = {"node", "--data", folder.resolve("old").toString(), "--port=" + (port + 3)};
+    String[] elsewhere = {
+      "node", "--data", folder.resolve("old").toString(), "--port=" + (port + 3)
+    };
 
     assertRefused(slicewatch(elsewhere), "has replaced this one");
     stop();
@@ -203,7 +205,9 @@ class UpAndNodeTest {
 
   private static void awaitMembers(ClusterClient client, String endpoint, int count) {
     eventually(() -> client.isReady(endpoint), ready -> ready);
-    eventually(client::status, status -> status.path("nodes").size() == count && status.path("waits").isEmpty());
+    eventually(
+        client::status,
+        status -> status.path("nodes").size() == count && status.path("waits").isEmpty());
   }
 
   @Test

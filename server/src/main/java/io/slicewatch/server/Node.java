@@ -104,9 +104,10 @@ public final class Node {
    */
   public void start(Entry entry, List<String> contacts) throws IOException {
     Membership membership = entry.membership();
-    StoredState state = StoredState.of(folder); state.requireNoOtherThan(membership.clusterId());
- // A local cluster can have new ports and an emptied folder at once.
- long folderId = entry.seedsAreCurrent() ? 0 : FolderIdentity.of(folder, state);
+    StoredState state = StoredState.of(folder);
+    state.requireNoOtherThan(membership.clusterId());
+    // A local cluster can have new ports and an emptied folder at once.
+    long folderId = entry.seedsAreCurrent() ? 0 : FolderIdentity.of(folder, state);
     settings.write(folder);
     membership.write(folder);
     if (guard != null) {

@@ -1,8 +1,5 @@
 package io.slicewatch.server;
 
-import io.slicewatch.server.process.Fatal;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
@@ -17,8 +14,11 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.net.Peers;
 import io.slicewatch.server.net.Port;
+import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.runtime.NodeRuntime;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +66,9 @@ final class ProcessKeeper implements Actor {
       }
     } else if (message instanceof Reply.NodeView view) {
       services = view.services();
-    } else if (message instanceof ControlMessage.Replaced replaced) { stopForGood(replaced.endpoint());
- } else if (message instanceof ProcessStatus.Query) {
+    } else if (message instanceof ControlMessage.Replaced replaced) {
+      stopForGood(replaced.endpoint());
+    } else if (message instanceof ProcessStatus.Query) {
       context.send(from, status());
     }
   }

@@ -107,9 +107,9 @@ public sealed interface ControlMessage extends Message {
       implements ControlMessage {}
 
   /** The leader's answer to a process whose node ID has passed to a new folder, at this address. */
- record Replaced(long bootId, String endpoint) implements ControlMessage {}
+  record Replaced(long bootId, String endpoint) implements ControlMessage {}
 
- /** Anyone else's answer to a heartbeat: where the voters are, and perhaps which of them leads. */
+  /** Anyone else's answer to a heartbeat: where the voters are, and perhaps which of them leads. */
   record Redirect(int leader, Map<Integer, String> voters) implements ControlMessage {}
 
   /**

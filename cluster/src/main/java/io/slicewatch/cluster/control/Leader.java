@@ -152,7 +152,9 @@ final class Leader {
     long nowNs = context.monotonicNs();
     Member member = draft.map().member(from.node());
     // Once its successor is lost, an old folder may have the last copy of something.
-    if (member != null && member.hasReplaced(heartbeat.node()) && !liveness.isLost(draft.map(), member.id())) {
+    if (member != null
+        && member.hasReplaced(heartbeat.node())
+        && !liveness.isLost(draft.map(), member.id())) {
       context.send(from, new ControlMessage.Replaced(heartbeat.node().bootId(), member.endpoint()));
       return;
     }

@@ -19,7 +19,9 @@ public record Member(
     String endpoint,
     String machine,
     int cores,
-    long memoryBytes, long folderId, long bootId,
+    long memoryBytes,
+    long folderId,
+    long bootId,
     boolean up,
     boolean draining,
     boolean shunned) {
@@ -34,28 +36,38 @@ public record Member(
   }
 
   public Member withState(boolean up, boolean draining) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, folderId, bootId, up, draining, shunned);
+    return new Member(
+        id, endpoint, machine, cores, memoryBytes, folderId, bootId, up, draining, shunned);
   }
 
   public Member withBoot(long newBootId) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, folderId, newBootId, up, draining, shunned);
+    return new Member(
+        id, endpoint, machine, cores, memoryBytes, folderId, newBootId, up, draining, shunned);
   }
 
   public Member withFolder(long newFolderId) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, newFolderId, bootId, up, draining, shunned);
+    return new Member(
+        id, endpoint, machine, cores, memoryBytes, newFolderId, bootId, up, draining, shunned);
   }
 
-  /** A new folder takes a member's ID only at its address, and a member moves only with its folder. */
+  /**
+   * A new folder takes a member's ID only at its address, and a member moves only with its folder.
+   */
   public boolean hasReplaced(Member other) {
-    return folderId != 0 && other.folderId != 0 && folderId != other.folderId && !endpoint.equals(other.endpoint);
+    return folderId != 0
+        && other.folderId != 0
+        && folderId != other.folderId
+        && !endpoint.equals(other.endpoint);
   }
 
   public Member withMachine(String name) {
-    return new Member(id, endpoint, name, cores, memoryBytes, folderId, bootId, up, draining, shunned);
+    return new Member(
+        id, endpoint, name, cores, memoryBytes, folderId, bootId, up, draining, shunned);
   }
 
   public Member withShunned(boolean now) {
-    return new Member(id, endpoint, machine, cores, memoryBytes, folderId, bootId, up, draining, now);
+    return new Member(
+        id, endpoint, machine, cores, memoryBytes, folderId, bootId, up, draining, now);
   }
 
   /** Whether the work that it has should move away. */

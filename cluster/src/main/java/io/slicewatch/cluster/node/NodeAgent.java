@@ -161,8 +161,9 @@ public final class NodeAgent implements Actor {
       case Redirect redirect -> link.redirected(from.node(), redirect);
       case Answer answer -> errands.answered(answer);
       case Stored stored -> peers.learn(stored.map(), stored.ancestry());
-      case ControlMessage.Replaced replaced when replaced.bootId() == self.bootId() -> context.send(ProcessStatus.address(self.id()), replaced);
- case ControlMessage.Loaded _ -> loaded();
+      case ControlMessage.Replaced replaced when replaced.bootId() == self.bootId() ->
+          context.send(ProcessStatus.address(self.id()), replaced);
+      case ControlMessage.Loaded _ -> loaded();
       case RuleDesk.Prepare done -> {
         preparing = false;
         prepared = done.map().changes().getLast();

@@ -200,7 +200,7 @@ public final class Peers implements AutoCloseable {
   void displaced(int by) {
     onDisplaced.accept(
         ("%s hears another process that is node %d. Stop whichever of the two has been"
- + " replaced, and empty its folder")
+                + " replaced, and empty its folder")
             .formatted(endpointOf(by), self.id()));
   }
 

@@ -7,7 +7,8 @@ import org.slf4j.LoggerFactory;
  * Stops the node at once. Carrying on after a broken invariant or a failed sync could lose data.
  */
 public final class Fatal {
-  private static final int EXIT_STATUS = 3; private static final int REFUSED_STATUS = 2;
+  private static final int EXIT_STATUS = 3;
+  private static final int REFUSED_STATUS = 2;
   private static final Logger LOG = LoggerFactory.getLogger(Fatal.class);
 
   private Fatal() {}
