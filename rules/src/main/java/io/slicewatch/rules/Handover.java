@@ -6,9 +6,8 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides at which steps an instance of a replaced text is forgotten, so that a busy key does not
@@ -18,19 +17,15 @@ import java.util.Set;
 public final class Handover {
   private final Rule old;
 
-  /** The events on which the new text starts an instance. */
-  private final Set<String> openers = new HashSet<>();
+  /** The lines of the new text's first state. */
+  private final List<Transition> firstLines;
 
   /** A child that was forgotten in one of these would be copied from its parent again. */
   private final BitSet childStates = new BitSet();
 
   public Handover(Rule old, Rule next) {
     this.old = old;
-    for (Transition line : next.states().getFirst().on()) {
-      if (keepsCopy(line)) {
-        line.triggers().forEach(trigger -> openers.add(trigger.event()));
-      }
-    }
+    this.firstLines = next.states().getFirst().on();
     List<Integer> deeper = new ArrayList<>();
     for (int level = 1; level < old.levels().length; level++) {
       deeper.add(old.levels()[level]);
@@ -51,7 +46,7 @@ public final class Handover {
     } else if (line.target() == Transition.STAY) {
       return resetsAll(state, line) && isTakenUp(state);
     }
-    return openers.contains(trigger.event())
+    return opens(line, trigger)
         && (goesBack(state, line) || startsAfresh(state, line, trigger));
   }
 
@@ -75,12 +70,10 @@ public final class Handover {
 
   /** Whether a line of a cycle leaves the instance as the same event would leave a fresh one. */
   private boolean startsAfresh(int state, Transition line, Trigger trigger) {
-    List<Expr> read = new ArrayList<>();
-    line.assignments().forEach(set -> set.value().forEach(read::add));
     return old.outline() == null
         && reachable(line.target()).get(state)
         && line.assignments().size() == old.variables().size()
-        && read.stream().noneMatch(Expr.VariableRef.class::isInstance)
+        && line.assignments().stream().noneMatch(set -> readsVariables(set.value()))
         && old.states().getFirst().on().stream()
             .anyMatch(
                 first -> first.triggers().contains(trigger) && first.target() == line.target());
@@ -100,8 +93,41 @@ public final class Handover {
   private boolean isTakenUp(int state) {
     return old.states().get(state).on().stream()
         .filter(line -> !resetsAll(state, line) && (keepsCopy(line) || line.failure() != null))
-        .flatMap(line -> line.triggers().stream())
-        .allMatch(trigger -> openers.contains(trigger.event()));
+        .allMatch(line -> line.triggers().stream().allMatch(trigger -> opens(line, trigger)));
+  }
+
+  /** Whether the new text starts an instance, or fails, on every event that takes an old line. */
+  private boolean opens(Transition taken, Trigger trigger) {
+    List<Expr> known = conditions(taken.guard());
+    known.removeIf(Handover::readsVariables);
+    for (Transition line : firstLines) {
+      if (line.triggers().stream().noneMatch(first -> first.event().equals(trigger.event()))) {
+        continue;
+      } else if (known.containsAll(conditions(line.guard()))) {
+        return keepsCopy(line);
+      } else if (!keepsCopy(line) && line.failure() == null) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  /** The parts that a guard joins with {@code and}. */
+  private static List<Expr> conditions(@Nullable Expr guard) {
+    List<Expr> parts = new ArrayList<>();
+    if (guard instanceof Expr.Binary both && both.operator() == Expr.Operator.AND) {
+      parts.addAll(conditions(both.left()));
+      parts.addAll(conditions(both.right()));
+    } else if (guard != null) {
+      parts.add(guard);
+    }
+    return parts;
+  }
+
+  private static boolean readsVariables(Expr value) {
+    List<Expr> read = new ArrayList<>();
+    value.forEach(read::add);
+    return read.stream().anyMatch(Expr.VariableRef.class::isInstance);
   }
 
   /** A state, and all that arrows lead to from it. */

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -200,6 +202,32 @@ class RuleEditsTest {
     rig.advance(30 * SECOND);
 
     assertThat(rig.summaries()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        var sum: int = 0
+        state start { on a if n == 1 set sum = n -> open }
+        state open  { on a if sum + n > 10 fail "over"  on a set sum = sum + n  on b set sum = 0 %s }
+        """,
+        """
+        state start { on a if n == 1 -> shut }
+        state shut  { on b -> open  on c fail "over" }
+        state open  { on a -> shut %s }
+        """
+      })
+  void aKeyIsNotHandedToATextWhoseGuardMayNotTakeItUp(String body) {
+    Rig rig = start(body.formatted(""));
+    emit(rig, 1, "a", 1);
+    edit(rig, 2, body.formatted("after 1h -> done"), Set.of());
+    emit(rig, 3, "b", 0);
+    emit(rig, 4, "a", 50);
+    emit(rig, 5, "c", 0);
+    rig.advance(30 * SECOND);
+
+    assertThat(rig.summaries()).singleElement().asString().endsWith("over");
   }
 
   @Test
