@@ -9,7 +9,7 @@ The memory filled, and a checkpoint then exhausted the heap.
 
 **Fix.** Kept races are saved in pieces, so no node dies (L7).
 
-**Tests.** `LargeFamiliesTest`.
+**Tests.** `LargeFamiliesTest`. `CostOfRacesTest` has the known bug.
 
 **Left.** They still fill the memory if the rule's timer is long, and the cluster then refuses events. `BindingMap` would have to go to disk as rows do. Forgetting a binding
 whose other order could only fail sooner was rejected: it would turn required suspects into silence. Causal tags avoid it.

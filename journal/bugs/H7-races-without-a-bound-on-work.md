@@ -10,6 +10,6 @@ State: partly fixed
 
 **Fix.** With L7 and V2: the search passes over runs of events that cannot race (`Rivals`), children that are alike share a replay, and a slice with too many scenarios becomes unknown.
 
-**Tests.** `LargeFamiliesTest`, `EveryTruthPropertyTest`.
+**Tests.** `LargeFamiliesTest`, `EveryTruthPropertyTest`. `CostOfRacesTest` has the known bug.
 
 **Left.** Children that have events of their own are each replayed with all of their parent's. A stretch's search is one turn, which the shard's other rules wait for.

@@ -18,7 +18,7 @@ that raced with a dropped `unlock` stamped just after it, or with the `lock` tha
 - A merge of shards that were cut inside a key keeps both sides' lists of the held-back failures that race. One list replaced the other, so a gap that proved empty released false violations. A tester found this by reading.
 - An observer is tried before a deadline by the race judge of V2.
 
-**Tests.** `GapsInRacesTest`, and `GapsInRacesPropertyTest`, which loses events from stamped traces.
+**Tests.** `GapsInRacesTest`, and `GapsInRacesPropertyTest`, which loses events from stamped traces. `alsoIfThatRaceWasBeforeTheFailure` is the known bug.
 
 **Cost.** More suspects where a failure lies within a bound of a gap. A stored case has an optional field at its end, so old snapshots are read.
 

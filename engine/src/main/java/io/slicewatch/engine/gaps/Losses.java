@@ -117,7 +117,7 @@ final class Losses {
         pins,
         doubt -> {
           tellDrift(doubt, event);
-          String failure = failure(doubt.attempt(event.step(shape)));
+          String failure = hasStoodSince(doubt.binding, eventNs) ? failure(doubt.attempt(event.step(shape))) : null;
           if (shape.isWriter(trigger)) {
             noteWhetherHastening(doubt, event);
             doubt.strayThrough(event);
@@ -128,6 +128,19 @@ final class Losses {
           judge.dropped(doubt, row, doubt.attempt(event.step(shape)), failure, event, drop);
           keep(doubt, event);
         });
+  }
+
+  /** Whether an event at an earlier time would have met what one meets now. */
+  private boolean hasStoodSince(Binding binding, long timeNs) {
+    RuleShape shape = cases.shape();
+    for (int level = shape.levelOf(binding.mask()); level >= 0 && !shape.readsTime; level--) {
+      Instance row = cases.rowOf(binding.project(shape.levels[level]));
+      if (row != null) {
+        Instance.Story story = row.story();
+        return Math.max(story.openedNs(), Math.max(story.enteredNs(), story.changedNs())) <= timeNs;
+      }
+    }
+    return shape.writers.length == 0 && !shape.readsTime;
   }
 
   /**

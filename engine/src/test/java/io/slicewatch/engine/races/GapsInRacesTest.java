@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -141,6 +142,30 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  @KnownBug("V4")
+  void alsoIfThatRaceWasBeforeTheFailure() {
+    emit(0, 1, "desk", "request");
+    gap("approve", 1000, 2000);
+    emit(5000, 2, "bank", "countersign");
+    emit(5001, 2, "clerk", "sign");
+    emit(9000, 1, "bank", "pay");
+
+    assertThat(
+            failures(
+                """
+                event request(k: key) event approve(k: key) event pay(k: key)
+                event sign(k: key) event countersign(k: key)
+                rule four_eyes per k {
+                  state start    { on request -> asked }
+                  state asked    { on approve -> approved  on pay fail "early" -> done }
+                  state approved { on sign -> signed       on pay fail "early" -> done }
+                  state signed   { on countersign -> done  on pay fail "early" -> done }
+                }
+                """))
+        .containsExactly("suspect 9000");
+  }
+
+  @Test
   void anEventThatRacesWithTheOneThatEndsAGapsDoubtIsStillInIt() {
     emit(0, 1, "guard", "lock");
     gap("unlock", 1000, 2000);
@@ -222,6 +247,26 @@ final class GapsInRacesTest extends StampedScenarios {
     lateFrom(6000);
 
     assertThat(failures(DOOR)).containsExactly("suspect 5000", "suspect 6000");
+  }
+
+  @Test
+  void aLateEventIsNoSuspectForAStateThatBeganAfterIt() {
+    emit(5000, 0, "guard", "lock");
+    emit(7000, 0, "visitor", "open");
+    lateFrom(1000);
+
+    assertThat(failures(DOOR)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("V18")
+  void butIsOneForAStateThatHasEndedSince() {
+    emit(0, 0, "guard", "lock");
+    emit(5000, 0, "guard", "unlock");
+    emit(7000, 0, "visitor", "open");
+    lateFrom(1000);
+
+    assertThat(failures(DOOR)).containsExactly("suspect 1000");
   }
 
   @Test
