@@ -18,4 +18,5 @@ Checking the ID after sending would have counted the new topic's records twice.
 **Cost.** Records wait up to 100 ms longer, and a partition moves at most about 20 MB/s. Each look asks the brokers for the topic too. A compacted topic with transactions gets a gap after each stop of over 2 s, because markers leave the
 same holes. A batch and its receipt have a new optional member.
 
-**Left.** Without `DescribeConfigs` on a topic the command warns, and takes it not to be compacted. A position from an earlier release has no epoch until its next record.
+**Left.** Without `DescribeConfigs` on a topic the command warns, and takes it not to be compacted. A position from an earlier release has no epoch until its next record. On a busy topic, records from the
+moment of the first start may be late in their lanes, so that `--fresh` still leaves some gaps.

@@ -1,6 +1,6 @@
 # N30: one client's half-sent post held up every posted type for 24 s
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that was asked to break the fix of [V8](V8-slow-posts.md), which caused it. No release has it.
 
@@ -17,3 +17,5 @@ A body that took over 1 s still made the lane await retries. The lane is now tol
 **Tests.** `ArrivalsTest.aPostThatNeverEndsIsSoonPassedAndTurnsNobodyAway`, `OwnTimesTest`.
 
 **Cost.** A half-sent post still delays the alerts of types without times by up to 3 s.
+
+**Left.** That delay. With bodies that take 1.5 s, no violation is a suspect any more, but the slowest alert took just over the 2 s that the tester's script allows.

@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `OwnTimesTest`.
 
-**Cost.** Such an event's bindings are in doubt, as a late one's are.
+**Cost.** Such an event's bindings are in doubt, as a late one's are, so a true violation of theirs may be a suspect. That is needed: the events that it races with may already be forgotten.

@@ -12,7 +12,7 @@ State: fixed
 only what is placed up to its types' frontier. Each lane dismisses by ID what it has logged beyond that: its open gaps, and its last 100 closed ones. Joined gaps keep their latest place, and an ended gap its first.
 
 Placing the dismissal at each lane's own frontier fails when another lane is behind. Giving gaps their lane and offset would have changed every stored doubt. The frontier alone was not enough: `DelayedPostsTest` dismisses
-a gap that the rule has not reached, which led to the IDs.
+a gap that the rule has not reached, which led to the IDs. They were first kept only in the primary's memory, and a failover lost them. They are now in the head.
 
 **Tests.** `GapScenariosTest`, `DropScenariosTest`, `OwnTimesTest`. Both scripts pass.
 

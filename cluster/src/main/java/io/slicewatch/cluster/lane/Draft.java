@@ -3,7 +3,6 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /**
  * The primary's end of the log: the entry being written, the state once everything written so far
@@ -15,13 +14,10 @@ import java.util.List;
 final class Draft implements RecordSink {
   private record Waiting(long offset, Runnable reply) {}
 
-  private static final int REMEMBERED_STRETCHES = 100;
-
   private final Log log;
   private final LaneState state;
   private final EntryFormat.Writer writer = new EntryFormat.Writer();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private final ArrayDeque<GapNotice> stretches = new ArrayDeque<>();
   private Runnable lastRecords = () -> {};
   private long offset;
   private long writtenBytes;
@@ -112,16 +108,5 @@ final class Draft implements RecordSink {
   public void gap(GapNotice notice) {
     writer.gap(notice);
     state.gap(notice);
-    if (notice instanceof GapNotice.Stretch) {
-      stretches.add(notice);
-      if (stretches.size() > REMEMBERED_STRETCHES) {
-        stretches.remove();
-      }
-    }
-  }
-
-  /** The IDs of the last closed gaps of this term that are placed after a time. */
-  List<Long> stretchesAfter(long timeNs) {
-    return stretches.stream().filter(each -> each.atNs() > timeNs).map(GapNotice::gapId).toList();
   }
 }

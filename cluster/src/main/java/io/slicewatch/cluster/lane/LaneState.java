@@ -5,10 +5,12 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.SourceInfo;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,63 +34,9 @@ final class LaneState implements RecordSink {
   /** The most recently retired emitters are kept whole, and the others leave {@link Receipts}. */
   private static final int REMEMBERED_RETIRED = 10_000;
 
+  private static final int REMEMBERED_STRETCHES = 100;
+
   private record Identity(String name, long incarnation, int visit) {}
-
-  /**
-   * The stored form. Declarations are listed once, and sources refer to them by index.
-   *
-   * @param postedNs null in version 1
-   * @param voters null before version 3, as are the two after it
-   * @param lastTimes null before version 4, as is the one after it
-   */
-  record Head(
-      int version,
-      int nextRef,
-      long accepted,
-      long greatestNs,
-      LaneFrontier frontier,
-      Map<String, Long> firstUseNs,
-      @Nullable Map<String, Long> postedNs,
-      long delayedUntilNs,
-      List<List<EventSchema>> declarations,
-      List<StoredSource> sources,
-      Note.@Nullable Voters voters,
-      Note.@Nullable Unsettled unsettled,
-      Receipts.@Nullable Stored receipts,
-      long beganNs,
-      int lastPostedRef,
-      LastTimes.@Nullable Stored lastTimes,
-      Note.@Nullable Delay delays) {}
-
-  /**
-   * One source in a {@link Head}.
-   *
-   * @param first 0 before version 3
-   * @param logged the types of its records, if it has declared others since
-   */
-  record StoredSource(
-      int ref,
-      String name,
-      long incarnation,
-      int visit,
-      String host,
-      long pid,
-      boolean ownTimes,
-      int declarations,
-      long first,
-      long next,
-      long refused,
-      long lastNs,
-      long postedPromiseNs,
-      Note.Phase phase,
-      long gap,
-      long sinceNs,
-      long phaseOffset,
-      long settledNs,
-      long silentNs,
-      long listing,
-      @Nullable Long bookmark,
-      @Nullable List<EventSchema> logged) {}
 
   private final Map<Integer, Source> byRef = new LinkedHashMap<>();
   private final Map<Identity, Source> byIdentity = new HashMap<>();
@@ -99,6 +47,7 @@ final class LaneState implements RecordSink {
   /** In front of {@link #byRef}, whose nodes and boxed keys miss the cache on every frame. */
   private @Nullable Source[] recent = new Source[16];
 
+  private final Deque<LaneHead.Placed> stretches = new ArrayDeque<>();
   private final Delays delays = new Delays();
   private final LastTimes lastTimes = new LastTimes();
   private Declarations passingTypes = new Declarations(List.of());
@@ -123,7 +72,7 @@ final class LaneState implements RecordSink {
   }
 
   static LaneState fromHead(byte[] bytes) {
-    Head head = Codec.unpack(bytes, Head.class);
+    LaneHead head = Codec.unpack(bytes, LaneHead.class);
     if (head.version() > HEAD_VERSION) {
       throw new IllegalStateException("a lane's head has the unknown version " + head.version());
     }
@@ -356,6 +305,20 @@ final class LaneState implements RecordSink {
   @Override
   public void gap(GapNotice notice) {
     greatestNs = Math.max(greatestNs, notice.atNs());
+    if (notice instanceof GapNotice.Stretch) {
+      stretches.add(new LaneHead.Placed(notice.gapId(), notice.atNs()));
+      if (stretches.size() > REMEMBERED_STRETCHES) {
+        stretches.remove();
+      }
+    }
+  }
+
+  /** The IDs of those of the last closed gaps that are placed after a time. */
+  List<Long> stretchesAfter(long timeNs) {
+    return stretches.stream()
+        .filter(each -> each.atNs() > timeNs)
+        .map(LaneHead.Placed::gapId)
+        .toList();
   }
 
   @Override
@@ -469,13 +432,13 @@ final class LaneState implements RecordSink {
     return new Identity(info.name(), info.incarnation(), visit);
   }
 
-  private Head head() {
+  private LaneHead head() {
     Map<Declarations, Integer> indexes = new HashMap<>();
     declarations.values().forEach(each -> indexes.put(each, indexes.size()));
-    List<StoredSource> stored = new ArrayList<>();
+    List<LaneHead.StoredSource> stored = new ArrayList<>();
     for (Source s : byRef.values()) {
       stored.add(
-          new StoredSource(
+          new LaneHead.StoredSource(
               s.ref(),
               s.info.name(),
               s.info.incarnation(),
@@ -499,7 +462,7 @@ final class LaneState implements RecordSink {
               s.bookmark,
               s.ref() < 0 || s.view.schemas().equals(s.info.schemas()) ? null : s.view.schemas()));
     }
-    return new Head(
+    return new LaneHead(
         HEAD_VERSION,
         nextRef,
         accepted,
@@ -516,10 +479,11 @@ final class LaneState implements RecordSink {
         beganNs,
         lastPostedRef,
         lastTimes.stored(),
-        delays.all());
+        delays.all(),
+        List.copyOf(stretches));
   }
 
-  private static LaneState of(Head head) {
+  private static LaneState of(LaneHead head) {
     LaneState state = new LaneState(0);
     state.nextRef = head.nextRef();
     state.accepted = head.accepted();
@@ -533,13 +497,14 @@ final class LaneState implements RecordSink {
     state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
     state.lastPostedRef = head.lastPostedRef();
+    state.stretches.addAll(Objects.requireNonNullElse(head.stretches(), List.of()));
     if (head.delays() != null) {
       state.delays.add(head.delays());
     }
     if (head.lastTimes() != null) {
       state.lastTimes.restore(head.lastTimes());
     }
-    for (StoredSource s : head.sources()) {
+    for (LaneHead.StoredSource s : head.sources()) {
       List<EventSchema> schemas = head.declarations().get(s.declarations());
       List<EventSchema> logged = Objects.requireNonNullElse(s.logged(), schemas);
       Source source =

@@ -321,6 +321,22 @@ class OwnTimesTest {
     assertThat(gap.fromNs()).isEqualTo(nowNs - 1500 * MS);
   }
 
+  @Test
+  void dismissingAllNamesAGapThatRulesHaveNotReachedEvenAfterAFailover() {
+    long startNs = rig.nowNs();
+    promise(startNs, false);
+    LaneRig.Sender lossy = rig.sender("lossy", "tick");
+    rig.run(2000);
+    lossy.sendStretch(0, rig.nowNs(), rig.nowNs());
+    rig.run(200);
+    rig.failOver(100);
+    rig.tell(new LaneMessage.Dismiss(Gap.ALL));
+    rig.run(200);
+
+    assertThat(rig.transcript).containsExactly("Stretch", "Dismissed", "Dismissed");
+    assertThat(rig.notices.getLast().gapId()).isEqualTo(rig.notices.getFirst().gapId());
+  }
+
   private void promise(long promiseNs, boolean closes) {
     Post.Part part = part(new Post.OwnTimes(0, promiseNs, closes), 0);
     send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));

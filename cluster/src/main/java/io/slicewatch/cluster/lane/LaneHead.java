@@ -1,0 +1,67 @@
+package io.slicewatch.cluster.lane;
+
+import io.slicewatch.wire.EventSchema;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of a {@link LaneState}. Declarations are listed once, and sources refer to them
+ * by index.
+ *
+ * @param postedNs null in version 1
+ * @param voters null before version 3, as are the two after it
+ * @param lastTimes null before version 4, as are those after it
+ */
+record LaneHead(
+    int version,
+    int nextRef,
+    long accepted,
+    long greatestNs,
+    LaneFrontier frontier,
+    Map<String, Long> firstUseNs,
+    @Nullable Map<String, Long> postedNs,
+    long delayedUntilNs,
+    List<List<EventSchema>> declarations,
+    List<StoredSource> sources,
+    Note.@Nullable Voters voters,
+    Note.@Nullable Unsettled unsettled,
+    Receipts.@Nullable Stored receipts,
+    long beganNs,
+    int lastPostedRef,
+    LastTimes.@Nullable Stored lastTimes,
+    Note.@Nullable Delay delays,
+    @Nullable List<Placed> stretches) {
+  /** Where a closed gap is in time. */
+  record Placed(long gapId, long atNs) {}
+
+  /**
+   * One source.
+   *
+   * @param first 0 before version 3
+   * @param logged the types of its records, if it has declared others since
+   */
+  record StoredSource(
+      int ref,
+      String name,
+      long incarnation,
+      int visit,
+      String host,
+      long pid,
+      boolean ownTimes,
+      int declarations,
+      long first,
+      long next,
+      long refused,
+      long lastNs,
+      long postedPromiseNs,
+      Note.Phase phase,
+      long gap,
+      long sinceNs,
+      long phaseOffset,
+      long settledNs,
+      long silentNs,
+      long listing,
+      @Nullable Long bookmark,
+      @Nullable List<EventSchema> logged) {}
+}
