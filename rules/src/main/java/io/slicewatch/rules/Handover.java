@@ -46,8 +46,7 @@ public final class Handover {
     } else if (line.target() == Transition.STAY) {
       return resetsAll(state, line) && isTakenUp(state);
     }
-    return opens(line, trigger)
-        && (goesBack(state, line) || startsAfresh(state, line, trigger));
+    return opens(line, trigger) && (goesBack(state, line) || startsAfresh(state, line, trigger));
   }
 
   /** Does the same for a timer's line. One that fails has told of the key. */

@@ -117,7 +117,10 @@ final class Losses {
         pins,
         doubt -> {
           tellDrift(doubt, event);
-          String failure = hasStoodSince(doubt.binding, eventNs) ? failure(doubt.attempt(event.step(shape))) : null;
+          String failure =
+              hasStoodSince(doubt.binding, eventNs)
+                  ? failure(doubt.attempt(event.step(shape)))
+                  : null;
           if (shape.isWriter(trigger)) {
             noteWhetherHastening(doubt, event);
             doubt.strayThrough(event);

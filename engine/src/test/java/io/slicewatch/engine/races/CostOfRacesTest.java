@@ -70,7 +70,8 @@ final class CostOfRacesTest {
 
   private void emit(long ms, String source, String type, String k, String j) {
     events.add(
-        new Stamped(TraceEvent.of(type, source, at(ms), Map.of("k", k, "j", j)), MS, MS, Tags.NONE));
+        new Stamped(
+            TraceEvent.of(type, source, at(ms), Map.of("k", k, "j", j)), MS, MS, Tags.NONE));
   }
 
   private RacingShards run(String rules) {
