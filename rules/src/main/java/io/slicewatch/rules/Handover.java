@@ -102,7 +102,8 @@ public final class Handover {
     for (Transition line : firstLines) {
       if (line.triggers().stream().noneMatch(first -> first.event().equals(trigger.event()))) {
         continue;
-      } else if (known.containsAll(conditions(line.guard()))) {
+      }
+      if (known.containsAll(conditions(line.guard()))) {
         return keepsCopy(line);
       } else if (!keepsCopy(line) && line.failure() == null) {
         return false;

@@ -52,8 +52,8 @@ final class CostOfRacesTest {
       emit(i / 2, "shop", "open", "parent", "j" + i % children);
     }
     for (int i = 0; i < 400; i++) {
-      emit(5 * i, "bank", "freeze", "parent", "");
-      emit(5 * i + 1, "desk", "thaw", "parent", "");
+      emit(5L * i, "bank", "freeze", "parent", "");
+      emit(5L * i + 1, "desk", "thaw", "parent", "");
     }
     long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     run(
