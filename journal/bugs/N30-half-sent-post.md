@@ -16,6 +16,7 @@ A body that took over 1 s still made the lane await retries. The lane is now tol
 
 **Tests.** `ArrivalsTest.aPostThatNeverEndsIsSoonPassedAndTurnsNobodyAway`, `OwnTimesTest`.
 
-**Cost.** A half-sent post still delays the alerts of types without times by up to 3 s.
+**Cost.** A half-sent post still delays the alerts of types without times by up to 3 s, and a slow one by as long as it takes. So the tester's script still
+fails its limit of 2 s, with 3.5 s and 2.1 s, though all 40 violations are now exact. Waiting less would make a post of 2 s late news, and so raise a false violation first.
 
 **Left.** That delay. With bodies that take 1.5 s, no violation is a suspect any more, but the slowest alert took just over the 2 s that the tester's script allows.

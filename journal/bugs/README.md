@@ -128,7 +128,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N23](N23-stale-apply.md) | fixed | a node that woke from a pause applied an old `rules apply` over later ones |
 | [N25](N25-drain-makes-a-gap.md) | fixed | draining a node made a gap for types that are posted without times |
 | [N26](N26-dismissal-covers-another-gap.md) | fixed | dismissing a gap also dismissed later drops of other sources |
-| [N30](N30-half-sent-post.md) | fixed | one client's half-sent post held up every posted type for 24 s |
+| [N30](N30-half-sent-post.md) | partly fixed | one client's half-sent post held up every posted type for 24 s |
 | [N31](N31-deflated-post.md) | fixed | a refused post with a deflated body often left no gap |
 | [N32](N32-refused-post-after-rename.md) | fixed | after a rename, a refused post was no gap for the old text |
 | [N33](N33-missing-post-of-another-type.md) | fixed | the gap of a missing post had only the types of the post that came |
@@ -138,5 +138,10 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N37](N37-revoked-admin-through-a-cut.md) | fixed | a revoked admin's order was carried out after a cut of a few seconds |
 | [N38](N38-receipt-forgets-first-number.md) | fixed | after the upgrade, a post that was never taken was acknowledged as a repeat |
 | [N39](N39-closed-connection-is-a-gap.md) | fixed | a connection that closed within a post's head was a gap of every type |
+| [N40](N40-failed-link-on-two-machines.md) | fixed | on two machines, one failed link still stopped every alert |
+| [N41](N41-uncommitted-tip.md) | fixed | after a true override, the old leader never rejoined |
+| [N42](N42-suspended-voters.md) | fixed | voters that woke after a true override made the live side stand down |
+| [N43](N43-restored-shard.md) | open | after `vouch --restored`, a shard with both twins on those two nodes never runs |
+| [N45](N45-replaced-machine-returns.md) | fixed | a replaced machine took its ID back during a pause of its successor |
 | [N90](N90-bridge-overflow-before-contact.md) | fixed | a bridge's overflow before its first contact left a gap that was too short |
 | [N91](N91-rule-that-throws.md) | fixed | a rule that threw stopped both twins and every other rule |

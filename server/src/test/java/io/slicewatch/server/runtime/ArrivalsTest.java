@@ -12,6 +12,7 @@ import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.Route;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
+import io.slicewatch.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -51,6 +52,19 @@ class ArrivalsTest {
 
       assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
       assertThat(sweptNs - beganNs).isNegative();
+    }
+  }
+
+  @Test
+  @KnownBug(value = "N30", always = false)
+  void aPostThatNeverEndsHoldsNoAlertForTwoSeconds() throws Exception {
+    try (TestNode node = start(null);
+        Socket client = node.connect()) {
+      send(client, POST.substring(0, POST.length() - 1));
+      long beganNs = pauseFromTheMiddle();
+      LockSupport.parkNanos(2 * PAUSE_NS);
+
+      assertThat(node.sweptNs - beganNs).isNotNegative();
     }
   }
 
