@@ -33,10 +33,10 @@ class Source:
             incarnation, self.sequence = uuid.uuid4().hex, 0
         query = {"source": self.name, "incarnation": incarnation, "sequence": self.sequence}
         status, answer = self.post(urllib.parse.urlencode(query), body)
-        if status != 410:
-            # A 422 uses up its numbers, and a 400 does not.
-            self.sequence = answer.get("next_sequence", self.sequence)
-            self.incarnation = incarnation
+        # A 422 uses up its numbers. After a 400, other events under the same numbers would pass for
+        # the mended ones, and end their gap.
+        if status in (200, 422):
+            self.incarnation, self.sequence = incarnation, answer["next_sequence"]
         if status != 200:
             raise ValueError(answer["error"])
         return answer

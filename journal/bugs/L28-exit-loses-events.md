@@ -14,7 +14,7 @@ for its welcome before it was written. The JVM halted in those waits.
 **Fix.** Sources stay open until the application's hooks are done (`LastHook`). From then on a thread that emits is stopped after its event is
 in the spool, so busy threads come to rest before the close. An event that still finds its source closed goes to one shared successor, without a wait,
 and the hook closes that too. After three rounds a successor no longer contacts the cluster, and is left for an adopter. Second sources
-of a bridge have own times and follow its promises, and are closed at exit even with `closeOnExit(false)`.
+of a bridge have own times, and all are closed at exit even with `closeOnExit(false)`.
 
 Java has no way to run after the other hooks. These were dropped on paper:
 
@@ -34,7 +34,7 @@ in the first test. It is now taken back as soon as the caller has it.
 **Tests.** `ProcessTest.anExitWithBusyThreadsLosesNoEventAndLeavesNoSourceOpen`, `anEventFromTheApplicationsOwnShutdownHookIsNotLost`, `StrayEventsTest`.
 
 **Cost.** One more volatile read in `emit`. The close now follows the application's hooks. A hook that ends in `Runtime.halt` leaves the source to an
-adopter, as a kill does, and so may one whose very last act is `deleteOnExit`.
+adopter, as a kill does. See [N52](N52-exit-hook.md), and N50 and N56, which this fix caused.
 
 **Left.** A bridge that is behind, and relays a type that it never declared, still gets a violation that is then withdrawn. The gap is now at the right time, but no lane has
 held that type's frontier, so the drop is late, and the engine takes a late drop at the frontier even if the rule has not got that far. `LaggingBridgeTest` has a case for it that is expected to fail.

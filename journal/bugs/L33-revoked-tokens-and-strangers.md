@@ -11,4 +11,5 @@ State: partly fixed
 
 **Cost.** Each request's token is verified up to three times.
 
-**Left.** Without credentials, another user who listens on a dead node's port reads what commands and emitters send there.
+**Left.** Without credentials, another user who listens on a dead node's port reads what commands and emitters send there. `StrangerOnAPortTest` is expected to fail.
+The check that nodes use does not carry over. Any user may send events to another's node, and root may run commands on any, so neither knows who ought to own the port. That needs a setting, or credentials.

@@ -1,6 +1,8 @@
-# N10: the tag of a post with its own times proved the order of that source's later events
+# N10: the tag of a source with its own times proved the order of its later events
 
 State: fixed
+
+## Posts
 
 **Found by** a tester of the clients, a model, on real processes.
 
@@ -14,3 +16,14 @@ after pay" was a violation. Without the tag it was none.
 **Test.** `RefusedTimesTest.aTagOfCoarseTimesProvesNothingAboutItsSourcesLaterEvents`, and the tester's script.
 
 **Cost.** Such a post's events are lifted by up to 0.13 ms past the post before, with their bound widened by as much. Exact times are not lifted.
+
+## The Java emitter
+
+**Found by** a model testing HTTP sources, which saw the same in the emitter by reading.
+
+**Cause.** The tag was the last event's time. Coarse times repeat, so it also passed for a proof about later events, and other sources' events, with that time.
+
+**Fix.** With a stated error the tag is signed, and later events are lifted past it, which widens their bounds. Before the first contact the tag orders but proves nothing. The first limit on signing caused [N55](N55-bridge-tags-run-away.md).
+Exact times do not race, and keep their tags.
+
+**Test.** `TimeTest.aTagOfCoarseOwnTimesProvesOnlyTheEventsBeforeIt`. **Cost.** Such events move by up to 0.13 ms for each tag.

@@ -1,6 +1,6 @@
 # N17: the recipe for judging old Kafka records hid violations
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, who followed the page on real processes.
 
@@ -10,4 +10,6 @@ State: partly fixed
 
 **Fix.** The recipe names a source column that no record has, so that every line is placed by its time.
 
-**Left.** `check` still only notes that it has moved events. No test runs the recipe.
+**Test.** `KafkaExportTest` runs the command as the page gives it.
+
+`check` only notes that it has moved events. A source's lines are in its order by definition, so it cannot refuse them.

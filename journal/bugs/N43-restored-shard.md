@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a model that tried to break the [fix of V28](V28-restored-vouch.md) on real processes.
+**Found by** a model that tried to break the [fix of V28](V28-held-back-and-restored-vouch.md) on real processes.
 
 **How it showed.** One node was lost, and another restored from a snapshot of 25 s before. After the vouch a quarter of the new posts were never judged, and then a lane pushed back for good. A shard with its
 other twin on a third node ran, but its twins differed, which `status` calls a bug.

@@ -67,8 +67,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V25](V25-required-violations-were-suspects.md) | partly fixed | violations that the contract requires were only suspects |
 | [V26](V26-wrong-exit-statuses.md) | fixed | `check` read part of a gzip file, `alerts --from` skipped verdicts, and `rules test` failed a right test |
 | [V27](V27-failover-joins-firing-alert.md) | fixed | after a failover, new violations joined an alert that already fired |
-| [V28](V28-held-back-for-a-day.md) | fixed | a held-back violation was forgotten a day after it happened |
-| [V28](V28-restored-vouch.md) | fixed | a vouch for a restored disk lost events with no gap |
+| [V28](V28-held-back-and-restored-vouch.md) | fixed | a held-back violation was forgotten a day after it happened |
 | [V29](V29-posts-during-a-change.md) | fixed | posts during a change of rules were read by the old declarations |
 | [V30](V30-past-of-spelt-events.md) | fixed | a new rule had no past if its events were spelt otherwise |
 | [V31](V31-dismiss-all-takes-later-gaps.md) | fixed | `gaps dismiss --all` dismissed gaps that opened later |
@@ -94,8 +93,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [H12](H12-lane-without-voters.md) | fixed | with most voters down, a lane stopped accepting after 5 s |
 | [H13](H13-agent-backlog.md) | partly fixed | a backlog exhausted the agent's heap |
 | [H15](H15-two-voters-left.md) | fixed | after a long pause, one more kill stopped two healthy nodes |
-| [H16](H16-204-with-a-length.md) | partly fixed | a 204 with a length counted as a failure |
-| [H16](H16-kafka-record-too-large.md) | fixed | one large record ended `kafka` at every start |
+| [H16](H16-large-record-and-odd-204.md) | fixed | one large record ended `kafka` at every start |
 | [S1](S1-ready-but-not.md) | fixed | `/readyz` and `status` said ready while nothing was accepted or judged |
 | [S2](S2-look-up.md) | fixed | Look up said "ended, or never began" of a live key, and showed doubt as certain |
 | [S3](S3-twins-differ-for-nothing.md) | fixed | "twins differ" when nothing was wrong |
@@ -111,7 +109,6 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N5](N5-refused-lines.md) | fixed | a 422 listed only 100 refused lines, and its retry claimed them as accepted |
 | [N6](N6-status-omits-a-blind-rule.md) | fixed | with over 200 silent sources in a lane, `status` left out the rules that later ones made blind |
 | [N8](N8-failover-restarts-source-wait.md) | fixed | each change of a lane's primary started the source wait again |
-| [N10](N10-tag-of-own-times-in-java.md) | fixed | the tag of a Java emitter with its own times proved too much |
 | [N10](N10-tag-of-own-times.md) | fixed | the tag of a post with its own times proved the order of that source's later events |
 | [N11](N11-missing-first-post.md) | fixed | a numbered source's missing first post was not caught |
 | [N12](N12-drop-forgets-its-tag.md) | fixed | a Python or Node drop forgot its causal tag |

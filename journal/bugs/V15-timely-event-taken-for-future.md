@@ -1,6 +1,6 @@
 # V15: a waking node or emitter took a timely event for one from the future
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, with new simulator seeds.
 
@@ -13,4 +13,4 @@ State: partly fixed
 
 **Cost.** A waking node answers 429 until it has heard from the others.
 
-**Left.** From reading: an emitter with its own times that is given an event without `at()` drops it at the same made-up time. The lane cannot tell that from a drop for a wrong field, whose time is right.
+An emitter with its own times also dropped an event without `at()` at that made-up time, as malformed. It now gives the lane the reason that marks such a time, so the gap's cause reads `future` (`BridgesTest`). Emitters of earlier releases still do not.

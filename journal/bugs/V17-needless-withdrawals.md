@@ -10,4 +10,5 @@ lane now starts such a gap after the log's last promise (`GapEdgesTest.theGapOfA
 **An agent with a right clock** made a `clock` gap of 35 s during partitions. That run was not repeated, so the cause is from reading: one call for the time is retried from node to node, which makes a reading
 as wide as the outage, and it counted at once. [V20](V20-needless-clock-gaps.md) has the fix.
 
-**Cost.** None. **Left.** Late news is widened by 50 ms, so a suspended Java emitter can withdraw a violation from just before it stopped.
+**Cost.** None. **Left.** A Java emitter that is suspended for longer than the source wait withdraws the true violations of the 50 ms before it stopped: 53 in 8 suspensions, in a case of `SuspendedEmitterTest` that is expected to fail.
+Shorter suspensions did not show it. Its `clock` gap starts inside its `silent` one, so the lane is right. The engine takes it for late news all the same, and widens it by 50 ms. Why was not traced.

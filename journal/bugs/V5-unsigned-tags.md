@@ -10,4 +10,4 @@ State: partly fixed
 
 **Tests.** `UnsignedTagTest`, `TimeTest.noTagPassesForProofAboutAnotherSourceThatTheSameTagsLifted`. Two cases of `TimeTest` demanded exactly 1 ns, and now demand that range.
 
-**Cost.** None. **Left.** Two sources still meet once in 256 times. Posts and sources with their own times still lift by 1 ns. Dropping the proof by exact time in the engine would end both, and was not tried.
+**Cost.** None. **Left.** Two sources still meet once in 256 times. Posts and sources with their own times still lift by 1 ns. Dropping the proof by exact time in the engine would end both, and was not tried. `BridgesTest` has a case for it that is expected to fail.

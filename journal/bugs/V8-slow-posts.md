@@ -22,4 +22,4 @@ A line end after a body, which some clients send, first counted as the start of 
 **Cost.** Posts over slow links have wider bounds, so more of them race, and one that takes over 1 s is a `delayed` gap. Anyone who can reach a secured node's port
 can delay the alerts of types that are posted without times by up to 3 s, by leaving handshakes unfinished.
 
-**Left.** A node that is still joining answers 503 before any lane waits for it. The client's retry is then stamped as new, some tenths of a second late.
+**Left.** A node that is still joining answers 503 before any lane waits for it. The client's retry is then stamped as new, some tenths of a second late. `JoiningNodeTest` has a case for it that is expected to fail. Waiting from the join was not built: a node that takes over 1.2 s to start would then count as silent, and make a gap.

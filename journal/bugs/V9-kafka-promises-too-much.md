@@ -28,4 +28,4 @@ The admin client cannot ask for a leader's true end without rights on the whole 
 - A producer that was idle when its leader vanished waits its 30 s from its next record, however late that is.
 - Producers that are turned away for too few replicas are not seen at all.
 
-In each case the records break `--max-delay`, are late, and withdraw what they averted.
+In each case the records break `--max-delay`, are late, and withdraw what they averted. No look at a broker shows these cases, so a test needs several brokers with faults, and none was written.

@@ -177,6 +177,11 @@ class RunningClusterTest {
         with contextlib.suppress(ValueError):
             shop.send({**event, "after": "2100-01-01T00:00:00Z"})
         print(shop.send(event)["accepted"])
+        refused = shop.incarnation
+        with contextlib.suppress(ValueError):
+            shop.send({**event, "amount": "no number"})
+        shop.send(event)
+        assert shop.incarnation != refused
         """;
     ProcessBuilder python = new ProcessBuilder("python3", "-B", "-", String.join(",", endpoints));
     python.environment().putAll(Map.of("no_proxy", "*", "PYTHONPATH", "../examples/http"));

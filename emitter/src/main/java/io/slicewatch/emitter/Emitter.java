@@ -83,7 +83,7 @@ public final class Emitter implements AutoCloseable {
     if (!ownTimes) {
       throw new IllegalStateException("only an emitter with ownTimes() takes promises");
     }
-    recorder.promise(timeNs);
+    session.clock().promise(timeNs);
   }
 
   /**
@@ -169,8 +169,8 @@ public final class Emitter implements AutoCloseable {
         totals.accepted(), dropped, totals.refused(), errorNs, session.problem());
   }
 
-  boolean isClusterOutOfReach() {
-    return sender.isOutOfReach();
+  boolean hasOwnTimes() {
+    return ownTimes;
   }
 
   Session session() {

@@ -75,14 +75,6 @@ final class Recorder {
     return write(event, false) != EmitStatus.CLOSED;
   }
 
-  /** Takes the application's promise, which holds for its strays too. */
-  void promise(long timeNs) {
-    if (strays != null) {
-      strays.promise(timeNs);
-    }
-    clock.promise(timeNs);
-  }
-
   /** Completes once the cluster has answered for everything so far, strays included. */
   CompletableFuture<Totals> flush() {
     CompletableFuture<Totals> flushed = session.flush();
@@ -117,7 +109,8 @@ final class Recorder {
     long moment = clock.moment();
     if (ownTimes == (event.ownNs == SourceClock.NONE)) {
       values.fail("at()", ownTimes ? "is needed with ownTimes()" : "needs ownTimes()");
-      return dropUntimed(event, index, moment, DropReason.MALFORMED);
+      // Only the first reason tells the lane that a drop's own time is made up.
+      return dropUntimed(event, index, moment, ownTimes ? DropReason.FUTURE : DropReason.MALFORMED);
     }
     long stamp = clock.stamp(moment, event.ownNs, event.tag);
     if (stamp == SourceClock.FUTURE) {
@@ -171,7 +164,7 @@ final class Recorder {
         session.complain(FULL);
       }
       return EmitStatus.DROPPED;
-    } else if (reason == DropReason.FUTURE) {
+    } else if (reason == DropReason.FUTURE && !(ownTimes && event.ownNs == SourceClock.NONE)) {
       session.complain(FUTURE);
       return EmitStatus.FUTURE;
     }

@@ -15,14 +15,16 @@ import java.util.function.Function;
 final class StrayEvents {
   private static final int MOST_TYPES = 256;
 
-  /** Once the emitter is closed, a second source stays open this long for further strays. */
+  /**
+   * Once the emitter is closed, a second source stays open this long for further strays. So does
+   * one with own times, which has nobody to make its promises.
+   */
   private static final long LINGER_NS = 1_000_000_000;
 
   private final Platform platform;
   private final Function<EventType, Emitter> opener;
   private final Map<EventType, Emitter> sources = new ConcurrentHashMap<>();
   private final AtomicLong count = new AtomicLong();
-  private final AtomicLong promisedNs = new AtomicLong();
   private boolean closed;
 
   StrayEvents(Platform platform, Function<EventType, Emitter> opener) {
@@ -41,8 +43,7 @@ final class StrayEvents {
       Emitter opened = opener.apply(type);
       sources.put(type, opened);
       opened.recorder().dropStray(event);
-      opened.recorder().promise(promisedNs.get());
-      if (closed) {
+      if (closed || opened.hasOwnTimes()) {
         platform.execute(() -> platform.schedule(LINGER_NS, () -> closeQuietly(opened)));
       }
     } catch (RuntimeException noSpool) {
@@ -56,14 +57,6 @@ final class StrayEvents {
 
   long count() {
     return count.get();
-  }
-
-  /** Passes on a bridge's promise, since rules wait for its second sources too. */
-  void promise(long timeNs) {
-    promisedNs.accumulateAndGet(timeNs, Math::max);
-    if (!sources.isEmpty()) {
-      sources.values().forEach(source -> source.recorder().promise(timeNs));
-    }
   }
 
   /** Completes when the cluster has answered for every stray so far. */

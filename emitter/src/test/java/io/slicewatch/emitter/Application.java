@@ -1,5 +1,10 @@
 package io.slicewatch.emitter;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.lang.reflect.Method;
+import java.net.URLClassLoader;
+import java.net.URL;
 import static io.slicewatch.emitter.Holds.HOLD;
 import static io.slicewatch.emitter.Holds.hold;
 
@@ -35,6 +40,17 @@ final class Application {
       }
       case "exit" -> hold(emitter, "last").emit();
       case "hook" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> emitLate(emitter)));
+      case "copies" -> {
+        hold(emitter, "last").emit();
+        runInAnotherLoader("exit");
+      }
+      case "halt" ->
+          Runtime.getRuntime()
+              .addShutdownHook(
+                  new Thread(() -> {
+                    Emitter.await(emitter.session().ended(), Duration.ofSeconds(2));
+                    Runtime.getRuntime().halt(0);
+                  }));
       case "busy" -> exitWhileBusy(emitter);
       case "overflow" -> {
         for (int i = 0; i < 10_000; i++) {
@@ -64,6 +80,9 @@ final class Application {
     new File("no such file").deleteOnExit();
     Emitter.await(emitter.session().ended(), Duration.ofSeconds(2));
     hold(emitter, "from-hook").emit();
+    for (int i = 0; i < 100; i++) {
+      new File("nor this one").deleteOnExit();
+    }
   }
 
   /** Each thread prints what it is about to emit. */
@@ -94,6 +113,19 @@ final class Application {
         .addShutdownHook(new Thread(() -> sender.platform().execute(throughTheClose)));
     Thread.sleep(200);
     System.exit(0);
+  }
+
+  /** As two applications in one server do, each with its own copy of the library. */
+  private static void runInAnotherLoader(String behavior) throws Exception {
+    List<URL> path = new ArrayList<>();
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      path.add(Path.of(entry).toUri().toURL());
+    }
+    ClassLoader loader =
+        new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+    Method main = loader.loadClass(Application.class.getName()).getMethod("main", String[].class);
+    main.setAccessible(true);
+    main.invoke(null, (Object) new String[] {behavior});
   }
 
   private static void survive(Emitter emitter, Runnable trouble) {

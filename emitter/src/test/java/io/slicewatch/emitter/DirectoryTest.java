@@ -26,15 +26,14 @@ class DirectoryTest {
   }
 
   @Test
-  void aClusterThatTakesNoConnectionIsOutOfReachWithinTwoSeconds() {
+  void aNodeThatTakesConnectionsAndNeverAnswersIsNoProgress() {
     host.silent.addAll(VirtualHost.NODES);
+    host.hostsAccept = true;
     Emitter emitter = host.start(Holds.source());
-    host.run(500);
-    assertThat(emitter.isClusterOutOfReach()).isFalse();
 
-    host.run(1400);
+    host.run(2100);
 
-    assertThat(emitter.isClusterOutOfReach()).isTrue();
+    assertThat(emitter.session().stalledNs()).isGreaterThan(2000 * VirtualHost.MS);
   }
 
   @Test

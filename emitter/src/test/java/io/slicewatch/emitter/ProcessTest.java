@@ -1,5 +1,10 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.testing.KnownBug;
+import java.util.concurrent.CompletableFuture;
+import io.slicewatch.emitter.sender.Sender;
+import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.HostSenders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +76,19 @@ class ProcessTest {
   }
 
   @Test
+  void twoCopiesOfTheLibraryBothCloseAtExit() throws Exception {
+    assertThat(start("copies").waitFor()).isZero();
+    assertThat(node.lane.sources()).hasSize(2).allMatch(source -> source.ending == Ending.CLEAN);
+  }
+
+  @Test
+  @KnownBug("N52")
+  void aHookThatEndsInAHaltLeavesNoSourceOpen() throws Exception {
+    assertThat(start("halt").waitFor()).isZero();
+    assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
+  }
+
+  @Test
   void aStrayEventOfAnInterruptedThreadIsAGap() throws Exception {
     assertThat(start("interrupted").waitFor()).isZero();
     assertThat(node.lane.sources())
@@ -105,15 +123,11 @@ class ProcessTest {
   }
 
   @Test
-  void connectOutwaitsANodeThatIsReachedButSlow() throws Exception {
-    FutureTask<Emitter> connecting =
-        new FutureTask<>(Holds.source().cluster(cluster).spoolDirectory(spools)::connect);
-    synchronized (node.lane) {
-      new Thread(connecting).start();
-      assertThatThrownBy(() -> connecting.get(3, TimeUnit.SECONDS))
-          .isInstanceOf(TimeoutException.class);
-    }
-    try (Emitter emitter = connecting.get()) {
+  void connectOutwaitsASlowStartOfItsOwnProcess() {
+    Sender sender = HostSenders.of(Destination.of(cluster, null, spools));
+    sender.platform().execute(() -> Emitter.await(new CompletableFuture<>(), Duration.ofSeconds(3)));
+
+    try (Emitter emitter = Holds.source().cluster(cluster).spoolDirectory(spools).connect()) {
       assertThat(emitter.isWatched()).isTrue();
     }
   }
@@ -188,13 +202,23 @@ class ProcessTest {
       }
     }
     assertThat(folder.resolve("0.spool")).exists();
-    Files.setLastModifiedTime(mark, FileTime.from(Instant.now().minus(Duration.ofDays(8))));
+    Duration age = Duration.ofDays(8);
+    String boot = Files.readString(mark).split(" ", -1)[0];
+
+    // The wall clock steps ahead. An agent that has adopted a later process has looked here too.
+    Files.setLastModifiedTime(mark, FileTime.from(Instant.now().minus(age)));
+    startAndAwait().destroyForcibly().waitFor();
+    adoptOne();
+    assertThat(folder.resolve("0.spool")).exists();
+
+    Files.writeString(mark, boot + " " + (System.nanoTime() - age.toNanos()));
+    Files.setLastModifiedTime(mark, FileTime.from(Instant.now().minus(age)));
     try (SpoolAgent agent = agent()) {
       while (Files.exists(folder.resolve("0.spool"))) {
         Thread.sleep(10);
       }
     }
-    assertThat(node.lane.only().ending).isNull();
+    assertThat(node.lane.sources().get(0).ending).isNull();
   }
 
   private SpoolAgent agent() {

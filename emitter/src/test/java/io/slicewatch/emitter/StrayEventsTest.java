@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.wire.Request;
 import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,19 +15,18 @@ class StrayEventsTest {
   private final VirtualHost host = new VirtualHost(1);
 
   @Test
-  void aBridgesStrayIsAGapAtItsOwnTimeAndItsPromisesGoOn() {
+  void aBridgesStrayIsAGapAtItsOwnTimeOfASourceThatNeedsNoPromises() {
     Emitter bridge = host.connect(Holds.source().ownTimes());
     long happenedNs = host.trueTimeNs();
     host.run(6000);
     assertThat(bridge.event(OTHER).at(happenedNs).set("id", "k").emit())
         .isEqualTo(EmitStatus.UNDECLARED);
-    bridge.promise(happenedNs + 5 * MS);
-    host.run(600);
+    host.run(1200);
 
     FakeLane.Source second = host.lane.sources().get(1);
     assertThat(second.texts()).containsExactly("MALFORMED k");
     assertThat(second.records.get(0).timeNs()).isEqualTo(happenedNs);
-    assertThat(second.promiseNs).isEqualTo(happenedNs + 5 * MS);
+    assertThat(second.ending).isEqualTo(Request.Ending.CLEAN);
   }
 
   @Test

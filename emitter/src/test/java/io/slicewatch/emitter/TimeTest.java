@@ -176,6 +176,18 @@ class TimeTest {
   }
 
   @Test
+  void aBridgeThatTagsEveryEventStaysNearItsOwnTimes() {
+    Emitter emitter = host.connect(Holds.source().ownTimes(Duration.ofMillis(5)));
+    long ownNs = host.trueTimeNs();
+    for (int i = 0; i < 300; i++) {
+      hold(emitter, "a").at(ownNs + i * 1000L).emit();
+      long unused = emitter.tag();
+    }
+
+    assertThat(times()).hasSize(300).allMatch(timeNs -> timeNs < ownNs + MS);
+  }
+
+  @Test
   void ownTimesAreKeptExactlyAndABrokenPromiseIsRefused() {
     Emitter emitter = host.connect(Holds.source().ownTimes());
     long baseNs = emitter.clusterTimeNs() - 10_000 * MS;

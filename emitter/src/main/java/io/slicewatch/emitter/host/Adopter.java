@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.host;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -126,7 +127,7 @@ final class Adopter {
       if (!sender.confirmCluster()) {
         return;
       }
-      boolean expired = hasExpired(folder);
+      boolean expired = hasExpiredIfKnown(folder);
       for (Path file : SpoolFiles.list(folder)) {
         if (file.toString().endsWith(SpoolFile.SUFFIX)) {
           attempt(file, () -> adoptOrExpire(file, owner, expired, closing));
@@ -200,19 +201,33 @@ final class Adopter {
     }
   }
 
+  /** A full file system has no room for the mark, and must not stop the adoption. */
+  private static boolean hasExpiredIfKnown(Path folder) {
+    try {
+      return hasExpired(folder);
+    } catch (IOException noRoom) {
+      return false;
+    }
+  }
+
   /**
-   * A folder's age counts from when its process was first found dead. Both ends are read from the
-   * file system's clock, since an adopter of another cluster may have a clock of its own.
+   * A folder's age counts from when its process was first found dead. A wall clock may be set, so
+   * within one boot the monotonic clock must agree. The mark holds that boot and that moment.
    */
   private static boolean hasExpired(Path folder) throws IOException {
     Path mark = folder.resolve("found-dead");
+    String boot = ProcessIdentity.SELF.boot() + " ";
     if (!Files.exists(mark)) {
-      Files.createFile(mark);
+      Path draft = Files.writeString(folder.resolve("draft"), boot + System.nanoTime());
+      Files.move(draft, mark, ATOMIC_MOVE);
     }
-    Path probe = folder.resolve("looked-at");
-    Files.deleteIfExists(probe);
-    Instant now = Files.getLastModifiedTime(Files.createFile(probe)).toInstant();
-    return Files.getLastModifiedTime(mark).toInstant().plus(KEEP_ORPHANS).isBefore(now);
+    String found = Files.readString(mark);
+    if (found.startsWith(boot)
+        && System.nanoTime() - Long.parseLong(found.substring(boot.length()))
+            < KEEP_ORPHANS.toNanos()) {
+      return false;
+    }
+    return Files.getLastModifiedTime(mark).toInstant().plus(KEEP_ORPHANS).isBefore(Instant.now());
   }
 
   private interface Io {

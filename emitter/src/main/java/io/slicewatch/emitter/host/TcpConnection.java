@@ -88,6 +88,11 @@ final class TcpConnection implements Platform.Connection {
     return key != null && key.channel() instanceof SocketChannel channel && channel.isConnected();
   }
 
+  @Override
+  public boolean isComputing() {
+    return tls != null && tls.isBusy();
+  }
+
   private void lookUp(InetSocketAddress name) throws IOException {
     if (NEEDS_NO_LOOKUP.matcher(name.getHostString()).matches()) {
       open(resolve(name));

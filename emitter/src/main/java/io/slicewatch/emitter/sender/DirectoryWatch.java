@@ -23,7 +23,6 @@ final class DirectoryWatch {
   private static final long DOUBT_LASTS_NS = 2 * Protocol.PERIOD_NS;
   private static final long GIVE_UP_NS = 5_000_000_000L;
   private static final long OLDER_IS_BELIEVED_NS = 3_000_000_000L;
-  private static final int POLLS_TO_BE_OUT_OF_REACH = 12;
   private static final int ASKS_OF_ONE_NODE = 3;
   private static final int MOST_OPEN_QUERIES = 8;
 
@@ -38,7 +37,6 @@ final class DirectoryWatch {
   private String suspect = "";
   private long doubtedNs;
   private int polls;
-  private volatile int pollsWithoutContact;
   private volatile String problem = "the cluster has not answered yet";
 
   DirectoryWatch(Sender sender, Platform platform, List<String> seeds) {
@@ -56,10 +54,6 @@ final class DirectoryWatch {
   /** Returns the seeds and every node heard of. */
   List<String> addresses() {
     return addresses;
-  }
-
-  boolean isOutOfReach() {
-    return pollsWithoutContact >= POLLS_TO_BE_OUT_OF_REACH;
   }
 
   String problem() {
@@ -102,9 +96,9 @@ final class DirectoryWatch {
   private void poll() {
     long nowNs = platform.monotonicNs();
     boolean wanted = nowNs - doubtedNs < DOUBT_LASTS_NS;
-    boolean hasContact = queries.stream().anyMatch(q -> q.answered || q.socket.isEstablished());
-    int before = pollsWithoutContact;
-    pollsWithoutContact = hasContact ? 0 : Math.min(before + 1, POLLS_TO_BE_OUT_OF_REACH);
+    if (queries.stream().anyMatch(query -> query.socket.isComputing())) {
+      sender.progressed();
+    }
     for (Query query : List.copyOf(queries)) {
       boolean spent = query.answered && (!wanted || query.asks >= ASKS_OF_ONE_NODE);
       if (spent || nowNs - query.askedNs > GIVE_UP_NS) {

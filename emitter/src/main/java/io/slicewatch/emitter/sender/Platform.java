@@ -26,6 +26,11 @@ public interface Platform extends Spool.Allocator {
       return false;
     }
 
+    /** Returns whether it waits for this process's own work, as on a handshake. */
+    default boolean isComputing() {
+      return false;
+    }
+
     /** Closes the connection. Its listener hears nothing more. */
     void close();
   }

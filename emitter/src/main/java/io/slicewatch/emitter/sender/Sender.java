@@ -122,9 +122,9 @@ public final class Sender {
     return addresses.stream().map(address -> address.replace("localhost:", "127.0.0.1:")).toList();
   }
 
-  /** Returns whether it has tried for a while, and no node has taken a connection. Any thread. */
-  public boolean isOutOfReach() {
-    return directory.isOutOfReach();
+  /** The sources that have no lane yet have come a step nearer to one. */
+  void progressed() {
+    withoutLane.forEach(Session::progressed);
   }
 
   /** Returns the cluster's ID as last heard, or an empty string. */
@@ -167,6 +167,7 @@ public final class Sender {
       if (!place(session)) {
         awaitLane(session);
       }
+      session.progressed();
     });
   }
 
@@ -222,6 +223,7 @@ public final class Sender {
       spool.bind(known.clusterId(), open.get((int) randomBelow(open.size())).id());
     }
     session.connect();
+    session.progressed();
     return true;
   }
 
@@ -238,6 +240,7 @@ public final class Sender {
   void directoryChanged(boolean newCluster) {
     directoryHeardNs = nowNs();
     if (newCluster) {
+      progressed();
       for (Session session : sessions) {
         session.disconnect();
         awaitLane(session);

@@ -45,6 +45,7 @@ public final class Session extends Party {
   private final CompletableFuture<Long> welcomed = new CompletableFuture<>();
   private final CompletableFuture<Totals> ended = new CompletableFuture<>();
   private volatile Totals totals = new Totals(0, 0, 0, 0);
+  private volatile @Nullable Long progressedNs;
   private volatile String problem = "";
   private volatile @Nullable List<?> complaint;
 
@@ -106,6 +107,16 @@ public final class Session extends Party {
   /** Returns what keeps events from being accepted at the moment, or an empty string. */
   public String problem() {
     return problem.isEmpty() && !welcomed.isDone() ? sender.problem() : problem;
+  }
+
+  /** Returns for how long it has come no nearer to a lane. Until it has started, that is 0. */
+  public long stalledNs() {
+    Long sinceNs = progressedNs;
+    return sinceNs == null ? 0 : sender.nowNs() - sinceNs;
+  }
+
+  void progressed() {
+    progressedNs = sender.nowNs();
   }
 
   /** Has the sender log a warning on behalf of a writer, which must not even join the words. */

@@ -54,6 +54,9 @@ public final class SourceClock {
   /** The greatest tag handed out. Later events are later, or it would prove them earlier. */
   private final AtomicLong taggedNs = new AtomicLong();
 
+  /** For own times: the greatest that events and their tags have given. */
+  private final AtomicLong statedNs = new AtomicLong();
+
   private final AtomicLong guessedNs = new AtomicLong();
   private final AtomicLong guessedTagNs = new AtomicLong();
   private final AtomicLong ownPromiseNs = new AtomicLong();
@@ -94,7 +97,8 @@ public final class SourceClock {
       droppedFuture = true;
       return FUTURE;
     } else if (ownTimes) {
-      return raise(aheadNs, Math.max(ownNs, Math.max(tag, taggedNs.get()) + 1));
+      long givenNs = raise(statedNs, Math.max(ownNs, tag + 1));
+      return raise(aheadNs, Math.max(givenNs, taggedNs.get() + 1));
     }
     long afterNs = Math.max(tag, taggedNs.get());
     if (afterNs < nowNs) {
@@ -184,17 +188,16 @@ public final class SourceClock {
   }
 
   /**
-   * Coarse times repeat, here and in other sources, so the last one would prove too much. A source
-   * that signing has lifted far ahead gives a tag that proves nothing.
+   * Coarse times repeat, here and in other sources, so the last one would prove too much. Once
+   * signing has lifted the source a little, its times are its own, and it signs no more for now.
    */
   private long tagOfOwnTimes() {
     long lastNs = aheadNs.get();
     if (isExact || lastNs == NONE) {
       return lastNs;
-    } else if (lastNs - time.nowNs() > Protocol.MAX_AHEAD_NS / 2) {
-      return ownTimeAfter(lastNs);
     }
-    return raise(taggedNs, Tags.sign(lastNs, incarnation));
+    boolean signs = taggedNs.get() == NONE || lastNs - statedNs.get() <= MOST_SIGNING_LIFT_NS;
+    return raise(taggedNs, signs ? Tags.sign(lastNs, incarnation) : lastNs);
   }
 
   private boolean maySignAhead(long liftNs, long nowNs) {

@@ -74,8 +74,16 @@ final class Backlog {
     }
   }
 
-  /** The piles that are sent together: a subject's new ones, or one that has been refused. */
-  private record Queue(Subject subject, @Nullable String refusedRule) {}
+  /**
+   * The piles that are sent together: a subject's new ones, or one that has been refused.
+   *
+   * @param failedAlone whether each of its verdicts has failed alone, and was not blamed for it
+   */
+  private record Queue(Subject subject, @Nullable String refusedRule, boolean failedAlone) {
+    Queue(Subject subject, @Nullable String refusedRule) {
+      this(subject, refusedRule, false);
+    }
+  }
 
   private static final Queue LOSSES = new Queue(Subject.UNDELIVERED, null);
 
@@ -97,7 +105,9 @@ final class Backlog {
   private boolean lossesWereRefused;
   private boolean lossesWereBlamed;
   private boolean othersPassedLosses;
-  private @Nullable Long refusedRestUntilNanos;
+
+  /** By whether the queues have failed alone. */
+  private final Map<Boolean, Long> restUntilNanos = new HashMap<>();
 
   /**
    * @param subject gets at least every other turn
@@ -181,9 +191,14 @@ final class Backlog {
     return sending == null || wasRefused(sending);
   }
 
-  /** Keeps back what has been refused. New verdicts go on. */
+  /** Whether it has only verdicts that have failed alone, and so may do so for ever. */
+  boolean isRetryingLoneFailures() {
+    return sending != null && sending.failedAlone;
+  }
+
+  /** Keeps back what has been refused like the last notification. All else goes on. */
   void restUntil(long nanos) {
-    refusedRestUntilNanos = nanos;
+    restUntilNanos.put(isRetryingLoneFailures(), nanos);
   }
 
   private boolean wasRefused(Queue queue) {
@@ -236,7 +251,9 @@ final class Backlog {
       entriesOf(queue -> taken.subject == main.subject || queue.subject != main.subject)
           .forEach(entry -> entry.othersPassed |= entry.wasBlamed);
     }
-    refusedRestUntilNanos = isRetrying() ? null : refusedRestUntilNanos;
+    if (isRetrying()) {
+      restUntilNanos.remove(isRetryingLoneFailures());
+    }
     endTurn((queue, rule, pile) -> {
       pile.part().forEach(entry -> forget(entry, pile));
       pile.part().clear();
@@ -264,10 +281,16 @@ final class Backlog {
       int tried = pile.part().size();
       pile.part().forEach(entry -> entry.wasBlamed |= blamesContent);
       pile.partSize = Math.max(1, tried / 2);
-      if (tried == 1 && queue.refusedRule != null) {
+      boolean wasAlone = tried == 1 && queue.refusedRule != null;
+      if (wasAlone && !blamesContent && !queue.failedAlone) {
+        Pile alone = new Pile(pile.from);
+        alone.partSize = 1;
+        alone.entries.add(pile.entries.removeFirst());
+        keep(new Queue(queue.subject, rule, true), rule, alone);
+      } else if (wasAlone) {
         refusedAlone(pile, why, blamesContent);
       }
-      keep(new Queue(queue.subject, rule), rule, pile);
+      keep(new Queue(queue.subject, rule, queue.failedAlone), rule, pile);
     });
   }
 
@@ -381,7 +404,7 @@ final class Backlog {
 
   private boolean isDue(Queue queue, long nowNanos) {
     if (wasRefused(queue)) {
-      return refusedRestUntilNanos == null || nowNanos - refusedRestUntilNanos >= 0;
+      return nowNanos - restUntilNanos.getOrDefault(queue.failedAlone, nowNanos) >= 0;
     }
     Long sentNanos = lastSentNanos.get(queue.subject);
     boolean isDoubt = queue.subject == Subject.SUSPECTS || queue.subject == Subject.MASS_LOSS;

@@ -56,6 +56,7 @@ final class Courier implements Runnable {
   private @Nullable String reminderProblem;
   private @Nullable String undelivered;
   private int failuresInARow;
+  private int loneFailuresInARow;
 
   /**
    * @param troubles gives the present ones, or null while another node reports them
@@ -190,18 +191,25 @@ final class Courier implements Runnable {
         receiver.send(notification);
         backlog.accepted();
         failuresInARow = 0;
+        loneFailuresInARow = backlog.isRetryingLoneFailures() ? 0 : loneFailuresInARow;
         problem = backlog.holdsRefused() ? problem : null;
         return BETWEEN_NOTIFICATIONS;
       } catch (PostFailure failure) {
         String why = String.valueOf(failure.getMessage());
         failed(why);
+        int failures = failuresInARow;
+        if (backlog.isRetryingLoneFailures() && failure.status != PostFailure.UNREACHABLE) {
+          // These say nothing about the receiver, so they must not slow the other verdicts.
+          failuresInARow--;
+          failures = ++loneFailuresInARow;
+        }
         boolean isRetry = backlog.isRetrying();
         boolean divides =
             failure.status != PostFailure.UNREACHABLE
                 && (isRetry || failuresInARow >= FAILURES_TO_DIVIDE);
         if (failure.isRefusal() || divides) {
           backlog.refused(why, failure.blamesContent());
-          Duration rest = retryPause(failuresInARow - (failure.isRefusal() ? PROMPT_REFUSALS : 0));
+          Duration rest = retryPause(failures - (failure.isRefusal() ? PROMPT_REFUSALS : 0));
           backlog.restUntil(System.nanoTime() + rest.toNanos());
           // What is refused may be so for ever, and must not slow what is new.
           return isRetry ? FIRST_RETRY : rest;

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Verdict;
@@ -148,6 +149,27 @@ class BacklogTest {
     assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.VIOLATIONS);
     backlog.accepted();
     assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.WITHDRAWALS);
+  }
+
+  @Test
+  void verdictsThatFailForEverDoNotHoldUpThoseThatWereSetAsideWithThem() {
+    for (int from = 0; from < 90; from += 3) {
+      add(from, from + 3);
+      for (int call = 0; call < 12; call++) {
+        Notification next = Objects.requireNonNull(backlog.next(0));
+        List<Integer> numbers =
+            next.groups().getFirst().verdicts().stream().map(one -> (int) one.id().low()).toList();
+        if (numbers.stream().noneMatch(number -> number % 3 == 0)) {
+          backlog.accepted();
+          spelt.addAll(numbers);
+        } else {
+          backlog.refused("answered 403", false);
+        }
+      }
+    }
+
+    assertThat(spelt).hasSize(60);
+    assertThat(losses).isEmpty();
   }
 
   private void add(int from, int to) {

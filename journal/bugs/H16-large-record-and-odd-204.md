@@ -1,6 +1,8 @@
-# H16: one large record ended `kafka` at every start
+# H16: one large record ended `kafka`, and a 204 with a length was a failure
 
 State: fixed
+
+## The record
 
 **Found by** a model, testing the connectors on real processes.
 
@@ -15,3 +17,14 @@ The command also stopped for `request.timeout.ms=30000` in `--config` (part of H
 **Tests.** `PartitionTest`, `KafkaFaultsTest`.
 
 **Cost.** Such a record is a gap where a larger node would have taken it. A node still charges for each `{`, which overstates nested records.
+
+## The 204
+
+**Found by** a model testing the connectors on real processes. One violation came 7 times in 35 s.
+
+**Cause.** Java's client fails the exchange for such an answer, and the status was read only from a whole exchange.
+
+**Fix.** The head decides, so a 200 whose body is cut short counts too. For this 204 the client never shows the head, and its exception's message is the only sign.
+`PosterTest` fails if a JDK changes it.
+
+**Cost.** None.

@@ -1,0 +1,102 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.emitter.EmitStatus;
+import io.slicewatch.emitter.Emitter;
+import io.slicewatch.emitter.EmitterBuilder;
+import io.slicewatch.emitter.EventType;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.world.EmitterHost;
+import io.slicewatch.simulator.world.World;
+import io.slicewatch.testing.KnownBug;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Emitters with their own times, whose events' true order keeps the rule. */
+class BridgesTest {
+  private static final long MS = 1_000_000;
+  private static final String RULES =
+      """
+      event lock(id: key) event open(id: key) event ping(id: key)
+      rule locked per id { expect no open after lock }
+      """;
+  private static final EventType LOCK = EventType.named("lock").key("id");
+  private static final EventType OPEN = EventType.named("open").key("id");
+  private static final EventType PING = EventType.named("ping").key("id");
+
+  private final World world = new World(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
+  private final Subscriber subscriber = new Subscriber(cluster);
+  private final List<Emitter> bridges = new ArrayList<>();
+
+  @AfterEach
+  void shutDown() {
+    world.shutDown();
+  }
+
+  @Test
+  void anEventWithoutATimeMayHaveHappenedAtAnySinceTheLastPromise() {
+    Emitter guard = connect(LOCK, 0);
+    Emitter visitor = connect(OPEN, 0);
+    guard.promise(world.trueTimeNs());
+    world.runFor(Duration.ofMillis(200));
+    visitor.event(OPEN).at(world.trueTimeNs()).set("id", "k").emit();
+    world.runFor(Duration.ofMillis(200));
+
+    assertThat(guard.event(LOCK).set("id", "k").emit()).isEqualTo(EmitStatus.MALFORMED);
+
+    assertThat(verdicts()).isNotEmpty().noneMatch(Verdict::isViolation);
+  }
+
+  @Test
+  void aTagProvesNothingAboutASourceThatWasLiftedToAnotherTime() {
+    assertThat(verdictsAfterLifts(1000)).singleElement().matches(Verdict::suspect);
+  }
+
+  @Test
+  @KnownBug("V5")
+  void aTagProvesNothingAboutASourceThatWasLiftedToTheSameTime() {
+    assertThat(verdictsAfterLifts(0)).singleElement().matches(Verdict::suspect);
+  }
+
+  /** The open follows only the ping, and truly comes 100 ms before the lock. */
+  private List<Verdict> verdictsAfterLifts(long apartNs) {
+    Emitter web = connect(PING, 0);
+    Emitter guard = connect(LOCK, 200);
+    Emitter visitor = connect(OPEN, 200);
+    long nowNs = world.trueTimeNs();
+    long ahead = nowNs + 500 * MS;
+    web.event(PING).at(nowNs).after(ahead).set("id", "w").emit();
+    visitor.event(OPEN).at(nowNs).after(web.tag()).set("id", "k").emit();
+    guard.event(LOCK).at(nowNs + 100 * MS).after(ahead - apartNs).set("id", "k").emit();
+    return verdicts();
+  }
+
+  private Emitter connect(EventType type, int errorMs) {
+    EmitterBuilder builder =
+        EmitterHost.small(type.schema().name()).ownTimes(Duration.ofMillis(errorMs)).declare(type);
+    Emitter bridge =
+        new EmitterHost(world, world.addHost(100 + bridges.size()), cluster.endpoints())
+            .start(builder);
+    bridges.add(bridge);
+    assertThat(world.runUntil(bridge::isWatched, Duration.ofSeconds(10))).isTrue();
+    world.runFor(Duration.ofSeconds(1));
+    return bridge;
+  }
+
+  private List<Verdict> verdicts() {
+    var closed = bridges.stream().map(Emitter::closeAsync).toList();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(closed).allMatch(each -> each.isDone());
+    return subscriber.verdicts();
+  }
+}
