@@ -25,8 +25,14 @@ class StrangerOnAPortTest {
     assumeTrue(new UnixSystem().getUid() == 0 && isInstalled("setpriv") && isInstalled("perl"));
     Process stranger =
         new ProcessBuilder(
-                "setpriv", "--reuid=61234", "--regid=61234", "--clear-groups",
-                "perl", "-MIO::Socket::INET", "-e", LISTEN)
+                "setpriv",
+                "--reuid=61234",
+                "--regid=61234",
+                "--clear-groups",
+                "perl",
+                "-MIO::Socket::INET",
+                "-e",
+                LISTEN)
             .start();
     try {
       String endpoint = "127.0.0.1:" + Integer.parseInt(stranger.inputReader().readLine());

@@ -134,7 +134,8 @@ public final class EmitterBuilder {
   }
 
   /**
-   * Limits how long {@link #connect} waits. By default that is 2 s, or more if this process is slow.
+   * Limits how long {@link #connect} waits. By default that is 2 s, or more if this process is
+   * slow.
    */
   public EmitterBuilder connectWait(Duration limit) {
     connectWait = limit;
@@ -154,7 +155,8 @@ public final class EmitterBuilder {
     Emitter.await(welcomed, connectWait != null ? connectWait : CONNECT_WAIT);
     // This process may itself be slow to start, as under a limit on its CPU.
     for (int polls = 0; connectWait == null && polls < MOST_CONNECT_POLLS; polls++) {
-      if (emitter.session().stalledNs() >= CONNECT_WAIT.toNanos() || Emitter.await(welcomed, CONNECT_POLL)) {
+      if (emitter.session().stalledNs() >= CONNECT_WAIT.toNanos()
+          || Emitter.await(welcomed, CONNECT_POLL)) {
         break;
       }
     }

@@ -1,10 +1,5 @@
 package io.slicewatch.emitter;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.lang.reflect.Method;
-import java.net.URLClassLoader;
-import java.net.URL;
 import static io.slicewatch.emitter.Holds.HOLD;
 import static io.slicewatch.emitter.Holds.hold;
 
@@ -13,9 +8,14 @@ import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;

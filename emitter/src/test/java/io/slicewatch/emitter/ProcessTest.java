@@ -1,13 +1,11 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.testing.KnownBug;
-import java.util.concurrent.CompletableFuture;
-import io.slicewatch.emitter.sender.Sender;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.slicewatch.emitter.host.Destination;
 import io.slicewatch.emitter.host.HostSenders;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
+import io.slicewatch.emitter.sender.Sender;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Request.Ending;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -21,10 +19,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -125,7 +121,9 @@ class ProcessTest {
   @Test
   void connectOutwaitsASlowStartOfItsOwnProcess() {
     Sender sender = HostSenders.of(Destination.of(cluster, null, spools));
-    sender.platform().execute(() -> Emitter.await(new CompletableFuture<>(), Duration.ofSeconds(3)));
+    sender
+        .platform()
+        .execute(() -> Emitter.await(new CompletableFuture<>(), Duration.ofSeconds(3)));
 
     try (Emitter emitter = Holds.source().cluster(cluster).spoolDirectory(spools).connect()) {
       assertThat(emitter.isWatched()).isTrue();

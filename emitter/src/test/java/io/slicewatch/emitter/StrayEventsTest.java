@@ -1,10 +1,9 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.wire.Request;
 import static io.slicewatch.emitter.Holds.hold;
-import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.wire.Request;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

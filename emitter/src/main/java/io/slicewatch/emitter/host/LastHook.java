@@ -175,9 +175,7 @@ public final class LastHook extends Thread implements Executor {
 
   private static boolean isIn(StackTraceElement[] stack, String method) {
     return Stream.of(stack)
-        .anyMatch(
-            frame ->
-                frame.getClassName().equals(FILES_TO_DELETE)
-                    && frame.getMethodName().equals(method));
+        .anyMatch(frame ->
+            frame.getClassName().equals(FILES_TO_DELETE) && frame.getMethodName().equals(method));
   }
 }

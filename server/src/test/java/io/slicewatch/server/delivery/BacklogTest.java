@@ -1,12 +1,12 @@
 package io.slicewatch.server.delivery;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
