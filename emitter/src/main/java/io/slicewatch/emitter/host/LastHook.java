@@ -45,7 +45,7 @@ public final class LastHook extends Thread implements Executor {
   public static void add(Runnable first, Runnable last) {
     Thread hook =
         new Thread(first, "slicewatch-exit") {
-          /** The exiting thread starts the hooks, one after another. */
+          // The exiting thread starts the hooks, one after another.
           @Override
           public synchronized void start() {
             findOrStart().execute(last);
