@@ -11,6 +11,8 @@ State: partly fixed
 | Only other nodes' running clocks put a stopped one right, and they had restarted | A node steps its clock when its wall clock and its machine's uptime have both gained as much on it (`SuspensionWatch`). A post that waited through the step is dated from before it | `LostSuspensionTest`, `TimersOverFaultsTest`, `ClusterTimeTest` |
 | A running vote won whatever its error | It yields to a witnessed one inside that error | `ClockElectionTest` |
 | A suspended emitter outvoted right wall clocks | An emitter whose uptime shows a suspension does not testify. Each process counts once, and of witnesses that disagree the later wins | `SuspendedWitnessTest`, `WrongClocksTest` |
+| A node that had stepped over its suspension kept the low end of its bound, so a new leader that was behind pulled it back | The low end follows one check later | `SlewedClockTest`, seed 62000310 |
+| Witnesses and votes went stale if their node was suspended before it had the time | They are dropped, and the election starts again | The simulator's `KEEPS_TRUE_TIME` |
 
 Silencing every emitter whose wall clock had gained was the first idea. It loses the witnesses just when all wall clocks were set, which is what they are for.
 [Cluster time](../cluster-time.md) has the other options.

@@ -8,12 +8,16 @@ State: partly fixed
 |---|---|---|
 | The leader's clock ran fast, and every timer was short | Cluster time runs at the median of the nodes' rates, as far as round trips prove them (`ClockRates`) | `ClockHolesTest.theLeadersMonotonicClockRunsFast` |
 | Wall clocks that were 15 to 35 ms ahead after a power cut were believed over exact witnesses | A wall clock counts as borne out only within 1 ms of a witness | `ClockHolesTest.timeComesBackALittleAheadAfterAnOutageOfEveryNode` |
-| Every clock had gone back, or every witness was rough, and nothing said so | The first lane logs a `clock` gap of every type | `WrongClocksTest.anOutageWhoseLengthNoClockCanTellIsAGap` |
+| Every clock had gone back, or every witness was rough, and nothing said so | The first lane logs a `clock` gap | `WrongClocksTest.anOutageWhoseLengthNoClockCanTellIsAGap` |
+| Wall clocks were set while every machine restarted and no emitter ran on | That is the same gap, since nothing measured the outage. It now holds only the event types of rules with timers or `time` | `ClockHolesTest.wallClocksAreSetWhileEveryMachineRestartsAndNoEmitterRuns` |
+| The first fix of rates took one stop of the leader's clock for a rate of 26%, and time gained 255 ms. The simulator's check of true time found it | Each round trip must fit the rate by itself, and short ones, which fit any, do not count | `ClockRatesTest`, seed 62000312 |
 
 **Cost.** That gap stays until it is dismissed, for rules that never forget. Heartbeats and clock readings between nodes have more fields.
+A reboot of every machine with no emitter running on is now a gap even if the wall clocks were right, since nothing can tell. It doubts new keys too, where only the timers that span it need be.
+`DelayedPostsTest` and `VouchesTest` had demanded no gap after just such an outage, and now keep an emitter running through it.
 
-**Left,** each with a test in `ClockHolesTest` that is expected to fail:
+**Left.**
 
-- Wall clocks are set ahead while every machine restarts and no emitter runs. One line would make that the same gap. But it cannot be told from any reboot of a whole cluster, which would then put every rule
-  in doubt, where only the timers that span it need be. That takes a kind of gap that touches deadlines alone.
-- Leaning towards the wall clocks shortens or lengthens timers by 100 parts in a million. Without leaning, a step of the wall clocks would leave dates, and sources with their own times, wrong for good.
+- Leaning towards the wall clocks shortens or lengthens timers by 100 parts in a million, as a test in `ClockHolesTest` shows that is expected to fail. Without leaning, a step of the wall clocks would leave dates,
+  and sources with their own times, wrong for good. The fix is a term for its duration in each deadline's bound. A row keeps that bound in four bits that end at 1 s, which a timer of three hours would pass, so it was not tried.
+- A restart of every machine makes no gap where there is no uptime to show it, or if the file `clock` is an earlier release's.

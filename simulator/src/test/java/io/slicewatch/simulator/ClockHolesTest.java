@@ -82,7 +82,6 @@ class ClockHolesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {900, 60_000})
-  @KnownBug("V13")
   void wallClocksAreSetWhileEveryMachineRestartsAndNoEmitterRuns(int aheadMs) {
     Application before = connect("order");
     long dueNs = order(before);

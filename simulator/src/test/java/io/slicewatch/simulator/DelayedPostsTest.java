@@ -1,5 +1,7 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.testing.KnownBug;
+import io.slicewatch.simulator.load.Application;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request;
@@ -31,6 +33,7 @@ class DelayedPostsTest {
       """
       event hold(id: key)
       event capture(id: key)
+      event other(id: key)
       rule settled per id {
         state start { on hold -> open  on capture fail "no hold" }
         state open  { on capture -> done  after 5s fail "not captured" -> done }
@@ -147,9 +150,19 @@ class DelayedPostsTest {
 
   @Test
   void dismissingTheGapReportsWhatItHeldBack() {
+    assertDismissalReportsWhatWasHeldBack(this::powerCut);
+  }
+
+  @Test
+  @KnownBug(value = "V31", always = false)
+  void alsoIfAnEmitterRanThroughTheOutage() {
+    assertDismissalReportsWhatWasHeldBack(this::outage);
+  }
+
+  private void assertDismissalReportsWhatWasHeldBack(Runnable outage) {
     settleOne();
     post("hold", "a");
-    outage();
+    outage.run();
     post("capture", "a");
     run(30);
 
@@ -223,7 +236,16 @@ class DelayedPostsTest {
     post("capture", "first");
   }
 
+  /** An emitter of another type runs on, or the outage's length would be a gap of its own. */
   private void outage() {
+    Application witness =
+        new Application(
+            cluster, "witness", List.of(RuleSet.compile(RULES).event("other")), 1 << 20, 100);
+    assertThat(world.runUntil(witness::isWatched, Duration.ofSeconds(1))).isTrue();
+    powerCut();
+  }
+
+  private void powerCut() {
     cluster.hosts().forEach(Host::losePower);
     run(20);
     cluster.hosts().forEach(cluster::boot);

@@ -28,6 +28,7 @@ class VouchesTest {
       """
       event open(case: key)
       event shut(case: key)
+      event other(case: key)
       rule opened per case { expect shut only after open within 1h }
       """;
 
@@ -66,6 +67,8 @@ class VouchesTest {
     List<Host> machine = List.of(world.host(0), world.host(2));
     List<FakeDisk.Image> old = machine.stream().map(host -> host.disk().image()).toList();
     emit("open");
+    // It measures the outage, which would otherwise be a gap of its own.
+    var _ = connect("other");
     cluster.hosts().forEach(Host::losePower);
     for (int i = 0; i < 2; i++) {
       restart(machine.get(i), restored ? old.get(i) : machine.get(i).disk().image());
@@ -96,10 +99,15 @@ class VouchesTest {
             .orElseThrow());
   }
 
-  private void emit(String type) {
+  private Application connect(String type) {
     Application source =
         new Application(cluster, type, List.of(RuleSet.compile(RULES).event(type)), 1 << 20, 100);
     assertThat(world.runUntil(source::isWatched, Duration.ofSeconds(30))).isTrue();
+    return source;
+  }
+
+  private void emit(String type) {
+    Application source = connect(type);
     source.emit(type, Map.of("case", "c"));
     source.close();
     world.runFor(Duration.ofSeconds(1));

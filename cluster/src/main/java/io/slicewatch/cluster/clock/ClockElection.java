@@ -132,7 +132,9 @@ final class ClockElection {
     } else if (!contrary.isEmpty()) {
       return resultOf(latestOf(contrary), corrected);
     } else if (!possible.isEmpty()) {
-      return mostExactOf(byWallClocks(possible));
+      // Wall clocks that were set in an outage look just like a longer or a shorter one.
+      Result unmeasured = mostExactOf(byWallClocks(possible));
+      return new Result(unmeasured.offsetNs(), unmeasured.errorNs(), !with(Basis.REBOOTED, votes.values()).isEmpty());
     }
     // Every clock has gone back. After this wait, the time is past all that the cluster has used,
     // and still not ahead of the truth.
@@ -146,7 +148,7 @@ final class ClockElection {
    */
   long shiftNs(Result result) {
     Counted own = votes.get(self);
-    if (own != null && own.result().equals(result) && !contradictsWall(own.vote())) {
+    if (own != null && own.offsetNs() == result.offsetNs() && !contradictsWall(own.vote())) {
       return 0;
     }
     return votes.values().stream().mapToLong(Counted::halfTripNs).max().orElse(0);
@@ -200,7 +202,8 @@ final class ClockElection {
   private static Counted byWallClocks(List<Counted> possible) {
     Counted rough = middleOf(possible);
     List<Counted> near =
-        with(Basis.REMEMBERED, possible).stream()
+        possible.stream()
+            .filter(c -> c.vote().basis() != Basis.WALL)
             .filter(c -> Math.abs(c.offsetNs() - rough.offsetNs()) < NEAR_NS)
             .toList();
     return near.isEmpty() || near.contains(rough) ? rough : middleOf(near);

@@ -137,7 +137,7 @@ public final class ClockMemory {
     if (witnesses.isEmpty()) {
       return saved == null
           ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guessedAtNs)
-          : new ClockVote(Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs, guessedAtNs);
+          : new ClockVote(hasRebooted(saved) ? Basis.REBOOTED : Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs, guessedAtNs);
     }
     List<Witness> best = witnesses.stream().map(one -> mostExact(one, witnesses)).toList();
     Witness middle = middleOfLargestGroup(best);
@@ -175,6 +175,15 @@ public final class ClockMemory {
             .filter(witness::agreesWith)
             .min(Comparator.comparingLong(Witness::measuredErrorNs))
             .orElse(witness);
+  }
+
+  /** An earlier release's file does not count, so that no upgrade makes a gap. */
+  private boolean hasRebooted(Saved before) {
+    Uptime now = context.uptime();
+    return before.monotonicNs != 0
+        && before.uptime != null
+        && now != null
+        && !now.boot().equals(before.uptime.boot());
   }
 
   private List<Witness> witnesses() {

@@ -16,6 +16,9 @@ final class ClockRates {
   /** A clock that stops once is not taken for a slow one, since it fits no rate this often. */
   private static final int LEAST_TRIPS = 4;
 
+  /** A shorter trip, as in a burst of heartbeats, fits any rate. */
+  private static final long SHORTEST_TRIP_NS = Duration.ofMillis(200).toNanos();
+
   private static final long FORGOTTEN_AFTER_NS = Duration.ofSeconds(10).toNanos();
 
   /**
@@ -23,11 +26,11 @@ final class ClockRates {
    */
   private record Run(RoundTrip first, RoundTrip last, int trips, double least, double most) {
     static Run from(RoundTrip first) {
-      return new Run(first, first, 1, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+      return new Run(first, first, 1, leastGain(first, first), Double.POSITIVE_INFINITY);
     }
 
     Run with(RoundTrip next) {
-      double newLeast = Math.max(least, Math.max(leastGain(first, next), leastGain(last, next)));
+      double newLeast = Math.max(least, Math.max(leastGain(first, next), leastGain(next, next)));
       double newMost = Math.min(most, Math.min(mostGain(first, next), mostGain(last, next)));
       return newLeast <= newMost ? new Run(first, next, trips + 1, newLeast, newMost) : from(next);
     }
@@ -40,6 +43,9 @@ final class ClockRates {
   private final Map<Integer, Run> runsByNode = new HashMap<>();
 
   void record(int node, RoundTrip trip) {
+    if (trip.returnedNs() - trip.sentNs() < SHORTEST_TRIP_NS) {
+      return;
+    }
     Run run = runsByNode.get(node);
     if (run == null) {
       runsByNode.put(node, Run.from(trip));

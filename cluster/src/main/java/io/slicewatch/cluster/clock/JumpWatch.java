@@ -38,6 +38,13 @@ final class JumpWatch {
     readNs = nowNs;
     ClockLeads now = ClockLeads.read(monotonicNs, wallNs, uptime);
     before = now;
-    return old == null || now == null ? 0 : -now.agreedGainNs(old);
+    if (old == null || now == null || !hasMoved) {
+      return 0;
+    }
+    // The wall clock is the more exact, unless it has also been set.
+    long agreedNs = now.agreedGainNs(old);
+    long byUptimeNs = now.uptimeNs() - old.uptimeNs();
+    boolean isClear = Math.abs(byUptimeNs) > 2 * now.toleranceSinceNs(old);
+    return agreedNs == 0 && isClear ? -byUptimeNs : -agreedNs;
   }
 }

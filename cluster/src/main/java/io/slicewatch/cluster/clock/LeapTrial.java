@@ -27,9 +27,11 @@ final class LeapTrial {
 
   /** Returns whether the leader must keep its time to itself. */
   boolean isOpen(long nowNs) {
-    openedNs = open ? openedNs : nowNs;
+    // A further leap must not use up the time.
+    long steadyNs = nowNs - clock.leapNs();
+    openedNs = open ? openedNs : steadyNs;
     open = clock.leapNs() > 0;
-    if (open && nowNs - openedNs > LONGEST_NS) {
+    if (open && steadyNs - openedNs > LONGEST_NS) {
       // Of two clocks, one has jumped or the other has stopped. Time cannot go back on a guess.
       clock.noteGuess(offsetsByNode.isEmpty() ? 0 : clock.nowNs());
       clock.confirm(nowNs + clock.targetOffsetNs());

@@ -57,6 +57,7 @@ public final class SlewedClock implements ClusterClock {
   private long lowOffsetNs;
   private long highOffsetNs;
   private long disputeNs;
+  private long skippedNs;
 
   private long wallAheadNs;
   private long wallAheadWhenSetNs;
@@ -196,10 +197,17 @@ public final class SlewedClock implements ClusterClock {
   synchronized void skipTo(long offsetNs) {
     long behindNs = offsetNs - targetOffsetNs();
     if (behindNs > JUMP_NS) {
-      // The low end stays, so that the error covers a time that another thread has just read.
+      // The low end waits, so that the error covers a time that another thread has just read.
+      skippedNs += behindNs - JUMP_NS;
       highOffsetNs = Math.max(highOffsetNs, offsetNs + JUMP_NS);
       aimAt(offsetNs);
     }
+  }
+
+  /** Raises the low end by the last skip, or a leader that is behind could pull this clock back. */
+  synchronized void settleSkip() {
+    lowOffsetNs += skippedNs;
+    skippedNs = 0;
   }
 
   /**
@@ -213,6 +221,7 @@ public final class SlewedClock implements ClusterClock {
     lowOffsetNs = lowNs;
     highOffsetNs = highNs;
     disputeNs = 0;
+    skippedNs = 0;
     if (stoppedNs() == 0 || evidenceNs - stopNoticedNs >= 0) {
       compareWithWall();
     }

@@ -29,6 +29,7 @@ public final class SuspensionWatch {
 
   /** Call this often. */
   public void check() {
+    clock.settleSkip();
     ClockLeads now = ClockLeads.read(context::monotonicNs, context::wallNs, context::uptime);
     if (now == null) {
       return;

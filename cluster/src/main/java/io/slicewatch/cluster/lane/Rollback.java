@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.rules.ast.Dates;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.engine.gaps.Gap;
@@ -67,18 +68,23 @@ final class Rollback {
     long atNs = services.clock().guessedAtNs();
     long commonNs = draft.state().frontier().commonNs();
     if (atNs > guessedAtNs && atNs > commonNs && lane == map.lanes().getFirst().id()) {
-      logGap("cluster time", allTypes(map), commonNs, Gap.Reason.CLOCK);
+      List<String> types =
+          services.programs().latest(map).rules().stream()
+              .filter(rule -> rule.untilNs() > commonNs && Dates.isTimeReadBy(rule.written()))
+              .flatMap(rule -> rule.eventNames().stream())
+              .distinct()
+              .toList();
+      if (!types.isEmpty()) {
+        logGap("cluster time", types, commonNs, Gap.Reason.CLOCK);
+      }
     }
     guessedAtNs = atNs;
   }
 
   /** Call this before the first entry of a log that goes on from a restored disk. */
   void coverLostEntries(ClusterMap map) {
-    logGap(Gap.SEVERAL_SOURCES, allTypes(map), termStartNs, Gap.Reason.VANISHED);
-  }
-
-  private List<String> allTypes(ClusterMap map) {
-    return List.copyOf(services.programs().latest(map).latest().events().keySet());
+    List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
+    logGap(Gap.SEVERAL_SOURCES, types, termStartNs, Gap.Reason.VANISHED);
   }
 
   private void logGap(String source, List<String> types, long afterNs, Gap.Reason reason) {

@@ -27,6 +27,14 @@ public final class Dates {
             .anyMatch(s -> s.deadline() instanceof Deadline.At at && dates.shift(at.timeNs()) != 1);
   }
 
+  /** Whether a rule depends on the times of events at all, and not only on their order. */
+  public static boolean isTimeReadBy(Rule rule) {
+    List<Expr> parts = new ArrayList<>();
+    rule.states().forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
+    return parts.stream().anyMatch(Expr.Time.class::isInstance)
+        || rule.states().stream().anyMatch(state -> state.deadline() != null);
+  }
+
   private void findInstants(List<Transition> lines) {
     for (int known = -1; known != instants.cardinality(); ) {
       known = instants.cardinality();
