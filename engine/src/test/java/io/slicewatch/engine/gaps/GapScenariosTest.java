@@ -12,12 +12,15 @@ import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How much stays exact after a gap with unknown keys, and when doubt ends. */
 class GapScenariosTest extends Scenarios {
@@ -119,6 +122,35 @@ class GapScenariosTest extends Scenarios {
   }
 
   @Test
+  void gapsThatWereJoinedAreDismissedOneByOne() {
+    trace.hold(0, "a", "h");
+    for (int id = 1; id <= 40; id++) {
+      Gap gap = new Gap(id, "pay", List.of("capture"), at(10 + id), Gap.Reason.DIED);
+      trace.notice(new Stretch(at(10 + id), gap, at(10 + id)));
+    }
+    for (int id = 2; id <= 40; id++) {
+      trace.notice(new Dismissed(at(99), id));
+    }
+    assertThat(verdicts(SETTLED)).doesNotContain("h 30 neither captured nor released");
+
+    trace.notice(new Dismissed(at(100), 1));
+
+    assertThat(verdicts(SETTLED)).contains("h 30 neither captured nor released");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"47, true", "50, false"})
+  void aViolationWaitsForADayFromItsGapsEnd(int dismissedHour, boolean isReported) {
+    trace.hold(0, "a", "h");
+    retire(5, 25 * 3600, "capture");
+    trace.notice(new Dismissed(at(dismissedHour * 3600), GAP));
+
+    List<Verdict> verdicts = Fleet.plain(program).run(trace.inputs(), at(60 * 3600));
+
+    assertThat(verdicts.stream().anyMatch(Verdict::isViolation)).isEqualTo(isReported);
+  }
+
+  @Test
   void dismissingAllLeavesAGapThatWasLoggedLaterAtAnEarlierPlace() {
     trace
         .hold(0, "a", "h")
@@ -143,6 +175,16 @@ class GapScenariosTest extends Scenarios {
             "early 30 neither captured nor released",
             "late 50 inconclusive",
             "other 51 neither captured nor released");
+  }
+
+  @Test
+  @KnownBug("V21")
+  void aDelayedGapWithVeryManyKeysLeavesOtherKeysExact() {
+    Gap delay = new Gap(GAP, "http", List.of("hold"), at(5), Gap.Reason.DELAYED);
+    trace.hold(0, "a", "h").notice(new Stretch(at(5), delay, at(10)));
+    trace.notice(new GapNotice.Narrowed(at(20), GAP, new KeyHashes(IntStream.range(0, 100_000))));
+
+    assertThat(verdicts(SETTLED)).contains("h 30 neither captured nor released");
   }
 
   @Test
