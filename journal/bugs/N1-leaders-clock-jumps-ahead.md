@@ -19,6 +19,7 @@ The first fix alone would have passed the tester's script. But on Linux all thre
 **Tests.** `ClockJumpsTest`, whose 15 cases all failed before, and the simulator's new fault `MONOTONIC_JUMP`. The tester's script passes in all three forms.
 
 My first fix missed a jump that comes while a restarted node has no time yet, which spoiled its witnesses and votes. The check of true time found that in 3 of 400 seeds. Both are now dropped at a jump, or at a suspension.
+Later seeds showed that a second leap used up the time of an open trial, and that a jump just after a suspension, or with a step of the wall clock, was measured wrongly. The wall clock is now read with every reading, and the uptime decides where they differ.
 
 **Cost.** After a leader's pause, probes that waited go unanswered, and its lanes' frontiers wait for a fresh one: up to 0.2 s, or 3 s if no other node has the time. A probe has one more field.
 

@@ -22,6 +22,9 @@ public final class ClockKeeper {
   /** Wall clocks that are nearer than this to cluster time are not worth leaning towards. */
   private static final long CLOSE_TO_WALL_NS = Duration.ofMillis(50).toNanos();
 
+  /** Leaning puts every timer out a little, and would take over a week to get further than this. */
+  private static final long FAR_FROM_WALL_NS = Duration.ofMinutes(1).toNanos();
+
   /** The lean is one part in this many: about nine seconds a day. */
   private static final int LEAN_DIVISOR = 10_000;
 
@@ -222,7 +225,7 @@ public final class ClockKeeper {
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
     long skewNs = clock.calendarSkewNs();
-    if (Math.abs(skewNs) > CLOSE_TO_WALL_NS) {
+    if (Math.abs(skewNs) > CLOSE_TO_WALL_NS && Math.abs(skewNs) <= FAR_FROM_WALL_NS) {
       clock.aimAt(clock.targetOffsetNs() - Math.clamp(skewNs, -reachNs, reachNs));
     }
     if (!trial.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a jump or a stop of the monotonic clock that the wall clock and the uptime both show. */
 final class JumpWatch {
-  static final long SHORTEST_NS = 2 * ClockLeads.TOLERANCE_NS;
+  private static final long SHORTEST_NS = 2 * ClockLeads.TOLERANCE_NS;
   private static final long RENEW_NS = Duration.ofSeconds(1).toNanos();
 
   private final LongSupplier monotonicNs;

@@ -258,7 +258,7 @@ public final class SlewedClock implements ClusterClock {
   private long look() {
     long atNs = monotonicNs.getAsLong();
     long seemsNs = Math.max(0, atNs - lookedNs);
-    long stepNs = set && seemsNs <= JumpWatch.SHORTEST_NS ? 0 : jumps.jumpedNs(atNs);
+    long stepNs = jumps.jumpedNs(atNs);
     long jumpedNs = Math.clamp(stepNs, 0, seemsNs);
     upsets += jumpedNs > 0 || (stepNs < 0 && !set) ? 1 : 0;
     if (jumpedNs > 0) {
