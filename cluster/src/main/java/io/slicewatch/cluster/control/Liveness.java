@@ -4,7 +4,9 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * When the leader last heard from each node. No failover waits for this: logs watch their own
@@ -19,6 +21,7 @@ final class Liveness {
 
   private final Map<Integer, Long> heardNs = new HashMap<>();
   private final Map<Integer, Long> downSinceNs = new HashMap<>();
+  private final Map<Integer, Long> partedNs = new TreeMap<>();
   private long listeningSinceNs;
   private long nowNs;
   private long periodNs;
@@ -32,6 +35,17 @@ final class Liveness {
   void heard(int node, long atNs) {
     heardNs.put(node, atNs);
     downSinceNs.remove(node);
+    partedNs.remove(node);
+  }
+
+  /** A node runs, but does not count, because its map and the leader's have parted. */
+  void heardParted(int node, long atNs) {
+    partedNs.put(node, atNs);
+  }
+
+  List<Integer> parted() {
+    partedNs.values().removeIf(atNs -> nowNs - atNs > REBUILD_AFTER_NS);
+    return List.copyOf(partedNs.keySet());
   }
 
   /** Marks the silent members as down. Time in which the leader itself stalled does not count. */
