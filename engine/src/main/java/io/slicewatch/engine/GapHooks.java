@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Rehearsal;
@@ -23,6 +24,9 @@ public interface GapHooks {
 
   /** A lost or late event touches the engine's range. Earlier timers have fired. */
   void lost(Route route, EventBlock block, int event);
+
+  /** Has a new engine add the skews that it hears of or restores to these, and save them all. */
+  void keepSkewsIn(Skews skews);
 
   /** Hears of a notice in any order and any number of times, for rules that are yet to come. */
   void foresee(GapNotice notice);

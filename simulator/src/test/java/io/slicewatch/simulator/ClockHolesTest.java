@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -207,6 +208,37 @@ class ClockHolesTest {
     run(15_000);
     shop.emit("use", Map.of("id", "k", "ends_s", world.trueTimeNs() / MS / 1000 + 300));
     assertNoFalseViolation();
+  }
+
+  /** Shards replay the step after the wall clocks have been set, or put right again. */
+  @ParameterizedTest
+  @CsvSource({"0, 600000", "600000, 0"})
+  void aReplayJudgesADateByTheSkewAtItsStep(int thenMs, int laterMs) {
+    world.network().addObserver(new SameVerdictEverywhere(cluster));
+    Application shop = connect("use");
+    setWallClocks(thenMs);
+    run(3000);
+    shop.emit("use", Map.of("id", "k", "ends_s", 1L));
+    run(1000);
+    setWallClocks(laterMs);
+    run(2000);
+    cluster.hosts().forEach(Host::kill);
+    cluster.hosts().forEach(cluster::boot);
+    run(40_000);
+    assertThat(subscriber.verdicts())
+        .singleElement()
+        .matches(verdict -> verdict.isViolation() == (thenMs == 0));
+  }
+
+  @Test
+  @KnownBug("V14")
+  void aDateThatIsFarBeyondTheSkewIsStillAViolation() {
+    Application shop = connect("use");
+    setWallClocks(5000);
+    run(3000);
+    shop.emit("use", Map.of("id", "k", "ends_s", 1L));
+    run(3000);
+    assertThat(subscriber.violations()).hasSize(1);
   }
 
   /** Orders, and returns the true time of the deadline. */

@@ -24,7 +24,7 @@ class SeedsTest {
 
   /** Open bugs that any seed may show. A run checks these last, so it has passed all else. */
   private static final Map<Invariant, String> OPEN_BUGS =
-      Map.of(Invariant.SCOUT_AGREES, "V23", Invariant.DATES_AGREE, "V14");
+      Map.of(Invariant.SCOUT_AGREES, "V23");
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})

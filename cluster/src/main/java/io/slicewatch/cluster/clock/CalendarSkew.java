@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.ast.Dates;
 import io.slicewatch.rules.program.Program;
@@ -30,12 +31,9 @@ public final class CalendarSkew {
             skewNs > 0 ? "ahead of" : "behind");
   }
 
-  /**
-   * Returns a verdict as it may be reported. It keeps its ID, so if twins differ for a moment, the
-   * verdict log takes whichever comes first.
-   */
-  public static Verdict judge(Verdict verdict, Program program, long skewNs) {
-    if (!matters(skewNs)
+  /** Returns a verdict as it may be reported, which depends on the lanes' logs alone. */
+  public static Verdict judge(Verdict verdict, Program program, Skews skews) {
+    if (!skews.cover(verdict.timeNs())
         || !verdict.isViolation()
         || program.rulesNamed(verdict.rule().name()).stream()
             .filter(version -> version.key() == verdict.rule().version())
@@ -51,7 +49,7 @@ public final class CalendarSkew {
         verdict.decidedNs(),
         verdict.message(),
         verdict.evidence(),
-        describe(skewNs),
+        "cluster time was over 100 ms from the nodes' wall clocks, so rules that read dates could only suspect",
         List.of(),
         true,
         null,

@@ -58,6 +58,7 @@ final class Primary implements ClientListener {
   private final Intake intake;
   private final Newcomers newcomers;
   private final Rollback rollback;
+  private final TimeDoubts timeDoubts;
   private final PostWatch postWatch;
   private final RefusedPosts refusedPosts;
   private final PostedSources postedSources;
@@ -106,7 +107,8 @@ final class Primary implements ClientListener {
     registry = new Registry(draft, watch, gaps);
     intake = new Intake(draft, watch, gaps);
     newcomers = new Newcomers(context, services, draft, watch, map, newLane);
-    rollback = new Rollback(services, draft, gaps, newLane);
+    rollback = new Rollback(services, draft, gaps);
+    timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
     if (log.mayHaveLostEntries()) {
       rollback.coverLostEntries(map);
     }
@@ -322,7 +324,7 @@ final class Primary implements ClientListener {
     planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     prompter.tick();
     rollback.tick(map);
-    rollback.coverGuessedTime(map, lane);
+    timeDoubts.log(map, lane);
     shedder.advise(this::move);
     admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());

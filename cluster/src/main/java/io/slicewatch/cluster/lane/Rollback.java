@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.rules.ast.Dates;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.engine.gaps.Gap;
@@ -14,8 +13,7 @@ import java.util.Map;
  *
  * <p>Those shards would skip every entry up to where they are. So the lane fills that stretch with
  * empty entries, and then logs a gap for all that the old disk lacked and the shards may have
- * skipped. It logs such a gap too when the cluster's clock may have lost or gained time in an
- * outage or a jump.
+ * skipped.
  */
 final class Rollback {
   private static final int ENTRIES_A_TICK = 2000;
@@ -28,11 +26,7 @@ final class Rollback {
   /** The offset that the log must reach, or 0 if no shard is past its end. */
   private long shardsOffset;
 
-  /** The last guess of the time that this term has dealt with. */
-  private long guessedAtNs;
-
-  Rollback(NodeServices services, Draft draft, SourceGaps gaps, boolean newLane) {
-    this.guessedAtNs = newLane ? services.clock().guessedAtNs() : 0;
+  Rollback(NodeServices services, Draft draft, SourceGaps gaps) {
     this.services = services;
     this.draft = draft;
     this.gaps = gaps;
@@ -63,32 +57,10 @@ final class Rollback {
     }
   }
 
-  /** Call this before each frontier. Every shard reads every lane, so one is enough. */
-  void coverGuessedTime(ClusterMap map, int lane) {
-    long atNs = services.clock().guessedAtNs();
-    long commonNs = draft.state().frontier().commonNs();
-    if (atNs > guessedAtNs && atNs > commonNs && lane == map.lanes().getFirst().id()) {
-      List<String> types =
-          services.programs().latest(map).rules().stream()
-              .filter(rule -> rule.untilNs() > commonNs && Dates.isTimeReadBy(rule.written()))
-              .flatMap(rule -> rule.eventNames().stream())
-              .distinct()
-              .toList();
-      if (!types.isEmpty()) {
-        logGap("cluster time", types, commonNs, Gap.Reason.CLOCK);
-      }
-    }
-    guessedAtNs = atNs;
-  }
-
   /** Call this before the first entry of a log that goes on from a restored disk. */
   void coverLostEntries(ClusterMap map) {
     List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
-    logGap(Gap.SEVERAL_SOURCES, types, termStartNs, Gap.Reason.VANISHED);
-  }
-
-  private void logGap(String source, List<String> types, long afterNs, Gap.Reason reason) {
     long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;
-    gaps.stretch(source, types, afterNs + 1, untilNs, reason);
+    gaps.stretch(Gap.SEVERAL_SOURCES, types, termStartNs + 1, untilNs, Gap.Reason.VANISHED);
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 final class Home implements VerdictSink {
   final Context context;
   final NodeServices services;
+  private final Skews skews = new Skews();
   final ShardCopy copy;
   final PositionRange range;
   final VerdictPublisher publisher;
@@ -100,6 +102,7 @@ final class Home implements VerdictSink {
   Engine newEngine(PositionRange part) {
     Engine engine = Engine.create(program(), part, sources, this);
     engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
+    engine.gaps().keepSkewsIn(skews);
     engine.gaps().onLateNews(withdrawals::add);
     return engine;
   }
@@ -125,7 +128,7 @@ final class Home implements VerdictSink {
   @Override
   public void accept(Verdict verdict) {
     storms.raised(verdict.rule().name());
-    publisher.publish(CalendarSkew.judge(verdict, program, services.clock().calendarSkewNs()));
+    publisher.publish(CalendarSkew.judge(verdict, program, skews));
   }
 
   /** Whether so much waits for the verdict log that the copy must take no more input. */

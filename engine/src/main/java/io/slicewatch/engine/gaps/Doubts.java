@@ -109,6 +109,11 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
+  public void keepSkewsIn(Skews skews) {
+    ledger.skews = skews;
+  }
+
+  @Override
   public void foresee(GapNotice notice) {
     ledger.add(notice, this::leastCutNs);
   }

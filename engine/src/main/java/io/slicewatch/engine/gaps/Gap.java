@@ -46,7 +46,10 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     CROWDED("sent more events in one moment than a node had the memory to check for races"),
 
     /** One engine's own: it has given up a rule. */
-    ABANDONED("sent events that a shard no longer checks against this rule");
+    ABANDONED("sent events that a shard no longer checks against this rule"),
+
+    /** No rule sees this one: see {@link Skews}. */
+    SKEW("was far from the nodes' wall clocks");
 
     private final String phrase;
 

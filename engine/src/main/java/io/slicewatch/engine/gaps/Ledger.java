@@ -25,6 +25,7 @@ final class Ledger {
   private static final int LEAST_SIZE_TO_PRUNE = 64;
 
   private final TreeSet<GapNotice> notices = new TreeSet<>(GapNotice.ORDER);
+  Skews skews = new Skews();
   private long lastStartNs = Long.MIN_VALUE;
   private int pruneAtSize = LEAST_SIZE_TO_PRUNE;
 
@@ -37,6 +38,9 @@ final class Ledger {
   }
 
   private boolean note(GapNotice notice) {
+    if (skews.add(notice)) {
+      return false;
+    }
     lastStartNs = notice.precedesEvents() ? Math.max(lastStartNs, notice.atNs()) : lastStartNs;
     return notices.add(notice);
   }
@@ -103,7 +107,9 @@ final class Ledger {
   }
 
   void write(ByteWriter out) {
-    DoubtCodec.writeAll(out, notices, DoubtCodec::writeNotice);
+    List<GapNotice> all = new ArrayList<>(notices);
+    all.addAll(skews.notices());
+    DoubtCodec.writeAll(out, all, DoubtCodec::writeNotice);
   }
 
   void read(ByteReader in) {

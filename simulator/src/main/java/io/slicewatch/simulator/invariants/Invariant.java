@@ -39,9 +39,7 @@ public enum Invariant {
   /** No actor throws. */
   NO_CRASH,
   /** No step that the scout calls a violation is a suspect too, for a gap that was told late. */
-  SCOUT_AGREES,
-  /** Every copy doubts the same failures of rules that read dates. */
-  DATES_AGREE;
+  SCOUT_AGREES;
 
   /** A run has broken an invariant. */
   public static final class Broken extends RuntimeException {

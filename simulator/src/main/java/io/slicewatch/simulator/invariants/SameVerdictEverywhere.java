@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.invariants;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
@@ -14,7 +15,6 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.world.Network;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,17 +22,17 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Compares what every copy publishes under an ID with what the first did. Two kinds of disagreement
- * are thrown only at the end of a run, so that they hide no other fault.
+ * Compares what every copy publishes under an ID with what the first did. A scout's disagreement
+ * is thrown only at the end of a run, so that it hides no other fault.
  */
 public final class SameVerdictEverywhere implements Network.Observer {
   private static final Set<String> TOLD_LATE = Set.of("clock", "late", "delayed");
 
-  private final Map<Invariant, String> deferred = new EnumMap<>(Invariant.class);
   private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
   private final Set<VerdictId> contradictions = new HashSet<>();
   private final Programs programs = new Programs();
   private final SimulatedCluster cluster;
+  private @Nullable String scoutsDisagreement;
 
   public SameVerdictEverywhere(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -43,13 +43,9 @@ public final class SameVerdictEverywhere implements Network.Observer {
     if (message instanceof VerdictMessage.Publish publish) {
       for (Verdict verdict : Subscriber.decode(publish.batch())) {
         Verdict first = published.computeIfAbsent(verdict.id(), _ -> verdict);
-        if (!findingOf(first).equals(findingOf(verdict)) || !first.gaps().equals(verdict.gaps())) {
-          disagree(
-              "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson(),
-              doubtsTheDate(first) || doubtsTheDate(verdict)
-                  ? Invariant.DATES_AGREE
-                  : Invariant.SAME_VERDICT_EVERYWHERE);
-        }
+        Invariant.SAME_VERDICT_EVERYWHERE.require(
+            findingOf(first).equals(findingOf(verdict)) && first.gaps().equals(verdict.gaps()),
+            () -> "one ID has two meanings:\n" + first.toJson() + "\n" + verdict.toJson());
         requireNoContradiction(verdict);
       }
     }
@@ -57,7 +53,6 @@ public final class SameVerdictEverywhere implements Network.Observer {
 
   /**
    * Whether a failure is only a suspect because the cluster's time and the wall clocks disagree.
-   * Each node decides that for itself, and the verdict log keeps whichever verdict comes first.
    */
   public static boolean doubtsTheDate(Verdict verdict) {
     return verdict.suspect() && verdict.reason().contains("the nodes' wall clocks");
@@ -80,21 +75,16 @@ public final class SameVerdictEverywhere implements Network.Observer {
     for (VerdictId doubt : doubts) {
       Verdict other = published.get(doubt);
       if (other != null && contradictions.contains(doubt)) {
-        disagree(
-            "a step is both a violation and inconclusive: " + other.toJson(),
-            hangsOnLateNews(other) ? Invariant.SCOUT_AGREES : Invariant.SAME_VERDICT_EVERYWHERE);
+        String detail = "a step is both a violation and inconclusive: " + other.toJson();
+        Invariant.SAME_VERDICT_EVERYWHERE.require(hangsOnLateNews(other), () -> detail);
+        scoutsDisagreement = detail;
       }
     }
   }
 
-  private void disagree(String detail, Invariant kind) {
-    Invariant.SAME_VERDICT_EVERYWHERE.require(
-        kind != Invariant.SAME_VERDICT_EVERYWHERE, () -> detail);
-    deferred.putIfAbsent(kind, detail);
-  }
-
   public void checkDeferred() {
-    deferred.forEach((invariant, detail) -> invariant.require(false, () -> detail));
+    Invariant.SCOUT_AGREES.require(
+        scoutsDisagreement == null, () -> String.valueOf(scoutsDisagreement));
   }
 
   private static boolean hangsOnLateNews(Verdict verdict) {

@@ -150,11 +150,12 @@ final class BindingJudge {
   }
 
   /** Each true failure that no race and no lasting gap could have touched is a violation. */
-  void checkConclusive(RuleHistory history, long untilNs, boolean mayDoubtDates) {
+  void checkConclusive(RuleHistory history, long untilNs, boolean mayDoubtDates, long lateNs) {
+    long doubtedNs = Math.min(Math.min(lossNs, lateNs), gaps.lastingFromNs());
     List<Window> certain = new ArrayList<>();
     for (Version version : history.versions()) {
       if (version.knowsItsPast) {
-        long beforeNs = Math.min(Math.min(lossNs, gaps.lastingFromNs()), version.replacedNs);
+        long beforeNs = Math.min(doubtedNs, version.replacedNs);
         List<TrueEvent> seen =
             slice.events().stream().filter(event -> event.timeNs() >= version.fromNs).toList();
         Races.certainFailures(version, binding, seen, Math.min(beforeNs, scale.toTrueTime(untilNs)))

@@ -100,13 +100,13 @@ final class RuleJudge {
     Tally tally = Tally.NONE;
     for (Map<String, String> binding : bindings) {
       Slice slice = sliceOf(binding);
-      BindingJudge judge =
-          new BindingJudge(binding, slice, scale, gaps, reported.getOrDefault(binding, List.of()));
+      List<Verdict> own = reported.getOrDefault(binding, List.of());
+      BindingJudge judge = new BindingJudge(binding, slice, scale, gaps, own);
       judge.checkAgainstAccepted(stamped.getOrDefault(binding, List.of()));
       judge.checkViolationsAreTrue(
           truth.getOrDefault(binding, List.of()), overflows(truth, binding));
       judge.checkWithdrawals();
-      judge.checkConclusive(history, untilNs, mayDoubtDates);
+      judge.checkConclusive(history, untilNs, mayDoubtDates, firstPartlyLateNs(slice, own));
       tally = tally.plus(judge.tally());
     }
     return tally;
@@ -198,6 +198,22 @@ final class RuleJudge {
     }
     inside.forEach(inner -> found.addAll(indexes.getOrDefault(inner, List.of())));
     return new Slice(found.stream().map(events::get).toList(), tenant.isJudgedInTrueTime());
+  }
+
+  /** An event that might rightly have been refused can be accepted, and late for part of its bound. */
+  private long firstPartlyLateNs(Slice slice, List<Verdict> own) {
+    Set<String> lateClients =
+        own.stream()
+            .flatMap(verdict -> verdict.gaps().stream())
+            .filter(gap -> gap.cause().equals("late"))
+            .map(Verdict.Gap::source)
+            .collect(Collectors.toSet());
+    return slice.events().stream()
+        .filter(event -> lateClients.contains(event.emission().client()))
+        .filter(event -> tenant.history().mayBeLost(event.emission()))
+        .mapToLong(TrueEvent::earliestNs)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Whether an overflow froze the binding's instance, or one that it could have copied. */

@@ -1,0 +1,33 @@
+# S5: oracles that were loosened after they failed
+
+State: partly fixed
+
+**Found by** models that read the history of the simulator's checks, undid each loosening and ran thousands of seeds.
+
+**How it showed.** `SeedsTest` passed while cluster time lost a suspension in 2% of seeds. Exemptions had been added where seeds failed, and those seeds were never put in `seeds.csv`.
+
+| What was loose | Now |
+|---|---|
+| After any fault of a node's clock, a lost event's gap could lie anywhere earlier, and its slice could have false violations | Both exemptions are gone |
+| A wrong clock excused a gap from the start of the run | It reaches back by that clock's error |
+| One ID could have two meanings in a rule that reads dates | Gone, with the fix of [V14](V14-rules-that-read-dates.md) |
+| A step could be both the scout's violation and a suspect | It breaks `SCOUT_AGREES`. That is checked last, and `SeedsTest` reports it as the open bug V23 |
+| Nothing compared cluster time with the truth | `KEEPS_TRUE_TIME`. In its first 800 seeds it found five faults in the new fixes of [N1](N1-leaders-clock-jumps-ahead.md), V12 and V13, which no verdict showed |
+| Failing seeds were not kept | Over 100 were added. One whose bug is open names the invariant that it may break. It may also pass, since every change to the product gives it another history |
+
+Some checks failed right runs, and were replaced:
+
+| Check | Why it was wrong | Replacement |
+|---|---|---|
+| `TimeScale` | It converted times by events of a suspended source, which are stamped seconds early | It leaves those out |
+| `ClockLimits` | Clocks counted as settled 8 s after a fault, even if the cluster had no leader until its operator acted | The trouble lasts until then |
+| No gap for a fault of the cluster | The cluster now reports an outage that it could not measure | Allowed only in a run that did guess, after a loss of power and a second fault |
+| An accepted event is never late | One whose bound reaches into judged time is now logged as late too | No violation is demanded after it, if its loss was excused anyway and its binding names that gap |
+
+**Test.** `PlantedBugsTest` still catches every planted bug. **Cost.** `SeedsTest` has three times the seeds, and runs four at a time.
+
+**Left.**
+
+- Seeds marked S5 in `seeds.csv` were not traced. 61000300 has a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 a refused post lay in no gap.
+- The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
+- `RacesPropertyTest`'s single bound for rules that store times, and `faultcheck`'s failing of a lawful mass loss, were not looked at.
