@@ -9,6 +9,7 @@ import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
@@ -162,8 +163,15 @@ public final class Doubts implements GapHooks {
 
   private void tellOfLate(Occasion.Event event, Stretch drop) {
     RuleVersion rule = event.route().rule();
+    tell(rule, event.binding().toMap(rule), Drops.span(event, drop));
+  }
+
+  /** Verdicts keep no error bounds, so the worst that this shard has met since stands for them. */
+  private void tell(RuleVersion rule, Map<String, String> keys, Stretch span) {
+    long sinceNs = Times.plus(span.gap().fromNs(), -Protocol.MAX_ERROR_NS);
     lateNews.accept(
-        new LateNews(rule.name(), event.binding().toMap(rule), Drops.span(event, drop)));
+        new LateNews(
+            rule.name(), keys, LateNews.among(span, engine.races().worstErrorNs(sinceNs))));
   }
 
   @Override
@@ -196,7 +204,7 @@ public final class Doubts implements GapHooks {
     Tracker tracker = tracker(rule);
     tracker.reach(stretch.atNs());
     if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch)) {
-      lateNews.accept(new LateNews(rule.name(), Map.of(), LateNews.widened(stretch, 0, 0)));
+      tell(rule, Map.of(), LateNews.widened(stretch, 0, 0));
     }
     if (tracker.open(stretch, rule.fromNs())
         && (engine.range().contains(0) || stretch.gap().isLocal())
