@@ -1,10 +1,10 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.rules.program.Route;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -11,6 +10,7 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;

@@ -1,7 +1,5 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.testing.KnownBug;
-import io.slicewatch.simulator.load.Application;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request;
@@ -17,8 +15,10 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
+import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -23,8 +23,7 @@ class SeedsTest {
   private static final Set<Fault> ALL = EnumSet.allOf(Fault.class);
 
   /** Open bugs that any seed may show. A run checks these last, so it has passed all else. */
-  private static final Map<Invariant, String> OPEN_BUGS =
-      Map.of(Invariant.SCOUT_AGREES, "V23");
+  private static final Map<Invariant, String> OPEN_BUGS = Map.of(Invariant.SCOUT_AGREES, "V23");
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.clock;
 
-import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.rules.ast.Dates;
 import io.slicewatch.rules.program.Program;
 import java.time.Duration;

@@ -134,7 +134,10 @@ final class ClockElection {
     } else if (!possible.isEmpty()) {
       // Wall clocks that were set in an outage look just like a longer or a shorter one.
       Result unmeasured = mostExactOf(byWallClocks(possible));
-      return new Result(unmeasured.offsetNs(), unmeasured.errorNs(), !with(Basis.REBOOTED, votes.values()).isEmpty());
+      return new Result(
+          unmeasured.offsetNs(),
+          unmeasured.errorNs(),
+          !with(Basis.REBOOTED, votes.values()).isEmpty());
     }
     // Every clock has gone back. After this wait, the time is past all that the cluster has used,
     // and still not ahead of the truth.

@@ -137,7 +137,13 @@ public final class ClockMemory {
     if (witnesses.isEmpty()) {
       return saved == null
           ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guessedAtNs)
-          : new ClockVote(hasRebooted(saved) ? Basis.REBOOTED : Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs, guessedAtNs);
+          : new ClockVote(
+              hasRebooted(saved) ? Basis.REBOOTED : Basis.REMEMBERED,
+              byWallNs,
+              ERROR_NS,
+              floorNs,
+              wallNs,
+              guessedAtNs);
     }
     List<Witness> best = witnesses.stream().map(one -> mostExact(one, witnesses)).toList();
     Witness middle = middleOfLargestGroup(best);

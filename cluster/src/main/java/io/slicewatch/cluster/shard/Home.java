@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -13,6 +12,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.order.InputSources;
 import io.slicewatch.rules.program.Program;
 import java.util.List;

@@ -30,7 +30,8 @@ public final class Dates {
   /** Whether a rule depends on the times of events at all, and not only on their order. */
   public static boolean isTimeReadBy(Rule rule) {
     List<Expr> parts = new ArrayList<>();
-    rule.states().forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
+    rule.states()
+        .forEach(state -> state.transitions().forEach(line -> line.forEachExpr(parts::add)));
     return parts.stream().anyMatch(Expr.Time.class::isInstance)
         || rule.states().stream().anyMatch(state -> state.deadline() != null);
   }

@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.invariants;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
@@ -20,10 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compares what every copy publishes under an ID with what the first did. A scout's disagreement
- * is thrown only at the end of a run, so that it hides no other fault.
+ * Compares what every copy publishes under an ID with what the first did. A scout's disagreement is
+ * thrown only at the end of a run, so that it hides no other fault.
  */
 public final class SameVerdictEverywhere implements Network.Observer {
   private static final Set<String> TOLD_LATE = Set.of("clock", "late", "delayed");

@@ -200,7 +200,9 @@ final class RuleJudge {
     return new Slice(found.stream().map(events::get).toList(), tenant.isJudgedInTrueTime());
   }
 
-  /** An event that might rightly have been refused can be accepted, and late for part of its bound. */
+  /**
+   * An event that might rightly have been refused can be accepted, and late for part of its bound.
+   */
   private long firstPartlyLateNs(Slice slice, List<Verdict> own) {
     Set<String> lateClients =
         own.stream()
