@@ -129,6 +129,7 @@ final class Marker {
     if (!deferred.isEmpty()) {
       deferred.drain(this::put);
     }
+    deferredRoute = null;
   }
 
   void close() {

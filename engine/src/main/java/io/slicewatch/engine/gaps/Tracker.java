@@ -48,6 +48,7 @@ final class Tracker {
   private @Nullable Instance dueRow;
 
   Tracker(RuleVersion rule, Engine engine, VerdictSink sink, Room room, Ledger ledger) {
+    int index = rule.index();
     this.cases = new Cases(new RuleShape(rule), engine, room);
     this.judge =
         new Judge(
@@ -59,7 +60,7 @@ final class Tracker {
                     engine
                         .races()
                         .hasRacer(
-                            rule.index(),
+                            index,
                             binding,
                             event.id(Verdict.Kind.VIOLATION, binding),
                             event.timeNs())),
@@ -76,6 +77,8 @@ final class Tracker {
   void follow(RuleVersion rule) {
     if (!rule.equals(cases.shape().version)) {
       cases.setShape(new RuleShape(rule));
+      // Whatever names the old version keeps its whole program in memory.
+      dueRow = null;
       Arrays.fill(interests, null);
     }
   }

@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -50,33 +49,22 @@ final class ColdPages implements AutoCloseable {
 
   private final Path folder;
   private final LongSupplier freeBytes;
-
-  /** Where to unpack the library, until that has been tried. */
-  private @Nullable Path libraryFolder;
-
+  private final List<Path> libraryPlaces;
+  private boolean hasTriedToOpen;
   private @Nullable Database database;
   private final AtomicInteger puts = new AtomicInteger();
   private int stores;
 
   ColdPages(Path folder, LongSupplier freeBytes) throws IOException {
-    this(folder, freeBytes, ColdPages::allowsPrograms);
+    this(folder, freeBytes, List.of(folder, Path.of(System.getProperty("java.io.tmpdir"))));
   }
 
-  ColdPages(Path folder, LongSupplier freeBytes, Predicate<Path> allowsPrograms)
-      throws IOException {
+  /** The library is unpacked in the first of some places that is not mounted {@code noexec}. */
+  ColdPages(Path folder, LongSupplier freeBytes, List<Path> libraryPlaces) throws IOException {
     this.folder = folder;
     this.freeBytes = freeBytes;
+    this.libraryPlaces = libraryPlaces;
     deleteAll(folder);
-    List<Path> choices =
-        List.of(requireNonNull(folder.getParent()), Path.of(System.getProperty("java.io.tmpdir")));
-    this.libraryFolder = choices.stream().filter(allowsPrograms).findFirst().orElse(null);
-    if (libraryFolder == null) {
-      LOG.warn(
-          "No library can be loaded from {}, so idle instances cannot go to disk, and events will be"
-              + " refused when they fill the memory. Name a folder that is not mounted noexec with"
-              + " SLICEWATCH_JAVA_OPTS=-Djava.io.tmpdir=DIR",
-          choices);
-    }
   }
 
   private static void deleteAll(Path folder) throws IOException {
@@ -89,30 +77,29 @@ final class ColdPages implements AutoCloseable {
     }
   }
 
-  /** Whether a folder is not mounted {@code noexec}. A full disk is given the benefit of doubt. */
-  private static boolean allowsPrograms(Path place) {
-    try {
-      Path probe = Files.createTempFile(place, "probe", FileOperations.DRAFT_SUFFIX);
-      boolean allows = probe.toFile().setExecutable(true) && Files.isExecutable(probe);
-      Files.delete(probe);
-      return allows;
-    } catch (IOException e) {
-      return Files.isWritable(place);
-    }
-  }
-
   /** Leaves no file behind, so that copies do not pile up when nodes are killed. */
-  private void loadLibrary(Path place) throws IOException {
-    Path unpacked =
-        folder.startsWith(place)
-            ? Files.createDirectories(folder.resolve("library"))
-            : Files.createTempDirectory(place, "slicewatch");
-    try {
-      NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
-      RocksDB.loadLibrary();
-    } finally {
-      deleteAll(unpacked);
+  private void loadLibrary() throws IOException {
+    IOException failure =
+        new IOException(
+            "no library can be loaded from "
+                + libraryPlaces
+                + ". Name a folder that is not mounted noexec with"
+                + " SLICEWATCH_JAVA_OPTS=-Djava.io.tmpdir=DIR");
+    for (Path place : libraryPlaces) {
+      try {
+        Path unpacked = Files.createTempDirectory(place, "library");
+        try {
+          NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+          RocksDB.loadLibrary();
+          return;
+        } finally {
+          deleteAll(unpacked);
+        }
+      } catch (IOException | UnsatisfiedLinkError e) {
+        failure.addSuppressed(e);
+      }
     }
+    throw failure;
   }
 
   synchronized ColdStore newStore() {
@@ -121,9 +108,9 @@ final class ColdPages implements AutoCloseable {
 
   /** Null if the database cannot be opened. Stores then take no page, as on a full disk. */
   private synchronized @Nullable Database opened() {
-    if (libraryFolder != null) {
-      database = open(libraryFolder);
-      libraryFolder = null;
+    if (!hasTriedToOpen) {
+      hasTriedToOpen = true;
+      database = open();
     }
     return database;
   }
@@ -136,10 +123,10 @@ final class ColdPages implements AutoCloseable {
     }
   }
 
-  private @Nullable Database open(Path place) {
+  private @Nullable Database open() {
     try {
       Files.createDirectories(folder);
-      loadLibrary(place);
+      loadLibrary();
       Options options =
           new Options()
               .setCreateIfMissing(true)
@@ -155,7 +142,7 @@ final class ColdPages implements AutoCloseable {
                   new BlockBasedTableConfig().setBlockCache(new LRUCache(CACHE_BYTES)));
       RocksDB rocks = RocksDB.open(options, folder.toString());
       return new Database(rocks, new WriteOptions().setDisableWAL(true));
-    } catch (IOException | RocksDBException | UnsatisfiedLinkError e) {
+    } catch (IOException | RocksDBException e) {
       LOG.error("Cannot open the store of idle rows in {}, so they stay in memory", folder, e);
       return null;
     }

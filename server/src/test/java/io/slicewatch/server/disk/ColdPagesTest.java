@@ -1,5 +1,6 @@
 package io.slicewatch.server.disk;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,9 +49,9 @@ class ColdPagesTest {
   }
 
   @Test
-  void theLibraryIsLoadedFromElsewhereIfTheDataDiskAllowsNoPrograms() throws IOException {
+  void theLibraryIsLoadedFromElsewhereIfTheFirstPlaceWillNotDo() throws IOException {
     try (ColdPages pages =
-        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, at -> !at.equals(folder))) {
+        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, List.of(folder.resolve("unusable"), folder))) {
       assertThat(pages.newStore().put(1, contents(1))).isTrue();
     }
   }
@@ -58,7 +59,7 @@ class ColdPagesTest {
   @Test
   void withNowhereToLoadTheLibraryFromAStoreTakesNoPage() throws IOException {
     try (ColdPages pages =
-        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, _ -> false)) {
+        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, List.of(folder.resolve("unusable")))) {
       assertThat(pages.newStore().put(1, contents(1))).isFalse();
     }
   }
