@@ -1,6 +1,5 @@
 package io.slicewatch.server.disk;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.slicewatch.engine.ColdStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,7 +51,10 @@ class ColdPagesTest {
   @Test
   void theLibraryIsLoadedFromElsewhereIfTheFirstPlaceWillNotDo() throws IOException {
     try (ColdPages pages =
-        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, List.of(folder.resolve("unusable"), folder))) {
+        new ColdPages(
+            folder.resolve("cold"),
+            () -> Long.MAX_VALUE,
+            List.of(folder.resolve("unusable"), folder))) {
       assertThat(pages.newStore().put(1, contents(1))).isTrue();
     }
   }
@@ -59,7 +62,8 @@ class ColdPagesTest {
   @Test
   void withNowhereToLoadTheLibraryFromAStoreTakesNoPage() throws IOException {
     try (ColdPages pages =
-        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, List.of(folder.resolve("unusable")))) {
+        new ColdPages(
+            folder.resolve("cold"), () -> Long.MAX_VALUE, List.of(folder.resolve("unusable")))) {
       assertThat(pages.newStore().put(1, contents(1))).isFalse();
     }
   }
