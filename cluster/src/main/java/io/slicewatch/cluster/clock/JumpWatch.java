@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a jump or a stop of the monotonic clock that the wall clock and the uptime both show. */
 final class JumpWatch {
-  static final long SHORTEST_NS = 2 * ClockLeads.TOLERANCE_NS;
+  private static final long SHORTEST_NS = 2 * ClockLeads.TOLERANCE_NS;
   private static final long RENEW_NS = Duration.ofSeconds(1).toNanos();
 
   private final LongSupplier monotonicNs;
@@ -38,6 +38,13 @@ final class JumpWatch {
     readNs = nowNs;
     ClockLeads now = ClockLeads.read(monotonicNs, wallNs, uptime);
     before = now;
-    return old == null || now == null ? 0 : -now.agreedGainNs(old);
+    if (old == null || now == null || !hasMoved) {
+      return 0;
+    }
+    // The wall clock is the more exact, unless it has also been set.
+    long agreedNs = now.agreedGainNs(old);
+    long byUptimeNs = now.uptimeNs() - old.uptimeNs();
+    boolean isClear = Math.abs(byUptimeNs) > 2 * now.toleranceSinceNs(old);
+    return agreedNs == 0 && isClear ? -byUptimeNs : -agreedNs;
   }
 }

@@ -7,6 +7,7 @@ import io.slicewatch.engine.ColdStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,9 +49,12 @@ class ColdPagesTest {
   }
 
   @Test
-  void theLibraryIsLoadedFromElsewhereIfTheDataDiskAllowsNoPrograms() throws IOException {
+  void theLibraryIsLoadedFromElsewhereIfTheFirstPlaceWillNotDo() throws IOException {
     try (ColdPages pages =
-        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, at -> !at.equals(folder))) {
+        new ColdPages(
+            folder.resolve("cold"),
+            () -> Long.MAX_VALUE,
+            List.of(folder.resolve("unusable"), folder))) {
       assertThat(pages.newStore().put(1, contents(1))).isTrue();
     }
   }
@@ -58,7 +62,8 @@ class ColdPagesTest {
   @Test
   void withNowhereToLoadTheLibraryFromAStoreTakesNoPage() throws IOException {
     try (ColdPages pages =
-        new ColdPages(folder.resolve("cold"), () -> Long.MAX_VALUE, _ -> false)) {
+        new ColdPages(
+            folder.resolve("cold"), () -> Long.MAX_VALUE, List.of(folder.resolve("unusable")))) {
       assertThat(pages.newStore().put(1, contents(1))).isFalse();
     }
   }
