@@ -70,6 +70,9 @@ final class Case {
 
   Straying straying = Straying.NONE;
 
+  /** The first deadline that the last step met, and may have ended. It is not stored. */
+  private long metDeadlineNs = Timer.NEVER;
+
   RowListener rowListener = (_, _, _) -> {};
 
   /** How many events it has taken since a dropped one left a total unknown. */
@@ -142,10 +145,25 @@ final class Case {
     long reachNs = Value.later(event.timeNs(), 2L * Protocol.MAX_ERROR_NS);
     hasInexactTimes |=
         straying.hasErrorBounds()
-            && (shape.readsTime
-                || Arrays.stream(possible)
-                    .flatMap(belief -> belief.worlds().stream())
-                    .anyMatch(world -> world.isPlain() && world.deadlineNs().low() <= reachNs));
+            && (shape.readsTime || Math.min(metDeadlineNs, firstPlainDeadlineNs()) <= reachNs);
+  }
+
+  private long firstPlainDeadlineNs() {
+    long firstNs = Timer.NEVER;
+    for (Belief belief : possible) {
+      for (World world : belief.worlds()) {
+        firstNs = world.isPlain() ? Math.min(firstNs, world.deadlineNs().low()) : firstNs;
+      }
+    }
+    return firstNs;
+  }
+
+  /** Notes a deadline that is passed astray. An event just after it may have come first. */
+  void strayThrough(long deadlineNs) {
+    if (straying.hasErrorBounds()) {
+      hasInexactTimes = true;
+      straying = straying.until(Value.later(deadlineNs, Protocol.MAX_ERROR_NS)).raced();
+    }
   }
 
   /**
@@ -276,6 +294,7 @@ final class Case {
    * @param inRows whether the engine takes it too, which it does not for a dropped event
    */
   Outcome take(Step step, boolean inRows) {
+    metDeadlineNs = step.trigger() == Step.TIMER ? Timer.NEVER : firstPlainDeadlineNs();
     Belief[] nextBase = inRows ? base.clone() : base;
     Belief[] nextPossible = possible.clone();
     Outcome outcome = Outcome.NOTHING;

@@ -110,10 +110,11 @@ final class Judge implements Case.TimerListener {
       if (outcome.wasAstray()) {
         doubt.strayThrough(event);
       }
-    } else {
-      doubt.hasInexactTimes |= followsDrop && doubt.straying.hasErrorBounds();
     }
     boolean isUnsure = followsDrop && doubt.straying.hasRaced();
+    if (followsDrop && occasion instanceof Occasion.Deadline) {
+      doubt.strayThrough(occasion.timeNs());
+    }
     if (!outcome.inRow().fails()) {
       Ruling own = isUnsure || doubt.hasInexactTimes ? ruling.atMostDoubtful() : ruling;
       if (own.kind() == Ruling.Kind.VIOLATION || own.kind() == Ruling.Kind.HELD_BACK) {

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -236,6 +238,30 @@ final class GapsInRacesTest extends StampedScenarios {
             failures(
                 "event lock(k: key) event open(k: key) rule r per k { expect no open after lock for 5s }"))
         .containsExactly("suspect 4990");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4990, suspect", "2000, violation"})
+  void alsoWhereTheFailingEventEndsThatTimer(int ms, String kind) {
+    emit(0, 20, "a", "send");
+    lost();
+    emit(ms, 20, "b", "send");
+
+    assertThat(failures("event send(k: key) rule r per k { expect send at most once in any 5s }"))
+        .containsExactly(kind + " " + ms);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5010, suspect", "8000, violation"})
+  void norIfThatTimerMayNotHaveFiredYet(int ms, String kind) {
+    emit(0, 20, "a", "login");
+    lost();
+    emit(ms, 20, "b", "pay");
+
+    assertThat(
+            failures(
+                "event login(k: key) event pay(k: key) rule r per k { expect pay only after login within 5s }"))
+        .containsExactly(kind + " " + ms);
   }
 
   @Test
