@@ -11,9 +11,11 @@ State: fixed
 **Fix.** A voter notes any 2.5 s without its leader or followers, by either of its clocks (`Lapses`), and as leader puts that in its next map. The live side then goes on, and `status` on both sides names the
 other. The docs say to keep the side with the events.
 
-**Test.** `PartedHistoriesTest.votersThatWereSuspended…`.
+That alone left two clusters running, and the finder's script still failed. So after a lapse of over 5 s a leader also commits nothing until it has heard every member that is up, or for 10 s. Voters that
+are called within that time follow the override.
 
-**Cost.** One more map after such a lapse.
+**Tests.** `PartedHistoriesTest.votersThatWereSuspended…` and `suspendedVotersThatWake…`.
 
-**Left.** The two sides have still parted, and need an operator. Having woken voters listen first would only move the window, and would delay every failover after a stall. A suspended voter breaks the
-override's promise as a running one does.
+**Cost.** One more map after a lapse. If most voters were out of touch for over 5 s, failovers wait about 1 s longer, and up to 10 s if a node is still missing. A leader whose wall clock jumps ahead waits as long.
+
+**Left.** Voters that stay apart for longer do part, and need an operator. They cannot be told from a majority whose third node has died.

@@ -54,8 +54,7 @@ final class Draft {
   }
 
   void propose() {
-    if (busy) {
-      return;
+    if (busy || consensus.mayBeOverridden(committed)) { return;
     }
     Lineage lineage = map.control().lineage();
     long lapsedNs = consensus.lapsedNs();

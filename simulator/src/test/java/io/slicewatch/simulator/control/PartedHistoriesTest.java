@@ -124,6 +124,25 @@ class PartedHistoriesTest {
   }
 
   @Test
+  void suspendedVotersThatWakeAFewSecondsBeforeTheyReachTheRestFollowTheOverride() {
+    try (ControlRig rig = ControlRig.started(1, 4, 4)) {
+      rig.run(5);
+      List.of(0, 1).forEach(node -> rig.host(node).suspend());
+      rig.world.network().setFilter((from, to, _) -> from.node() < 2 != to.node() < 2);
+      rig.run(5);
+      override(rig, 2, 0, 1);
+      rig.set(2, "after the override");
+      List.of(0, 1).forEach(node -> rig.host(node).resume());
+      rig.run(6);
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.run(5);
+
+      assertThat(rig.map(0).settings().values()).containsKey("after the override");
+    }
+  }
+
+  @Test
   void votersThatWereSuspendedDuringAnOverrideDoNotMakeItsSideStandDown() {
     try (ControlRig rig = ControlRig.started(1, 4, 4)) {
       rig.run(5);

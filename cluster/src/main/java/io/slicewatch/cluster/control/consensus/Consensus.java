@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.consensus;
 
+import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probed;
@@ -187,6 +188,19 @@ public final class Consensus {
     return voters().size() == 1 ? 0 : lapses.latestWallNs();
   }
 
+  /**
+   * Whether the leader should decide nothing yet. If it was given up while it slept, it can follow
+   * the override only as long as it has committed nothing more.
+   */
+  public boolean mayBeOverridden(ClusterMap map) {
+    return voters().size() > 1 && lapses.awaitsAnyOf(map.members().stream().filter(Member::up).map(Member::id).toList());
+  }
+
+  /** The leader has had a heartbeat. */
+  public void heardFrom(int node) {
+    lapses.heardFrom(node);
+  }
+
   /** The leader proposes one delta at a time, and then hears that it is committed, or resigns. */
   public void propose(MapDelta delta) {
     Objects.requireNonNull(group).propose(delta);
@@ -246,6 +260,7 @@ public final class Consensus {
     if (!loaded) {
       return;
     }
+    
     switch (message) {
       case RaftWire raft -> receiveRaft(from, raft);
       case Probe(Standing theirs) -> {
