@@ -67,8 +67,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V25](V25-required-violations-were-suspects.md) | partly fixed | violations that the contract requires were only suspects |
 | [V26](V26-wrong-exit-statuses.md) | fixed | `check` read part of a gzip file, `alerts --from` skipped verdicts, and `rules test` failed a right test |
 | [V27](V27-failover-joins-firing-alert.md) | fixed | after a failover, new violations joined an alert that already fired |
-| [V28](V28-held-back-for-a-day.md) | fixed | a held-back violation was forgotten a day after it happened |
-| [V28](V28-restored-vouch.md) | fixed | a vouch for a restored disk lost events with no gap |
+| [V28](V28-held-back-and-restored-vouch.md) | fixed | a held-back violation was forgotten a day after it happened |
 | [V29](V29-posts-during-a-change.md) | fixed | posts during a change of rules were read by the old declarations |
 | [V30](V30-past-of-spelt-events.md) | fixed | a new rule had no past if its events were spelt otherwise |
 | [V31](V31-dismiss-all-takes-later-gaps.md) | fixed | `gaps dismiss --all` dismissed gaps that opened later |
@@ -94,8 +93,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [H12](H12-lane-without-voters.md) | fixed | with most voters down, a lane stopped accepting after 5 s |
 | [H13](H13-agent-backlog.md) | partly fixed | a backlog exhausted the agent's heap |
 | [H15](H15-two-voters-left.md) | fixed | after a long pause, one more kill stopped two healthy nodes |
-| [H16](H16-204-with-a-length.md) | partly fixed | a 204 with a length counted as a failure |
-| [H16](H16-kafka-record-too-large.md) | fixed | one large record ended `kafka` at every start |
+| [H16](H16-large-record-and-odd-204.md) | fixed | one large record ended `kafka` at every start |
 | [S1](S1-ready-but-not.md) | fixed | `/readyz` and `status` said ready while nothing was accepted or judged |
 | [S2](S2-look-up.md) | fixed | Look up said "ended, or never began" of a live key, and showed doubt as certain |
 | [S3](S3-twins-differ-for-nothing.md) | fixed | "twins differ" when nothing was wrong |
@@ -111,7 +109,6 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N5](N5-refused-lines.md) | fixed | a 422 listed only 100 refused lines, and its retry claimed them as accepted |
 | [N6](N6-status-omits-a-blind-rule.md) | fixed | with over 200 silent sources in a lane, `status` left out the rules that later ones made blind |
 | [N8](N8-failover-restarts-source-wait.md) | fixed | each change of a lane's primary started the source wait again |
-| [N10](N10-tag-of-own-times-in-java.md) | fixed | the tag of a Java emitter with its own times proved too much |
 | [N10](N10-tag-of-own-times.md) | fixed | the tag of a post with its own times proved the order of that source's later events |
 | [N11](N11-missing-first-post.md) | fixed | a numbered source's missing first post was not caught |
 | [N12](N12-drop-forgets-its-tag.md) | fixed | a Python or Node drop forgot its causal tag |
@@ -128,7 +125,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N23](N23-stale-apply.md) | fixed | a node that woke from a pause applied an old `rules apply` over later ones |
 | [N25](N25-drain-makes-a-gap.md) | fixed | draining a node made a gap for types that are posted without times |
 | [N26](N26-dismissal-covers-another-gap.md) | fixed | dismissing a gap also dismissed later drops of other sources |
-| [N30](N30-half-sent-post.md) | fixed | one client's half-sent post held up every posted type for 24 s |
+| [N30](N30-half-sent-post.md) | partly fixed | one client's half-sent post held up every posted type for 24 s |
 | [N31](N31-deflated-post.md) | fixed | a refused post with a deflated body often left no gap |
 | [N32](N32-refused-post-after-rename.md) | fixed | after a rename, a refused post was no gap for the old text |
 | [N33](N33-missing-post-of-another-type.md) | fixed | the gap of a missing post had only the types of the post that came |
@@ -138,5 +135,10 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N37](N37-revoked-admin-through-a-cut.md) | fixed | a revoked admin's order was carried out after a cut of a few seconds |
 | [N38](N38-receipt-forgets-first-number.md) | fixed | after the upgrade, a post that was never taken was acknowledged as a repeat |
 | [N39](N39-closed-connection-is-a-gap.md) | fixed | a connection that closed within a post's head was a gap of every type |
+| [N40](N40-failed-link-on-two-machines.md) | fixed | on two machines, one failed link still stopped every alert |
+| [N41](N41-uncommitted-tip.md) | fixed | after a true override, the old leader never rejoined |
+| [N42](N42-suspended-voters.md) | fixed | voters that woke after a true override made the live side stand down |
+| [N43](N43-restored-shard.md) | open | after `vouch --restored`, a shard with both twins on those two nodes never runs |
+| [N45](N45-replaced-machine-returns.md) | fixed | a replaced machine took its ID back during a pause of its successor |
 | [N90](N90-bridge-overflow-before-contact.md) | fixed | a bridge's overflow before its first contact left a gap that was too short |
 | [N91](N91-rule-that-throws.md) | fixed | a rule that threw stopped both twins and every other rule |

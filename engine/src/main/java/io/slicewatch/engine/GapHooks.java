@@ -4,6 +4,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.rules.program.Route;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +24,9 @@ public interface GapHooks {
 
   /** A lost or late event touches the engine's range. Earlier timers have fired. */
   void lost(Route route, EventBlock block, int event);
+
+  /** Has a new engine add the skews that it hears of or restores to these, and save them all. */
+  void keepSkewsIn(Skews skews);
 
   /** Hears of a notice in any order and any number of times, for rules that are yet to come. */
   void foresee(GapNotice notice);

@@ -6,6 +6,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -148,6 +149,27 @@ class BacklogTest {
     assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.VIOLATIONS);
     backlog.accepted();
     assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.WITHDRAWALS);
+  }
+
+  @Test
+  void verdictsThatFailForEverDoNotHoldUpThoseThatWereSetAsideWithThem() {
+    for (int from = 0; from < 90; from += 3) {
+      add(from, from + 3);
+      for (int call = 0; call < 12; call++) {
+        Notification next = Objects.requireNonNull(backlog.next(0));
+        List<Integer> numbers =
+            next.groups().getFirst().verdicts().stream().map(one -> (int) one.id().low()).toList();
+        if (numbers.stream().noneMatch(number -> number % 3 == 0)) {
+          backlog.accepted();
+          spelt.addAll(numbers);
+        } else {
+          backlog.refused("answered 403", false);
+        }
+      }
+    }
+
+    assertThat(spelt).hasSize(60);
+    assertThat(losses).isEmpty();
   }
 
   private void add(int from, int to) {
