@@ -54,7 +54,8 @@ final class Draft {
   }
 
   void propose() {
-    if (busy || consensus.mayBeOverridden(committed)) { return;
+    if (busy || consensus.mayBeOverridden(committed)) {
+      return;
     }
     Lineage lineage = map.control().lineage();
     long lapsedNs = consensus.lapsedNs();

@@ -159,7 +159,8 @@ final class Leader {
       return;
     }
     if (member != null) {
-      liveness.heard(member.id(), nowNs); consensus.heardFrom(member.id());
+      liveness.heard(member.id(), nowNs);
+      consensus.heardFrom(member.id());
       ControlMessage.Echo echo = heartbeat.echo();
       if (echo != null && echo.token() == token) {
         RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);

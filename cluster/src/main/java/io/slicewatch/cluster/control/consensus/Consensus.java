@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control.consensus;
 
-import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Begun;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probe;
 import io.slicewatch.cluster.control.consensus.RecoveryMessage.Probed;
@@ -193,7 +192,8 @@ public final class Consensus {
    * the override only as long as it has committed nothing more.
    */
   public boolean mayBeOverridden(ClusterMap map) {
-    return voters().size() > 1 && lapses.awaitsAnyOf(map.members().stream().filter(Member::up).map(Member::id).toList());
+    return voters().size() > 1
+        && lapses.awaitsAnyOf(map.members().stream().filter(Member::up).map(Member::id).toList());
   }
 
   /** The leader has had a heartbeat. */
@@ -260,7 +260,7 @@ public final class Consensus {
     if (!loaded) {
       return;
     }
-    
+
     switch (message) {
       case RaftWire raft -> receiveRaft(from, raft);
       case Probe(Standing theirs) -> {

@@ -1,10 +1,10 @@
 package io.slicewatch.cluster.control.consensus;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import io.slicewatch.cluster.runtime.Context;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Notices when a voter has been without a leader or followers for long enough that an operator may
@@ -14,7 +14,9 @@ final class Lapses {
   /** An override listens for two seconds. */
   private static final long LEAST_NS = Duration.ofMillis(2_500).toNanos();
 
-  /** No operator acts within a shorter one, and a slow election must not delay a failover further. */
+  /**
+   * No operator acts within a shorter one, and a slow election must not delay a failover further.
+   */
   private static final long LONG_NS = Duration.ofSeconds(5).toNanos();
 
   private static final long LISTENS_NS = Duration.ofSeconds(10).toNanos();
@@ -32,7 +34,8 @@ final class Lapses {
   Lapses(Context context) {
     this.context = context;
     this.heardNs = context.monotonicNs();
-    this.heardWallNs = context.wallNs(); this.longEndedNs = heardNs - LISTENS_NS;
+    this.heardWallNs = context.wallNs();
+    this.longEndedNs = heardNs - LISTENS_NS;
   }
 
   /** The leader and a follower have been in touch. */
@@ -57,9 +60,12 @@ final class Lapses {
     }
   }
 
-  /** Whether a long lapse has only just ended, and some of these nodes may have gone on meanwhile. */
+  /**
+   * Whether a long lapse has only just ended, and some of these nodes may have gone on meanwhile.
+   */
   boolean awaitsAnyOf(List<Integer> nodes) {
-    return silenceNs() > LONG_NS || (context.monotonicNs() - longEndedNs < LISTENS_NS && !heardSince.containsAll(nodes));
+    return silenceNs() > LONG_NS
+        || (context.monotonicNs() - longEndedNs < LISTENS_NS && !heardSince.containsAll(nodes));
   }
 
   private long silenceNs() {
@@ -69,6 +75,7 @@ final class Lapses {
   /** A process that is newly seated has missed nothing that the map does not show. */
   void forget() {
     heard();
-    endedWallNs = 0; longEndedNs = heardNs - LISTENS_NS;
+    endedWallNs = 0;
+    longEndedNs = heardNs - LISTENS_NS;
   }
 }
