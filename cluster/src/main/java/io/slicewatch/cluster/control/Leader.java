@@ -160,6 +160,7 @@ final class Leader {
     }
     if (member != null) {
       liveness.heard(member.id(), nowNs);
+      consensus.heardFrom(member.id());
       ControlMessage.Echo echo = heartbeat.echo();
       if (echo != null && echo.token() == token) {
         RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);
