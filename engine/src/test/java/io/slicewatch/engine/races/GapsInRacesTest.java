@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -9,6 +7,8 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Steps whose error bounds reach a gap, a dropped event or a late one. */
 final class GapsInRacesTest extends StampedScenarios {
