@@ -1,9 +1,13 @@
-# N54: verdicts that a receiver always fails on held up those set aside with them
+# N54: a webhook that fails on some verdicts gets the others minutes late
 
-State: fixed
+State: partly fixed
 
-**Found by** a model that tested the fix of L9 on real processes.
+**Found by** a model that tested the fix of L9 on real processes. baf7057 had it too, and worse. Nothing was seen to be lost.
 
-**Cause.** One that gets a 403 or a 500 is no longer given up. Such verdicts stayed in one pile with the good ones, and each cost a turn and a growing pause.
+**Cause.** Failing verdicts stayed in one pile with the good ones, and each cost a turn and a growing pause.
 
-**Fix.** A verdict that fails alone moves to a queue with a pause of its own. **Test.** `BacklogTest.verdictsThatFailForEverDoNotHoldUpThoseThatWereSetAsideWithThem`. **Cost.** None.
+**Fix.** One that fails alone moves to a queue with a pause of its own. With a 403 for every sixth verdict, the longest delay fell from 59 s to 39 s (one run each).
+
+**Test.** `BacklogTest.verdictsThatFailForEverDoNotHoldUpThoseThatWereSetAsideWithThem`. **Cost.** None.
+
+**Left.** After a 500, `Courier.deliver` repeats a new notification in place and then rests for up to 15 s, which holds back what is new and gathers the next bad verdict. After a 400 each bad verdict costs seven turns. Before the fix both delayed good verdicts by minutes; neither was measured again, nor is its cause mended. Known bug: `CourierTest.aVerdictThatGetsA500HoldsUpNoLaterOne`.

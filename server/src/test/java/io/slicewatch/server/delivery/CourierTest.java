@@ -1,5 +1,7 @@
 package io.slicewatch.server.delivery;
 
+import java.util.concurrent.TimeUnit;
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -141,6 +143,28 @@ class CourierTest implements VerdictLog {
       Thread.sleep(20);
     }
     assertThat(DeliveryProgress.fromBytes(progress).undelivered()).isNull();
+  }
+
+  @Test
+  @KnownBug("N54")
+  void aVerdictThatGetsA500HoldsUpNoLaterOne() throws InterruptedException {
+    BlockingQueue<JsonNode> failed = new LinkedBlockingQueue<>();
+    receiver.removeContext("/");
+    receiver.createContext(
+        "/",
+        exchange -> {
+          JsonNode body = Answer.JSON.readTree(exchange.getRequestBody().readAllBytes());
+          boolean fails = body.findValuesAsString("order").contains("o-1");
+          (fails ? failed : bodies).add(body);
+          exchange.sendResponseHeaders(fails ? 500 : 200, -1);
+          exchange.close();
+        });
+    store(violation(1));
+    start("webhook", "");
+    failed.take();
+    store(violation(2));
+
+    assertThat(bodies.poll(5, TimeUnit.SECONDS)).as("the later verdict").isNotNull();
   }
 
   @Test
