@@ -27,6 +27,6 @@ Later seeds showed that a second leap used up the time of an open trial, and tha
 
 **Left,** all for a jump of every clock of a machine:
 
-- Under 250 ms it is no leap, and a leader's is believed.
+- Under 100 ms, or under 250 ms on a busy node, it is not told from no jump, and a leader's is believed. `ClockJumpsTest.norDoesAShortJumpOfItsEveryClock` shows it, and is expected to fail.
 - Until the first heartbeat or reading disputes it, which takes up to a second, the node's stamps are wrong beyond their bounds.
 - A clock never goes back, so the node takes twice the jump to come right. Its bounds are honest meanwhile, and so make gaps. A restart ends that.

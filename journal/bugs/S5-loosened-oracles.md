@@ -21,13 +21,13 @@ Some checks failed right runs, and were replaced:
 |---|---|---|
 | `TimeScale` | It converted times by events of a suspended source, which are stamped seconds early | It leaves those out |
 | `ClockLimits` | Clocks counted as settled 8 s after a fault, even if the cluster had no leader until its operator acted | The trouble lasts until then |
-| No gap for a fault of the cluster | The cluster now reports an outage that it could not measure | Allowed only in a run that did guess, after a loss of power and a second fault |
+| No gap for a fault of the cluster | The cluster now reports an outage that it could not measure | Allowed only in a run that did guess, after a loss of power with a cut, a delay or a pause, or after two that left no node with the time |
 | An accepted event is never late | One whose bound reaches into judged time is now logged as late too | No violation is demanded after it, if its loss was excused anyway and its binding names that gap |
 
 **Test.** `PlantedBugsTest` still catches every planted bug. **Cost.** `SeedsTest` has three times the seeds, and runs four at a time.
 
 **Left.**
 
-- Seeds marked S5 in `seeds.csv` were not traced. 61000300 has a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 a refused post lay in no gap.
+- Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
 - `RacesPropertyTest`'s single bound for rules that store times, and `faultcheck`'s failing of a lawful mass loss, were not looked at.

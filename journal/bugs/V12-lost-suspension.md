@@ -19,4 +19,4 @@ Silencing every emitter whose wall clock had gained was the first idea. It loses
 
 **Cost.** An emitter's `Time` has two more fields, which makes its protocol version 4. Nodes take 2 and 3 too, and older nodes refuse 4, so upgrade nodes first. The file `clock` gains two members, which read as 0.
 
-**Left.** A paused virtual machine whose uptime stops too, while every other node restarts, if it goes on leading. Emitters of earlier releases still testify after a suspension.
+**Left.** A paused virtual machine whose uptime stops too, while every other node restarts, if it goes on leading: `ClockHolesTest.aVirtualMachineIsPausedWhileEveryOtherNodeRestarts`. Emitters of earlier releases still testify after a suspension.

@@ -115,6 +115,16 @@ class ClockHolesTest {
   /** Cluster time loses 5 s, so a wait that is truly over still runs. */
   @Test
   void aNodeIsSuspendedWhileEveryOtherRestarts() {
+    suspendWhileEveryOtherRestarts(Duration.ZERO);
+  }
+
+  @Test
+  @KnownBug(value = "V12", always = false)
+  void aVirtualMachineIsPausedWhileEveryOtherNodeRestarts() {
+    suspendWhileEveryOtherRestarts(Duration.ofSeconds(5));
+  }
+
+  private void suspendWhileEveryOtherRestarts(Duration lostUptime) {
     applyRule("rule waits per id { expect no ping after order for 60s }");
     Application before = connect("order");
     long dueNs = order(before);
@@ -125,6 +135,7 @@ class ClockHolesTest {
     sleeper.suspend();
     cluster.hosts().stream().filter(host -> !host.equals(sleeper)).forEach(Host::kill);
     run(5000);
+    sleeper.loseUptime(lostUptime);
     sleeper.resume();
     cluster.hosts().forEach(cluster::boot);
     run(15_000);

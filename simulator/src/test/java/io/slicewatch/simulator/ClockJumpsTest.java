@@ -1,5 +1,7 @@
 package io.slicewatch.simulator;
 
+import org.junit.jupiter.api.Test;
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -49,6 +51,12 @@ class ClockJumpsTest {
     jump(node(0), jumpMs, everyClock);
     settleOneJustInTime(dueNs);
     assertOnlyTheUnsettledOneIsReported();
+  }
+
+  @Test
+  @KnownBug("N1")
+  void norDoesAShortJumpOfItsEveryClock() {
+    aLeadersJumpShortensNoTimerAndMakesNoGap(90, true);
   }
 
   @ParameterizedTest

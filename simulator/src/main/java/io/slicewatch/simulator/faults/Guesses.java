@@ -1,5 +1,10 @@
 package io.slicewatch.simulator.faults;
 
+import io.slicewatch.cluster.control.ControlMessage;
+import io.slicewatch.cluster.clock.SlewedClock;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
@@ -48,13 +53,19 @@ final class Guesses implements Network.Observer {
 
   private record Strike(Fault fault, long atNs) {}
 
+  private final SimulatedCluster cluster;
   private final World world;
   private final List<Tenant> tenants;
   private final List<Strike> strikes = new ArrayList<>();
   private long guessedAtNs;
+  private long answeredNs;
 
-  Guesses(World world, List<Tenant> tenants) {
-    this.world = world;
+  /** Whether no node has had the time at some moment since a leader last gave it. */
+  private boolean allLostTheTime;
+
+  Guesses(SimulatedCluster cluster, List<Tenant> tenants) {
+    this.cluster = cluster;
+    this.world = cluster.world();
     this.tenants = tenants;
   }
 
@@ -67,13 +78,35 @@ final class Guesses implements Network.Observer {
 
   @Override
   public void sent(Address from, Address to, Message message) {
-    if (message instanceof ClockMessage.Reading reading && reading.guessedAtNs() > guessedAtNs) {
-      guessedAtNs = reading.guessedAtNs();
-      Invariant.NO_NEEDLESS_DOUBT.require(
-          lately(OUTAGES) > 0 && lately(OUTAGES) + lately(HINDRANCES) > 1,
-          () -> "no fault explains why node " + from.node() + " had to guess the time");
-      tenants.forEach(tenant -> tenant.clients().forEach(client -> client.allowClockGap(REACH)));
+    if (message instanceof ControlMessage.Heartbeat) {
+      allLostTheTime |= cluster.hosts().stream().noneMatch(Guesses::hasTheTime);
+    } else if (message instanceof ClockMessage.Reading reading) {
+      if (reading.guessedAtNs() > guessedAtNs) {
+        guessedAtNs = reading.guessedAtNs();
+        allow(from.node());
+      }
+      allLostTheTime = false;
+      answeredNs = world.trueTimeNs();
     }
+  }
+
+  /** The true time at which a leader last gave a node the time. */
+  long answeredNs() {
+    return answeredNs;
+  }
+
+  private void allow(int node) {
+    boolean wasCutOff = lately(OUTAGES) > 0 && lately(HINDRANCES) > 0;
+    Invariant.NO_NEEDLESS_DOUBT.require(
+        wasCutOff || (allLostTheTime && lately(OUTAGES) > 1),
+        () -> "no fault explains why node " + node + " had to guess the time");
+    tenants.forEach(tenant -> tenant.clients().forEach(client -> client.allowClockGap(REACH)));
+  }
+
+  private static boolean hasTheTime(Host host) {
+    return host.actor(Address.agent(host.id())) instanceof NodeAgent agent
+        && agent.services().clock() instanceof SlewedClock clock
+        && clock.isSet();
   }
 
   private long lately(Set<Fault> kinds) {

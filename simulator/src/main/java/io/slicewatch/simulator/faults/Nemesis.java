@@ -74,7 +74,7 @@ public final class Nemesis {
     this.random = schedule.random();
     this.ambush = new Ambush(cluster.world(), schedule);
     ClockFaults clocks = new ClockFaults(cluster, schedule, tenants);
-    this.guesses = new Guesses(cluster.world(), tenants);
+    this.guesses = new Guesses(cluster, tenants);
     cluster.world().network().addObserver(guesses);
     this.nodes = new NodeFaults(cluster, schedule, clocks);
     this.sources = new SourceFaults(cluster, operator, schedule, clocks, tenants);
@@ -145,7 +145,7 @@ public final class Nemesis {
         && status.leader() == ControllerStatus.NO_LEADER
         && status.waits().stream().anyMatch(wait -> !wait.command().isEmpty())) {
       schedule.note("the operator overrides the voters");
-      limits.waitedSince(lostNodeNs);
+      limits.waitedSince(guesses.answeredNs());
       operator.request(new Request.OverrideVoters(List.of(nodes.fragile().id())), _ -> {});
     }
     for (LogChain log : cluster.map().logs()) {

@@ -93,6 +93,11 @@ public final class Host {
     uptimeAheadNs += ahead.toNanos();
   }
 
+  /** Takes a suspension out of the uptime too, as the pause of a virtual machine may. */
+  public void loseUptime(Duration lost) {
+    uptimeAheadNs -= lost.toNanos();
+  }
+
   public long wallNs() {
     return world.trueTimeNs() + wallErrorNs;
   }
