@@ -18,7 +18,6 @@ import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -154,7 +153,6 @@ class DelayedPostsTest {
   }
 
   @Test
-  @KnownBug(value = "V31", always = false)
   void alsoIfAnEmitterRanThroughTheOutage() {
     assertDismissalReportsWhatWasHeldBack(this::outage);
   }
