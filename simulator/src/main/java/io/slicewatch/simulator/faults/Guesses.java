@@ -1,15 +1,15 @@
 package io.slicewatch.simulator.faults;
 
-import io.slicewatch.cluster.control.ControlMessage;
-import io.slicewatch.cluster.clock.SlewedClock;
-import io.slicewatch.cluster.node.NodeAgent;
-import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.cluster.clock.ClockMessage;
+import io.slicewatch.cluster.clock.SlewedClock;
+import io.slicewatch.cluster.control.ControlMessage;
+import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
 import io.slicewatch.simulator.world.World;
 import java.time.Duration;
