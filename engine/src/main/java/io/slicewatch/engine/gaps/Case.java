@@ -73,6 +73,9 @@ final class Case {
   /** The first deadline that the last step met, and may have ended. It is not stored. */
   private long metDeadlineNs = Timer.NEVER;
 
+  /** Whether the last step was a plain world's deadline, and not a mere review. Nor is this. */
+  private boolean hasFired;
+
   RowListener rowListener = (_, _, _) -> {};
 
   /** How many events it has taken since a dropped one left a total unknown. */
@@ -160,7 +163,7 @@ final class Case {
 
   /** Notes a deadline that is passed astray. An event just after it may have come first. */
   void strayThrough(long deadlineNs) {
-    if (straying.hasErrorBounds()) {
+    if (hasFired && straying.hasErrorBounds()) {
       hasInexactTimes = true;
       straying = straying.until(Value.later(deadlineNs, Protocol.MAX_ERROR_NS)).raced();
     }
@@ -294,7 +297,9 @@ final class Case {
    * @param inRows whether the engine takes it too, which it does not for a dropped event
    */
   Outcome take(Step step, boolean inRows) {
-    metDeadlineNs = step.trigger() == Step.TIMER ? Timer.NEVER : firstPlainDeadlineNs();
+    long firstNs = firstPlainDeadlineNs();
+    metDeadlineNs = step.trigger() == Step.TIMER ? Timer.NEVER : firstNs;
+    hasFired = step.trigger() == Step.TIMER && firstNs <= step.timeNs().high();
     Belief[] nextBase = inRows ? base.clone() : base;
     Belief[] nextPossible = possible.clone();
     Outcome outcome = Outcome.NOTHING;

@@ -220,6 +220,16 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  void andStillAfterItsCaseHasBeenReviewed() {
+    endMs = 200_000;
+    emit(0, 20, "guard", "lock");
+    lost();
+    emit(190_000, 20, "visitor", "open");
+
+    assertThat(failures(DOOR)).containsExactly("violation 190000");
+  }
+
+  @Test
   void butNotIfTheyRace() {
     emit(0, 2, "guard", "lock");
     lost();
