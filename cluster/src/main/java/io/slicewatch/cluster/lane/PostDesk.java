@@ -116,6 +116,10 @@ public final class PostDesk implements Actor {
 
   private static final long SERVICE_ID = 70;
   private static final long FIRST_RESEND_NS = 300_000_000;
+
+  /** A large post takes its lane longer, and each copy that waits there takes its size again. */
+  private static final long RESEND_NS_PER_BYTE = 500;
+
   private static final long ANNOUNCE_EVERY_NS = 10_000_000_000L;
   private static final int MAX_SPARE_LOANS = 1000;
 
@@ -315,7 +319,8 @@ public final class PostDesk implements Actor {
     post.pauseNs = pauseNs;
     post.unansweredCopies++;
     context.send(lane.primary(), post.forward);
-    post.resending = context.schedule(pauseNs, () -> resend(post));
+    long workNs = RESEND_NS_PER_BYTE * post.forward.post().values().length;
+    post.resending = context.schedule(pauseNs + workNs, () -> resend(post));
   }
 
   private void resend(Open post) {

@@ -165,7 +165,9 @@ final class Primary implements ClientListener {
             forward.change() < change
                 ? new Post.Stale(change)
                 : posts.take(forward.post(), forward.refused(), admission.horizonNs());
-        draft.afterCommit(() -> context.send(from, PostDesk.Return.of(forward.id(), answer)));
+        // The reply must not hold the post: every repeat of it waits here too.
+        PostDesk.Return reply = PostDesk.Return.of(forward.id(), answer);
+        draft.afterCommit(() -> context.send(from, reply));
         finishTaking();
         prompter.postWaits();
       }

@@ -1,0 +1,76 @@
+package io.slicewatch.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bodies of the largest size, sent to nodes of the smallest. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LargePostsTest {
+  private static final int NODES = 3;
+  private static final int CLIENTS = 12;
+  private static final String RULES =
+      "event pad(id: key, t: text) rule once per id { expect pad at most once in any 20s }";
+
+  private final int port = LocalCluster.freePorts(NODES);
+
+  @Test
+  void areAllTakenInTheEndAndNoNodeStops(@TempDir Path folder) throws Exception {
+    var plan = new LocalCluster.Plan(folder, NODES, port, 512L << 20, null, List.of());
+    try (LocalCluster cluster = new LocalCluster(plan);
+        HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.start();
+      new ClusterClient(cluster.endpoints(), null)
+          .applyRules(Map.of("a.rules", RULES), false, false);
+
+      List<Future<Integer>> statuses =
+          clients.invokeAll(
+              IntStream.range(0, CLIENTS)
+                  .<Callable<Integer>>mapToObj(client -> () -> postUntilSettled(http, client))
+                  .toList());
+
+      assertThat(cluster.processes()).allMatch(Process::isAlive);
+      for (Future<Integer> status : statuses) {
+        assertThat(status.get()).isEqualTo(200);
+      }
+    }
+  }
+
+  private int postUntilSettled(HttpClient http, int client)
+      throws IOException, InterruptedException {
+    String line = "{\"event\":\"pad\",\"id\":\"%d-%d\",\"t\":\"" + "x".repeat(150) + "\"}\n";
+    String body = IntStream.range(0, 20_000).mapToObj(i -> line.formatted(client, i)).collect(joining());
+    String address =
+        "http://127.0.0.1:%d/v1/events?on_arrival=true&source=s%d&incarnation=1&sequence=0"
+            .formatted(port + client % NODES, client);
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(address))
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    while (true) {
+      int status = http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+      if (status != 429 && status != 503) {
+        return status;
+      }
+      Thread.sleep(Duration.ofMillis(200));
+    }
+  }
+}
