@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Bodies of the largest size, sent to nodes of the smallest. */
+/** Large bodies, sent to the smallest nodes. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LargePostsTest {
   private static final int NODES = 3;
@@ -32,7 +32,7 @@ class LargePostsTest {
   private final int port = LocalCluster.freePorts(NODES);
 
   @Test
-  void areAllTakenInTheEndAndNoNodeStops(@TempDir Path folder) throws Exception {
+  void areTakenInTheEndOrCalledTooLarge(@TempDir Path folder) throws Exception {
     var plan = new LocalCluster.Plan(folder, NODES, port, 512L << 20, null, List.of());
     try (LocalCluster cluster = new LocalCluster(plan);
         HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -44,9 +44,10 @@ class LargePostsTest {
       List<Future<Integer>> statuses =
           clients.invokeAll(
               IntStream.range(0, CLIENTS)
-                  .<Callable<Integer>>mapToObj(client -> () -> postUntilSettled(http, client))
+                  .<Callable<Integer>>mapToObj(client -> () -> post(http, client, 5_000))
                   .toList());
 
+      assertThat(post(http, CLIENTS, 20_000)).isEqualTo(413);
       assertThat(cluster.processes()).allMatch(Process::isAlive);
       for (Future<Integer> status : statuses) {
         assertThat(status.get()).isEqualTo(200);
@@ -54,10 +55,10 @@ class LargePostsTest {
     }
   }
 
-  private int postUntilSettled(HttpClient http, int client)
+  private int post(HttpClient http, int client, int lines)
       throws IOException, InterruptedException {
     String line = "{\"event\":\"pad\",\"id\":\"%d-%d\",\"t\":\"" + "x".repeat(150) + "\"}\n";
-    String body = IntStream.range(0, 20_000).mapToObj(i -> line.formatted(client, i)).collect(joining());
+    String body = IntStream.range(0, lines).mapToObj(i -> line.formatted(client, i)).collect(joining());
     String address =
         "http://127.0.0.1:%d/v1/events?on_arrival=true&source=s%d&incarnation=1&sequence=0"
             .formatted(port + client % NODES, client);

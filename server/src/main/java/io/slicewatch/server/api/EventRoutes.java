@@ -33,7 +33,12 @@ import org.jspecify.annotations.Nullable;
  * become a gap.
  */
 final class EventRoutes {
-  static final int MAX_BODY_BYTES = 4 << 20;
+  /**
+   * A post is one log entry and one batch, and a node holds a dozen copies of it at once. So the
+   * heap of a node with under 1 GiB takes only smaller ones.
+   */
+  private static final int MAX_BODY_BYTES =
+      Runtime.getRuntime().maxMemory() < 256 << 20 ? 1 << 20 : 4 << 20;
 
   record Refusal(long line, String reason) {}
 
