@@ -35,4 +35,4 @@ No unit test covers dropping the arrays: only the run on real processes shows th
 **Cost.** Small nodes spill and push back sooner. A node's copies wait for each other while one sorts a large window. Neither was measured.
 
 **Left.** The queues of links, mailboxes and HTTP keep their own limits, of up to a quarter of the heap each. Flow control keeps them nearly empty, but no
-one budget covers them. A tail of 48 MiB that an earlier release left behind is still read whole.
+one budget covers them. A tail of 48 MiB that an earlier release left behind is still read whole. Large posts still killed small nodes: see [N44](N44-large-posts.md).

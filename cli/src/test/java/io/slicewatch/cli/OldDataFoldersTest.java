@@ -159,6 +159,30 @@ class OldDataFoldersTest {
     }
   }
 
+  /** Under 0.1.0 a second trigger began no new round, so the other outcome is still too many. */
+  @Test
+  @KnownBug("N24")
+  void anInstanceOfTheFirstReleaseEndsUnderTheMeaningThatItBeganWith() throws IOException {
+    try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-forms.zip"))) {
+      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
+      client.call(
+          "POST",
+          "/v1/events?on_arrival=true",
+          List.of(
+              Map.of("event", "a", "k", "settled_for-0", "v", ""),
+              Map.of("event", "b", "k", "settled_for-0"),
+              Map.of("event", "b", "k", "settled_for-1")));
+      String rule = "\"rule\":\"settled_for\"";
+
+      assertThat(eventually(() -> verdicts(client, rule), found -> has(found, "settled_for-1")))
+          .matches(found -> has(found, "settled_for-0"));
+    }
+  }
+
+  private static boolean has(List<? extends JsonNode> verdicts, String key) {
+    return verdicts.stream().anyMatch(v -> v.path("binding").path("k").asString().equals(key));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = "baf7057")
   void keepsItsRacesDoubtsEditsAndReceipts(String version) throws Exception {
