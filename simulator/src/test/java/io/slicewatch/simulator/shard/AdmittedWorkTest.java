@@ -2,7 +2,7 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.simulator.cluster.Application;
+import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Costs;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
