@@ -1,6 +1,6 @@
 # H17: cutting a hot key into nine pieces exhausted two heaps
 
-State: partly fixed
+State: fixed
 
 **Found by** a model testing scale on real processes, with 354 rules on one event. All 4 runs that cut in nine failed, and all 4 that cut in five or seven passed.
 
@@ -8,8 +8,7 @@ State: partly fixed
 
 **Fix.** A block ends at 220,000 matches.
 
-**Test.** `MemoryUseTest.aBlockThatMatchesHundredsOfRulesTakesLittleHeap`. It was not run without the fix.
+**Test.** `MemoryUseTest.aBlockThatMatchesHundredsOfRulesTakesLittleHeap`. It was not run without the fix. The reproduction was run once after it, cut in nine, and passed: no node stopped,
+and alerts were up to 13 s late on a busy machine. No test forces that cut.
 
 **Cost.** Shorter blocks where an event matches hundreds of rules. Not measured.
-
-**Left.** No run has shown a cut in nine pieces that survives, since the controller chooses the number from the load that it measures.
