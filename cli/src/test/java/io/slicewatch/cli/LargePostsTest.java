@@ -58,7 +58,8 @@ class LargePostsTest {
   private int post(HttpClient http, int client, int lines)
       throws IOException, InterruptedException {
     String line = "{\"event\":\"pad\",\"id\":\"%d-%d\",\"t\":\"" + "x".repeat(150) + "\"}\n";
-    String body = IntStream.range(0, lines).mapToObj(i -> line.formatted(client, i)).collect(joining());
+    String body =
+        IntStream.range(0, lines).mapToObj(i -> line.formatted(client, i)).collect(joining());
     String address =
         "http://127.0.0.1:%d/v1/events?on_arrival=true&source=s%d&incarnation=1&sequence=0"
             .formatted(port + client % NODES, client);
