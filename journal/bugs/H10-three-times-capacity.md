@@ -10,4 +10,5 @@ No violation was false.
 **Why it is open.** No fix was tried. The window should shrink to what the shards take in within a few seconds, but a window that is too small starves them. Tuning that needs
 eight quiet cores, and the machine was shared at a load of 60. The changes for [L8](L8-heap-under-overload.md) may have moved the figures, which were not measured again.
 
-**Test.** `AdmittedWorkTest`, marked as expected to fail. It shows the cause, and not the stretches without checking.
+**Test.** `AdmittedWorkTest`, marked as expected to fail. It passes at half of capacity. At three times, the simulated cluster
+also checks only a tenth to a quarter of its capacity, which the window alone does not explain, and which was not traced.

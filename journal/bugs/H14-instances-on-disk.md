@@ -12,7 +12,9 @@ children in one turn, and a read from disk counted as no work.
 **Test.** `MemoryUseTest.aParentsEventReadsOnlySomeChildrenFromDiskInATurn`. On real processes, the other rule's latest alert came after 1.1 s while 300,000 children
 were reported.
 
-**Left.** The hot key's half is not shown to be fixed, and has no test. Its one run on real processes failed: nothing stopped being accepted, but alerts were up to 64 s late.
-That machine had a load of 60 to 90, and the controller never cut the key out, so the run says little either way. Each piece still scans the whole donor.
+**Left.** The hot key's half is not fixed: shorter pages were the wrong guess, or too little. Both runs on real processes failed, on a machine with a load of 60 to 90.
+In the one that cut the key out, alerts were up to 103 s late, and three pieces were still fetching their state at the end. In the other no cut was made, and alerts were 64 s late,
+so the load explains a part. Each piece still scans the whole donor, since rows are not stored in the order of their positions.
+`MemoryUseTest.theStateOfOnePositionIsGivenWithoutReadingEveryOtherFromDisk` shows that, and is marked as expected to fail.
 
 **Cost.** A donation takes more round trips. Not measured.

@@ -10,6 +10,8 @@ import io.slicewatch.engine.HeapColdStore;
 import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.wire.Keys;
+import io.slicewatch.testing.KnownBug;
+import io.slicewatch.engine.PositionRange;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.BitSet;
@@ -179,6 +181,19 @@ class MemoryUseTest {
       assertThat(reads).isBetween(1, 200);
       rig.engine.setProgram(rig.engine.program());
       assertThat(rig.verdicts).hasSize(100_000);
+    }
+  }
+
+  @Test
+  @KnownBug("H14")
+  void theStateOfOnePositionIsGivenWithoutReadingEveryOtherFromDisk() {
+    try (Rig rig = counted(REMEMBERED, Rig.exhaustedBudget())) {
+      see(rig, 0, 200_000);
+      reads = 0;
+
+      var _ = Rig.drain(rig.engine.snapshot(new PositionRange(1, 1)));
+
+      assertThat(reads).isLessThan(30);
     }
   }
 
