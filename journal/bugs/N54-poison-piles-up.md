@@ -10,4 +10,4 @@ State: partly fixed
 
 **Test.** `BacklogTest.verdictsThatFailForEverDoNotHoldUpThoseThatWereSetAsideWithThem`. **Cost.** None.
 
-**Left.** After a 500, `Courier.deliver` repeats a new notification in place and then rests for up to 15 s, which holds back what is new and gathers the next bad verdict. After a 400 each bad verdict costs seven turns. Before the fix both delayed good verdicts by minutes; neither was measured again, nor is its cause mended. Known bug: `CourierTest.aVerdictThatGetsA500HoldsUpNoLaterOne`.
+**Left.** After a 500, `Courier.deliver` repeats a new notification in place and then rests for up to 15 s, which holds back what is new and gathers the next bad verdict. The fix does not help there: two minutes after the load, 99 of 150 good verdicts still waited (78 before it, 140 on baf7057; one run each). After a 400 each bad verdict costs seven turns, which gave delays of 143 s; that was not measured again. Known bug: `CourierTest.aVerdictThatGetsA500HoldsUpNoLaterOne`.
