@@ -17,7 +17,7 @@ by number, so it had to stay, with its types, until the log was trimmed. Nothing
 
 A head over 16 MiB is compressed, so that a lane that an earlier release has filled fits in a message. Its first start still needs the heap for those sources.
 
-**Tests.** `ManySourcesTest`, `RetriesTest`, `RouterTest`. The nine scripts that showed it pass. No test opens a folder whose head an earlier release had filled: the test builds that head in memory.
+**Tests.** `ManySourcesTest`, `RetriesTest`, `RouterTest`. The scripts that showed it pass. No test opens a folder whose head an earlier release had filled: the test builds that head in memory.
 
 **Designs that were dropped.** Backpressure on the number of ended sources needs a trim to end it, and a Kafka partition that is held back can be what prevents the trim. Numbering
 keyed posts as plain ones loses the key, which `RefusedPosts` and `wasOvertaken` need. So the part keeps the key, and the loan travels beside it. A post that was refused and comes again gets no loan: it may
