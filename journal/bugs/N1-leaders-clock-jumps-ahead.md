@@ -19,6 +19,7 @@ The first fix alone would have passed the tester's script. But on Linux all thre
 **Tests.** `ClockJumpsTest`, whose 15 cases all failed before, and the simulator's new fault `MONOTONIC_JUMP`. The tester's script passes in all three forms.
 
 My first fix missed a jump that comes while a restarted node has no time yet, which spoiled its witnesses and votes. The check of true time found that in 3 of 400 seeds. Both are now dropped at a jump, or at a suspension.
+Later seeds showed that a second leap used up the time of an open trial, and that a jump just after a suspension, or with a step of the wall clock, was measured wrongly. The wall clock is now read with every reading, and the uptime decides where they differ.
 
 **Cost.** After a leader's pause, probes that waited go unanswered, and its lanes' frontiers wait for a fresh one: up to 0.2 s, or 3 s if no other node has the time. A probe has one more field.
 
@@ -26,6 +27,6 @@ My first fix missed a jump that comes while a restarted node has no time yet, wh
 
 **Left,** all for a jump of every clock of a machine:
 
-- Under 250 ms it is no leap, and a leader's is believed.
+- Under 100 ms, or under 250 ms on a busy node, it is not told from no jump, and a leader's is believed. `ClockJumpsTest.norDoesAShortJumpOfItsEveryClock` shows it, and is expected to fail.
 - Until the first heartbeat or reading disputes it, which takes up to a second, the node's stamps are wrong beyond their bounds.
 - A clock never goes back, so the node takes twice the jump to come right. Its bounds are honest meanwhile, and so make gaps. A restart ends that.

@@ -54,7 +54,7 @@ final class Draft {
   }
 
   void propose() {
-    if (busy) {
+    if (busy || consensus.mayBeOverridden(committed)) {
       return;
     }
     Lineage lineage = map.control().lineage();

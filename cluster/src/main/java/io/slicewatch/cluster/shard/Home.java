@@ -12,6 +12,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.order.InputSources;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 final class Home implements VerdictSink {
   final Context context;
   final NodeServices services;
+  private final Skews skews = new Skews();
   final ShardCopy copy;
   final PositionRange range;
   final VerdictPublisher publisher;
@@ -100,6 +102,7 @@ final class Home implements VerdictSink {
   Engine newEngine(PositionRange part) {
     Engine engine = Engine.create(program(), part, sources, this);
     engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
+    engine.gaps().keepSkewsIn(skews);
     engine.gaps().onLateNews(withdrawals::add);
     return engine;
   }
@@ -125,7 +128,7 @@ final class Home implements VerdictSink {
   @Override
   public void accept(Verdict verdict) {
     storms.raised(verdict.rule().name());
-    publisher.publish(CalendarSkew.judge(verdict, program, services.clock().calendarSkewNs()));
+    publisher.publish(CalendarSkew.judge(verdict, program, skews));
   }
 
   /** Whether so much waits for the verdict log that the copy must take no more input. */

@@ -12,6 +12,7 @@ import io.slicewatch.engine.Verdicts;
 import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
+import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
@@ -141,6 +143,28 @@ class CourierTest implements VerdictLog {
       Thread.sleep(20);
     }
     assertThat(DeliveryProgress.fromBytes(progress).undelivered()).isNull();
+  }
+
+  @Test
+  @KnownBug("N54")
+  void aVerdictThatGetsA500HoldsUpNoLaterOne() throws InterruptedException {
+    BlockingQueue<JsonNode> failed = new LinkedBlockingQueue<>();
+    receiver.removeContext("/");
+    receiver.createContext(
+        "/",
+        exchange -> {
+          JsonNode body = Answer.JSON.readTree(exchange.getRequestBody().readAllBytes());
+          boolean fails = body.findValuesAsString("order").contains("o-1");
+          (fails ? failed : bodies).add(body);
+          exchange.sendResponseHeaders(fails ? 500 : 200, -1);
+          exchange.close();
+        });
+    store(violation(1));
+    start("webhook", "");
+    failed.take();
+    store(violation(2));
+
+    assertThat(bodies.poll(5, TimeUnit.SECONDS)).as("the later verdict").isNotNull();
   }
 
   @Test
