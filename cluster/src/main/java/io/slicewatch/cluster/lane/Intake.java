@@ -198,7 +198,7 @@ final class Intake {
    * No event is earlier than its source promised, and a bound over the greatest is a gap anyway.
    */
   private void noteIfPartlyLate(Source source, long sequence, long judgedNs) {
-    long fromNs = Math.max(earliestNs(), source.promiseNs + 1);
+    long fromNs = Math.max(earliestNs(), Math.max(source.promiseNs, source.happenedAfterNs) + 1);
     if (fromNs <= judgedNs && cursor.earlyNs() <= Protocol.MAX_ERROR_NS) {
       reserve(cursor.valuesLength());
       byte[] keys = Arrays.copyOf(scratch, cursor.copyKeys(scratch, 0));

@@ -56,6 +56,8 @@ final class RelayRoutes {
 
   private Answer relay(RelayBatch batch, Readings rules, PostDesk.@Nullable Reread again)
       throws EventRoutes.Outdated {
+    // An earlier release says nothing of producers, and cannot read an answer with a bookmark.
+    boolean knowsBookmarks = batch.header().log().oneProducer() != null;
     RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs());
     PostDesk.Submit submit =
         new PostDesk.Submit(read.toPost(), false, false, 0, 0, rules.change(), again);
@@ -63,7 +65,8 @@ final class RelayRoutes {
         switch (EventRoutes.answerOf(events.submit(submit))) {
           case Post.Taken taken -> read.receipt(taken.refused().size());
           case Post.Conflict other ->
-              new RelayBatch.Receipt(other.expected(), 0, 0, 0, 0, null, other.bookmark());
+              new RelayBatch.Receipt(
+                  other.expected(), 0, 0, 0, 0, null, knowsBookmarks ? other.bookmark() : null);
           default -> throw HttpFailure.unavailable("the lane did not take the batch");
         });
   }

@@ -337,6 +337,19 @@ class OwnTimesTest {
     assertThat(rig.notices.getLast().gapId()).isEqualTo(rig.notices.getFirst().gapId());
   }
 
+  @Test
+  void anAwaitedLogWhoseBoundGrowsHasNoLateEvents() {
+    long promiseNs = rig.nowNs();
+    send(relayed(new Posted(RULES), 0, promiseNs, false));
+    rig.run(1000);
+    Posted tick = new Posted(RULES).line("", "tick", "a", promiseNs + MS, Post.ABSENT, false);
+    Post narrow = relayed(tick, 0, rig.nowNs(), false);
+    Post.OwnTimes wide = new Post.OwnTimes(20 * MS, rig.nowNs(), false);
+    send(narrow.with(tick.as(Post.Numbering.CLIENT, 1, 0, wide).parts(), null));
+
+    assertThat(rig.transcript).containsExactly("a");
+  }
+
   private void promise(long promiseNs, boolean closes) {
     Post.Part part = part(new Post.OwnTimes(0, promiseNs, closes), 0);
     send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));
