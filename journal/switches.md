@@ -11,6 +11,7 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | These are all the cluster's files | `rules apply --prune` | Other teams' rules go, with their instances |
 | The topic has only these types | `kafka --types` | Nothing waits for the others, which gives false violations |
 | One producer writes each partition | `kafka --one-producer` | Two producers gave 81 false violations in 200 cases |
+| The disk may be an old copy | `node vouch --restored` | A needless gap |
 | Times are in this zone | `--zone` | They shift by hours |
 | Nobody need hear of this rule yet | `shadow` | Its violations reach nobody |
 | The node shares its machine | `--cores`, `--memory` | Some of the machine lies idle |

@@ -28,12 +28,18 @@ final class FoundingOptions {
           "For a new cluster: how long verdicts are stored. Default: 30d. 'slicewatch retention' changes it.")
   @Nullable Duration keepVerdicts;
 
+  // Spares a cluster that starts at full load the wait for more lanes; that gain has not been
+  // measured. It is off because the cluster adds lanes as load needs them, and each costs links and
+  // syncs. Set it when the load is known beforehand. See journal/large-clusters.md.
   @Option(
       names = "--lanes",
       paramLabel = "N",
       description = "For a new cluster: how many lanes to start with. Default: by its cores.")
   int lanes;
 
+  // Spares splits under load: with 18 shards a pile-up took 4.3 CPU-s per million events, and 5.0
+  // with 8 and four splits. It is off because shards split by themselves. Set it for a small
+  // cluster that will hold tens of millions of instances. See journal/frozen-index.md.
   @Option(
       names = "--shards",
       paramLabel = "N",

@@ -105,6 +105,9 @@ final class MemberCommands {
         description = "The ID of the node that survives, as status names it.")
     int node;
 
+    // Turns what an old disk lacks into a gap, where a plain vouch would lose it unseen. It is off
+    // because the gap puts verdicts in doubt for nothing if the disk is whole. Use it when the disk
+    // was restored, or may have been. See journal/switches.md.
     @Option(
         names = "--restored",
         description = "The disk is or may be an old copy. What it lacks is a gap.")

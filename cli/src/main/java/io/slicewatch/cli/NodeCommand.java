@@ -80,12 +80,18 @@ final class NodeCommand implements Callable<Integer> {
       description = "The address to listen on. Default: that of --host.")
   @Nullable String bind;
 
+  // Brings TLS and tokens. It is off so that a cluster on loopback needs no set-up, and a node
+  // without it listens nowhere else. Turn it on for any other address, or on a machine that has
+  // other users. See journal/local-users.md.
   @Option(
       names = "--credentials",
       paramLabel = "FILE",
       description = "The cluster's node.credentials. Any address but loopback needs it.")
   @Nullable Path credentials;
 
+  // Keeps two copies off nodes that fail together. It is not needed by default, since a node works
+  // out its own host. Set it where the unit of failure is larger, as for VMs on one host or a rack.
+  // See journal/machine-names.md.
   @Option(
       names = "--machine",
       paramLabel = "NAME",
@@ -93,6 +99,9 @@ final class NodeCommand implements Callable<Integer> {
           "Equal for nodes that can fail together. Default: equal for all on one host, in containers or not.")
   @Nullable String machine;
 
+  // Keeps nodes on one machine from each starting threads for all its cores; the gain has not been
+  // measured. It is off because a node usually has its machine or container to itself. Set it when
+  // it does not. See journal/switches.md.
   @Option(
       names = "--cores",
       paramLabel = "N",
@@ -108,6 +117,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Mixin FoundingOptions foundingOptions;
 
+  // It keeps `up` from leaving nodes behind when it is killed. It is off because a node under a
+  // supervisor has no standard input, and would end at once. See journal/switches.md.
   /** Only {@link LocalCluster} gives this. The node then ends when its standard input does. */
   @Option(names = "--local", hidden = true)
   @Nullable String local;

@@ -79,11 +79,17 @@ public final class EmitterBuilder {
     return this;
   }
 
+  // Lets a bridge keep the times at which its events really happened. It is off because the caller
+  // must then promise, and is trusted about its clock. Turn it on when the events happened
+  // elsewhere or earlier. See journal/relayed-logs.md.
   /** For bridges: the caller gives times by {@link Event#at}, and calls {@link Emitter#promise}. */
   public EmitterBuilder ownTimes() {
     return ownTimes(Duration.ZERO);
   }
 
+  // With an error, a failure that hangs on a closer order is a suspect and not a false violation.
+  // It is 0 by default, as for a file, since only the caller knows its clocks. Give one whenever
+  // the times come from more than one clock. See journal/relayed-logs.md.
   /** Like {@link #ownTimes()}, for times that may be wrong by up to so much, either way. */
   public EmitterBuilder ownTimes(Duration error) {
     require(
@@ -94,6 +100,9 @@ public final class EmitterBuilder {
     return this;
   }
 
+  // Saves a socket and a handshake for each source; the gain has not been measured. It is off
+  // because one broken or slow connection then holds up all of them. Turn it on when a process
+  // would run short of descriptors or ports. See journal/switches.md.
   /** Shares connections with other such emitters in the process, for one that has thousands. */
   public EmitterBuilder sharedConnection() {
     sharedConnection = true;
@@ -121,6 +130,9 @@ public final class EmitterBuilder {
     return this;
   }
 
+  // A folder on a disk lets unsent events outlive a reboot. It is off because write-back can stall
+  // emit; that has not been measured. Choose one where a lost host's events matter more than the
+  // slowest emit. See journal/switches.md.
   /** Says where spools go. The default is {@code $SLICEWATCH_SPOOL_DIR}, or else shared memory. */
   public EmitterBuilder spoolDirectory(@Nullable Path directory) {
     spoolDirectory = directory;
