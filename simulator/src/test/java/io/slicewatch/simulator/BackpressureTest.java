@@ -9,10 +9,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
@@ -20,11 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** One busy source and many quiet ones, while lanes cannot reach the shards of other nodes. */
-class BackpressureTest {
+class BackpressureTest extends ClusterScenario {
   private static final String RULES =
       """
       event tick(counter: key, n: int)
@@ -36,19 +32,13 @@ class BackpressureTest {
   private static final int BUSY_TICKS_A_ROUND = 100;
   private static final long ROUND_NS = 100_000_000;
 
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          world, new Shape(4, 4, 2, 2, 1L << 30, Duration.ofSeconds(6)), Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
   private final Operator operator = new Operator(cluster);
   private final List<EventSchema> schemas = List.of(RuleSet.compile(RULES).event("tick"));
   private final List<Application> sources = new ArrayList<>();
   private int rounds;
 
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  BackpressureTest() {
+    super(new Shape(4, 4, 2, 2, 1L << 30, Duration.ofSeconds(6)), RULES);
   }
 
   @Test

@@ -4,18 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** An event that is dropped for its time must not count as having happened at another. */
-class DropWithAMadeUpTimeTest {
+class DropWithAMadeUpTimeTest extends ClusterScenario {
   private static final String RULES =
       """
       event close(id: key)
@@ -24,14 +20,8 @@ class DropWithAMadeUpTimeTest {
       rule closed per id { expect no hold after close until reopen }
       """;
 
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
-
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  DropWithAMadeUpTimeTest() {
+    super(Shape.PLAIN, RULES);
   }
 
   @Test
@@ -57,9 +47,5 @@ class DropWithAMadeUpTimeTest {
   private Application withOwnTimes(String name, String type) {
     return new Application(
         cluster, name, List.of(RuleSet.compile(RULES).event(type)), 1 << 20, 100, Duration.ZERO);
-  }
-
-  private void run(int millis) {
-    world.runFor(Duration.ofMillis(millis));
   }
 }

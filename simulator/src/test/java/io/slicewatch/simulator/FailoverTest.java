@@ -5,17 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * The loss of each node of a cluster in turn, so also of the controller's leader. Times are
  * virtual, and so show what the protocols need with no CPU or disk in the way.
  */
-class FailoverTest {
+class FailoverTest extends ClusterScenario {
   private static final String RULES =
       """
       event ping(id: key)
@@ -39,10 +35,6 @@ class FailoverTest {
     PARTITION
   }
 
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
   private long longestWaitNs;
 
   static Stream<Arguments> losses() {
@@ -51,9 +43,8 @@ class FailoverTest {
             IntStream.range(0, Shape.PLAIN.nodes()).mapToObj(node -> Arguments.of(loss, node)));
   }
 
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  FailoverTest() {
+    super(Shape.PLAIN, RULES);
   }
 
   @ParameterizedTest

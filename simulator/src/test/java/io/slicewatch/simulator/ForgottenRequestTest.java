@@ -2,23 +2,17 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Request;
 import java.time.Duration;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** An emitter must go on expecting the answer to its hello or close, whatever else it hears. */
-class ForgottenRequestTest {
+class ForgottenRequestTest extends ClusterScenario {
   private static final String RULES =
       """
       event order(id: key)
@@ -27,14 +21,8 @@ class ForgottenRequestTest {
       """;
   private static final Shape ONE_LANE = new Shape(4, 4, 1, 1, 1L << 30, Duration.ofSeconds(30));
 
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(world, ONE_LANE, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
-
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  ForgottenRequestTest() {
+    super(ONE_LANE, RULES);
   }
 
   @Test
@@ -68,17 +56,5 @@ class ForgottenRequestTest {
             world.schedule(0, node::losePower);
           }
         });
-  }
-
-  private Application connect(String name, String... types) {
-    RuleSet rules = RuleSet.compile(RULES);
-    Application application =
-        new Application(cluster, name, Stream.of(types).map(rules::event).toList(), 1 << 20, 100);
-    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(10))).isTrue();
-    return application;
-  }
-
-  private void run(int millis) {
-    world.runFor(Duration.ofMillis(millis));
   }
 }

@@ -6,21 +6,16 @@ import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.world.EmitterHost;
-import io.slicewatch.simulator.world.World;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A bridge that is 6 s behind relays a timely capture, whose type it did not declare. */
-class LaggingBridgeTest {
+class LaggingBridgeTest extends ClusterScenario {
   private static final String RULES =
       """
       event hold(id: key) event capture(id: key)
@@ -28,11 +23,6 @@ class LaggingBridgeTest {
       """;
   private static final EventType HOLD = EventType.named("hold").key("id");
   private static final EventType CAPTURE = EventType.named("capture").key("id");
-
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
 
   @BeforeEach
   void relay() {
@@ -49,9 +39,8 @@ class LaggingBridgeTest {
     assertThat(closed).isDone();
   }
 
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  LaggingBridgeTest() {
+    super(Shape.PLAIN, RULES);
   }
 
   @Test

@@ -2,22 +2,15 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
-import java.time.Duration;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node is suspended while the others restart. Cluster time must not lose the suspension. */
-class LostSuspensionTest {
+class LostSuspensionTest extends ClusterScenario {
   private static final String RULES =
       """
       event order(id: key)
@@ -31,14 +24,8 @@ class LostSuspensionTest {
       }
       """;
 
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
-
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  LostSuspensionTest() {
+    super(Shape.PLAIN, RULES);
   }
 
   @ParameterizedTest
@@ -77,17 +64,5 @@ class LostSuspensionTest {
     run(8_000);
     world.host(node).resume();
     cluster.hosts().forEach(cluster::boot);
-  }
-
-  private Application connect(String name, String... types) {
-    RuleSet rules = RuleSet.compile(RULES);
-    Application application =
-        new Application(cluster, name, Stream.of(types).map(rules::event).toList(), 1 << 20, 100);
-    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(10))).isTrue();
-    return application;
-  }
-
-  private void run(int millis) {
-    world.runFor(Duration.ofMillis(millis));
   }
 }

@@ -8,21 +8,16 @@ import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
 import io.slicewatch.wire.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** A node whose clock has just stopped must not take a timely event for one from the future. */
-class PostToAWakingNodeTest {
+class PostToAWakingNodeTest extends ClusterScenario {
   private static final String RULES =
       """
       event close(id: key)
@@ -32,16 +27,11 @@ class PostToAWakingNodeTest {
       """;
   private static final Shape TWO_NODES = new Shape(2, 2, 1, 1, 1L << 30, Duration.ofSeconds(30));
 
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(world, TWO_NODES, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
   private final Operator operator = new Operator(cluster);
   private final byte[] values = new byte[64];
 
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  PostToAWakingNodeTest() {
+    super(TWO_NODES, RULES);
   }
 
   @Test
@@ -89,17 +79,5 @@ class PostToAWakingNodeTest {
       run(200);
     }
     throw new AssertionError("the post was never taken");
-  }
-
-  private Application connect(String name, String... types) {
-    RuleSet rules = RuleSet.compile(RULES);
-    Application application =
-        new Application(cluster, name, Stream.of(types).map(rules::event).toList(), 1 << 20, 100);
-    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(10))).isTrue();
-    return application;
-  }
-
-  private void run(int millis) {
-    world.runFor(Duration.ofMillis(millis));
   }
 }

@@ -4,35 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A source that the cluster has waited for brings no late news. */
-class SuspendedEmitterTest {
+class SuspendedEmitterTest extends ClusterScenario {
   private static final String RULES =
       """
       event order(id: key) event settle(id: key)
       rule settled per id { expect order followed by settle within 1s }
       """;
 
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
-
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  SuspendedEmitterTest() {
+    super(Shape.PLAIN, RULES);
   }
 
   @ParameterizedTest

@@ -6,15 +6,11 @@ import io.slicewatch.cluster.lane.DetourFrame;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,21 +18,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * One node cannot be reached by clients, though the other nodes reach it and clients reach them.
  */
-class UnreachablePrimaryTest {
+class UnreachablePrimaryTest extends ClusterScenario {
   private static final String RULES =
       """
       event alarm(id: key)
       rule alarms per id { state start { on alarm fail "alarm" } }
       """;
 
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
-
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  UnreachablePrimaryTest() {
+    super(Shape.PLAIN, RULES);
   }
 
   /** One of these nodes is the primary of the source's lane. The others are controls. */

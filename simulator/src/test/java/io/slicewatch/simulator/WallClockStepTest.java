@@ -5,19 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Setting wall clocks ahead must make no gap, not even for a source that is just starting. */
-class WallClockStepTest {
+class WallClockStepTest extends ClusterScenario {
   private static final String RULES =
       """
       event order(id: key)
@@ -25,14 +20,8 @@ class WallClockStepTest {
       rule settled per id { expect order followed by settle within 2s }
       """;
 
-  private final World world = new World(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(world, Shape.PLAIN, Map.of("all", RULES));
-  private final Subscriber subscriber = new Subscriber(cluster);
-
-  @AfterEach
-  void shutDown() {
-    world.shutDown();
+  WallClockStepTest() {
+    super(Shape.PLAIN, RULES);
   }
 
   @Test
@@ -50,17 +39,5 @@ class WallClockStepTest {
 
     assertThat(subscriber.verdicts()).extracting(Verdict::reason).containsExactly("");
     assertThat(subscriber.violations()).hasSize(1);
-  }
-
-  private Application connect(String name, String... types) {
-    RuleSet rules = RuleSet.compile(RULES);
-    Application application =
-        new Application(cluster, name, Stream.of(types).map(rules::event).toList(), 1 << 20, 100);
-    assertThat(world.runUntil(application::isWatched, Duration.ofSeconds(10))).isTrue();
-    return application;
-  }
-
-  private void run(int millis) {
-    world.runFor(Duration.ofMillis(millis));
   }
 }
