@@ -15,11 +15,13 @@ import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,6 +51,12 @@ class ClockJumpsTest {
     jump(node(0), jumpMs, everyClock);
     settleOneJustInTime(dueNs);
     assertOnlyTheUnsettledOneIsReported();
+  }
+
+  @Test
+  @KnownBug("N1")
+  void norDoesAShortJumpOfItsEveryClock() {
+    aLeadersJumpShortensNoTimerAndMakesNoGap(90, true);
   }
 
   @ParameterizedTest
