@@ -105,6 +105,55 @@ class UnfitNodesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"HUNG, 1, false", "HUNG, 2, false", "HUNG, 1, true", "FULL, 2, true"})
+  void theTwoHealthyVotersGoOnAfterOneWasAway(Fault fault, int away, boolean restarts) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(20);
+      strike(rig.host(0).disk(), fault);
+      rig.await("its work has moved", 60, () -> holdsNothing(rig.map(1), 0));
+      rig.run(8);
+      rig.set(1, "before");
+
+      rig.host(away).pause();
+      rig.run(7);
+      comeBack(rig, away, restarts);
+
+      rig.set(away, "after");
+      assertThat(rig.map(away).settings().values()).containsKeys("before", "after");
+      assertThat(rig.map(away).voters()).containsExactlyInAnyOrder(1, 2);
+    }
+  }
+
+  /** The standby has had nothing to write, so it takes a seat before it knows of its fault. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void aVoterGetsItsSeatBackFromAStandbyWhoseDiskHangs(int away, boolean restarts) {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.host(0).pause();
+      rig.await("two voters", 30, () -> rig.map(1).voters().size() == 2);
+      rig.set(1, "before");
+      rig.host(away).pause();
+      rig.run(2);
+      strike(rig.host(0).disk(), Fault.HUNG);
+      rig.host(0).resume();
+      rig.run(7);
+      comeBack(rig, away, restarts);
+
+      rig.set(away, "after");
+      assertThat(rig.map(away).settings().values()).containsKeys("before", "after");
+    }
+  }
+
+  private static void comeBack(ControlRig rig, int node, boolean restarts) {
+    if (restarts) {
+      rig.host(node).kill();
+      rig.boot(node);
+    } else {
+      rig.host(node).resume();
+    }
+  }
+
   private static void strike(FakeDisk disk, Fault fault) {
     switch (fault) {
       case NO_ROOM_FOR_CHECKPOINTS -> disk.setCapacity(disk.usedBytes() + (30 << 20));

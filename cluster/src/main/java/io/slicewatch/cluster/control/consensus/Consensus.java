@@ -308,6 +308,9 @@ public final class Consensus {
         lapses.heard();
       }
       group.receive(from.node(), message);
+      if (ledger.isStalled() && standing().holdsUpTwoSeats()) {
+        probeAsVoter();
+      }
     }
   }
 
@@ -321,14 +324,24 @@ public final class Consensus {
     }
     // A voter that was sealed by an attempt that failed can only rejoin a later generation.
     promisedByOthers = Math.max(promisedByOthers, theirs.promised());
-    boolean restarted = standing().seats().stream().anyMatch(theirs::replaces);
-    if (restarted && group != null && context.monotonicNs() - probedNs >= PROBE_PERIOD_NS) {
-      // Whether the others can seat it depends on their disks.
-      probedNs = context.monotonicNs();
-      recovery.probe(voters());
+    Standing own = standing();
+    boolean seatIsIdle =
+        own.seats().stream().anyMatch(theirs::replaces)
+            || own.holdsUpTwoSeats()
+            || theirs.holdsUpTwoSeats();
+    if (seatIsIdle) {
+      probeAsVoter();
     }
-    if (restarted || (probeTimer != null && group == null)) {
+    if (seatIsIdle || (probeTimer != null && group == null)) {
       considerRecovery();
+    }
+  }
+
+  /** Even with a leader, whether a new seat can be committed depends on the others' disks. */
+  private void probeAsVoter() {
+    if (group != null && context.monotonicNs() - probedNs >= PROBE_PERIOD_NS) {
+      probedNs = context.monotonicNs();
+      recovery.probe(standing().electors());
     }
   }
 

@@ -95,11 +95,14 @@ final class Recovery {
     Map<Integer, Standing> all = standings();
     Standing own = self.get();
     all.keySet().retainAll(own.electors());
+    // A standby that helps takes a seat, and two seats commit nothing unless both can write.
+    all.values().removeIf(other -> other.stalled() && !own.voters().contains(other.node()));
     List<Standing> voters =
         all.values().stream().filter(other -> own.voters().contains(other.node())).toList();
     if (own.voters().contains(own.node())) {
       Standing newest = Standing.newest(voters);
-      if (newest.node() == own.node() && !canElect(newest, all) && enough(newest, all)) {
+      boolean needed = !canElect(newest, all) || needsUnseatedNode(newest, all);
+      if (newest.node() == own.node() && needed && enough(newest, all)) {
         seal(List.copyOf(all.keySet()), highestGeneration(all.values()) + 1, null);
       }
     }
@@ -152,7 +155,7 @@ final class Recovery {
         all.stream()
             .map(Standing::process)
             .filter(seat ->
-                done.fork != null || voters.contains(seat.node()) || seat.equals(newest.standby()))
+                done.fork != null || voters.contains(seat.node()) || newest.isStandby(seat.node()))
             .sorted(Comparator.comparing(seat -> seat.node() != context.self().node()))
             .toList();
     for (Seat seat : seats) {
@@ -178,11 +181,7 @@ final class Recovery {
             .filter(seat -> all.values().stream().anyMatch(other -> other.replaces(seat)))
             .count();
     // Those that are left must commit a map that seats a restarted voter.
-    long stalledSeats =
-        all.values().stream()
-            .filter(other -> other.stalled() && newest.seats().contains(other.process()))
-            .count();
-    if ((emptySeats > 0 ? emptySeats + stalledSeats : 0) * 2 >= newest.seats().size()) {
+    if ((emptySeats > 0 ? emptySeats + stalledSeats(newest, all) : 0) * 2 >= newest.seats().size()) {
       return false;
     }
     List<Standing> running =
@@ -191,6 +190,23 @@ final class Recovery {
             .toList();
     return running.stream().anyMatch(Standing::hearsLeader)
         || running.size() > newest.seats().size() / 2;
+  }
+
+  /**
+   * Whether stalled disks leave the seats without a majority, and a new generation would seat a
+   * node that can write. With no such node it would only interrupt voters on slow disks.
+   */
+  private static boolean needsUnseatedNode(Standing newest, Map<Integer, Standing> all) {
+    return stalledSeats(newest, all) * 2 >= newest.seats().size()
+        && all.values().stream()
+            .filter(other -> !other.stalled() && newest.electors().contains(other.node()))
+            .anyMatch(other -> newest.seats().stream().noneMatch(s -> s.node() == other.node()));
+  }
+
+  private static long stalledSeats(Standing newest, Map<Integer, Standing> all) {
+    return all.values().stream()
+        .filter(other -> other.stalled() && newest.seats().contains(other.process()))
+        .count();
   }
 
   private static boolean enough(Standing newest, Map<Integer, Standing> all) {

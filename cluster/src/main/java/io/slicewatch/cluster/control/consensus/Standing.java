@@ -67,6 +67,16 @@ public record Standing(
     return standby == null ? seats : Stream.concat(seats.stream(), Stream.of(standby)).toList();
   }
 
+  /** Whether the standby was on this node, which may have restarted since. */
+  boolean isStandby(int node) {
+    return standby != null && standby.node() == node;
+  }
+
+  /** Whether its disk keeps two voters from committing, where their standby might help. */
+  boolean holdsUpTwoSeats() {
+    return stalled && running && standby != null;
+  }
+
   /** The one with the newest log by Raft's order, unless another has seen a later commit. */
   static Standing newest(Collection<Standing> all) {
     Standing byLog = all.stream().max(BY_LOG).orElseThrow();
