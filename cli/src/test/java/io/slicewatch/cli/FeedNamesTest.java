@@ -75,6 +75,7 @@ class FeedNamesTest {
       List<JsonNode> live =
           eventually(() -> verdicts(client, "overpaid"), all -> all.toString().contains("posted"));
       assertThat(live)
+          .as("%s", live)
           .map(found ->
               found.path("verdict").asString() + " " + found.at("/binding/claim").asString())
           .containsExactlyInAnyOrder("violation c1", "violation posted");
