@@ -54,12 +54,12 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V12](V12-lost-suspension.md) | partly fixed | cluster time lost a suspension |
 | [V13](V13-timers-forget-clock-error.md) | partly fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
-| [V15](V15-timely-event-taken-for-future.md) | partly fixed | a waking node or emitter took a timely event for one from the future |
+| [V15](V15-timely-event-taken-for-future.md) | fixed | a waking node or emitter took a timely event for one from the future |
 | [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
 | [V17](V17-needless-withdrawals.md) | partly fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
-| [V18](V18-a-dropped-event-that-fails.md) | fixed | a failing event that was itself dropped or late was not even a suspect |
+| [V18](V18-a-dropped-event-that-fails.md) | partly fixed | a failing event that was itself dropped or late was not even a suspect |
 | [V19](V19-stale-promise-reopens.md) | fixed | a stale promise reopened a source that had closed |
-| [V20](V20-needless-clock-gaps.md) | partly fixed | needless gaps that never ended |
+| [V20](V20-needless-clock-gaps.md) | fixed | needless gaps that never ended |
 | [V21](V21-delayed-gap-blinds-every-key.md) | partly fixed | a node's restart under posts without times blinded rules for every key |
 | [V22](V22-doubt-that-never-ends.md) | partly fixed | doubt never ended in a rule that rounds, or whose parent renews a timer |
 | [V23](V23-violation-or-suspect-by-chance.md) | partly fixed | whether a step was a violation or a suspect depended on batches, restarts and the scout |
@@ -67,7 +67,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V25](V25-required-violations-were-suspects.md) | partly fixed | violations that the contract requires were only suspects |
 | [V26](V26-wrong-exit-statuses.md) | fixed | `check` read part of a gzip file, `alerts --from` skipped verdicts, and `rules test` failed a right test |
 | [V27](V27-failover-joins-firing-alert.md) | fixed | after a failover, new violations joined an alert that already fired |
-| [V28](V28-held-back-and-restored-vouch.md) | fixed | a held-back violation was forgotten a day after it happened |
+| [V28](V28-held-back-and-restored-vouch.md) | fixed | a held-back violation was forgotten, and a vouch for a restored disk made no gap |
 | [V29](V29-posts-during-a-change.md) | fixed | posts during a change of rules were read by the old declarations |
 | [V30](V30-past-of-spelt-events.md) | fixed | a new rule had no past if its events were spelt otherwise |
 | [V31](V31-dismiss-all-takes-later-gaps.md) | fixed | `gaps dismiss --all` dismissed gaps that opened later |
@@ -81,23 +81,29 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [V39](V39-reboot-withdraws.md) | fixed | a reboot with spools on disk withdrew true violations |
 | [V40](V40-gap-kept-after-new-type.md) | fixed | a source that returned kept its gap, and `--types` never narrowed one |
 | [V41](V41-flush-says-accepted.md) | fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
+| [V42](V42-upgrade-from-the-first-release.md) | partly fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
 | [H1](H1-one-link.md) | fixed | one failed link stopped every alert |
 | [H2](H2-full-of-doubt.md) | fixed | once doubt had filled the memory, dismissing and removing did nothing |
 | [H3](H3-hand-offs-fill-the-memory.md) | partly fixed | untagged hand-offs fill the memory with no live instance |
 | [H4](H4-refused-client-stops-alerts.md) | fixed | one client whose posts were refused stopped all alerts of its types |
 | [H5](H5-partition-stands-still.md) | fixed | a Kafka partition that stood still never became a gap |
+| [H6](H6-edits-names-and-releases.md) | fixed | edits of rules, many source names, and a release exhausted the heap |
 | [H7](H7-races-without-a-bound-on-work.md) | partly fixed | races had no bound on their work |
 | [H8](H8-machines-and-addresses.md) | fixed | a drain to one machine, a reboot and two new addresses each stopped a cluster |
 | [H9](H9-full-node.md) | fixed | sources that a full node turned away were blamed as silent, and stayed out |
+| [H10](H10-three-times-capacity.md) | open | at three times capacity nothing is checked for long stretches, and recovery takes over a minute |
 | [H11](H11-commands-that-hang.md) | fixed | commands that hung or could not start |
 | [H12](H12-lane-without-voters.md) | fixed | with most voters down, a lane stopped accepting after 5 s |
-| [H13](H13-agent-backlog.md) | partly fixed | a backlog exhausted the agent's heap |
+| [H13](H13-agent-backlog.md) | fixed | memory grew with no refusal |
+| [H14](H14-instances-on-disk.md) | partly fixed | with instances on disk, cutting out a hot key stopped the cluster, and a parent's event held up other rules |
 | [H15](H15-two-voters-left.md) | fixed | after a long pause, one more kill stopped two healthy nodes |
-| [H16](H16-large-record-and-odd-204.md) | fixed | one large record ended `kafka` at every start |
+| [H16](H16-large-record-and-odd-204.md) | fixed | one large record ended `kafka`, and a 204 with a length was a failure |
+| [H17](H17-hot-key-in-nine-pieces.md) | fixed | cutting a hot key into nine pieces exhausted two heaps |
 | [S1](S1-ready-but-not.md) | fixed | `/readyz` and `status` said ready while nothing was accepted or judged |
 | [S2](S2-look-up.md) | fixed | Look up said "ended, or never began" of a live key, and showed doubt as certain |
 | [S3](S3-twins-differ-for-nothing.md) | fixed | "twins differ" when nothing was wrong |
 | [S4](S4-console.md) | partly fixed | the console showed health, rates and steps that were not so |
+| [S5](S5-loosened-oracles.md) | partly fixed | oracles that were loosened after they failed |
 | [S6](S6-pages-that-disagreed.md) | partly fixed | pages contradicted the product, or each other |
 | [S7](S7-troubles-and-false-losses.md) | fixed | destinations were told wrong things about troubles and losses |
 | [S8](S8-inspect-and-dry-run.md) | fixed | `inspect` hid instances after an edit, `--dry-run` was wrong about the past, and undeclared events were late |
@@ -108,21 +114,23 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N4](N4-bound-reaches-judged-time.md) | fixed | a newcomer's event whose bound reached judged time withdrew nothing |
 | [N5](N5-refused-lines.md) | fixed | a 422 listed only 100 refused lines, and its retry claimed them as accepted |
 | [N6](N6-status-omits-a-blind-rule.md) | fixed | with over 200 silent sources in a lane, `status` left out the rules that later ones made blind |
+| [N7](N7-new-rule-walks-from-1970.md) | fixed | a new rule's first alerts were late, since it walked from 1970 |
 | [N8](N8-failover-restarts-source-wait.md) | fixed | each change of a lane's primary started the source wait again |
-| [N10](N10-tag-of-own-times.md) | fixed | the tag of a post with its own times proved the order of that source's later events |
+| [N10](N10-tag-of-own-times.md) | fixed | the tag of a source with its own times proved the order of its later events |
 | [N11](N11-missing-first-post.md) | fixed | a numbered source's missing first post was not caught |
 | [N12](N12-drop-forgets-its-tag.md) | fixed | a Python or Node drop forgot its causal tag |
 | [N13](N13-kafka-backlog-after-outage.md) | fixed | a Kafka backlog that spanned a broker's restart was not judged in full |
 | [N14](N14-send-and-undeclared-rows.md) | fixed | `send` refused a table because of rows whose type no rule declared |
 | [N15](N15-relay-stays-with-a-cut-off-node.md) | fixed | the agent never left a node that was cut off from the others |
 | [N16](N16-spool-in-own-tmpdir.md) | fixed | a spool in the application's own temporary folder was never adopted |
-| [N17](N17-kafka-export-recipe.md) | partly fixed | the recipe for judging old Kafka records hid violations |
+| [N17](N17-kafka-export-recipe.md) | fixed | the recipe for judging old Kafka records hid violations |
 | [N18](N18-cut-off-kafka-command.md) | fixed | a `kafka` command that was cut off from the cluster kept its partitions |
 | [N19](N19-trace-overwrites-field.md) | fixed | Python's `trace=` overwrote a field named `trace` |
 | [N20](N20-dismissing-a-joined-gap.md) | fixed | dismissing a gap did nothing once a shard had joined it to another |
 | [N21](N21-old-vouch.md) | fixed | a true vouch later covered a restored or empty disk |
 | [N22](N22-two-nodes-one-id.md) | fixed | two processes ran as one node |
 | [N23](N23-stale-apply.md) | fixed | a node that woke from a pause applied an old `rules apply` over later ones |
+| [N24](N24-upgrade-changes-a-meaning.md) | partly fixed | the upgrade from 0.1.0 changes the meaning of `followed by ... never both` in mid-instance |
 | [N25](N25-drain-makes-a-gap.md) | fixed | draining a node made a gap for types that are posted without times |
 | [N26](N26-dismissal-covers-another-gap.md) | fixed | dismissing a gap also dismissed later drops of other sources |
 | [N30](N30-half-sent-post.md) | partly fixed | one client's half-sent post held up every posted type for 24 s |
@@ -139,6 +147,18 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N41](N41-uncommitted-tip.md) | fixed | after a true override, the old leader never rejoined |
 | [N42](N42-suspended-voters.md) | fixed | voters that woke after a true override made the live side stand down |
 | [N43](N43-restored-shard.md) | open | after `vouch --restored`, a shard with both twins on those two nodes never runs |
+| [N44](N44-large-posts.md) | partly fixed | a few valid posts of 4 MB killed nodes of 512m |
 | [N45](N45-replaced-machine-returns.md) | fixed | a replaced machine took its ID back during a pause of its successor |
+| [N50](N50-two-copies-at-exit.md) | fixed | each further copy of the emitter in a JVM added 5 s to its exit |
+| [N51](N51-connect-waits.md) | fixed | `connect()` took 15 s when the cluster was down and a port was open |
+| [N52](N52-exit-hook.md) | partly fixed | the last hook slowed `deleteOnExit`, and a hook that halts leaves its source open |
+| [N54](N54-poison-piles-up.md) | partly fixed | a webhook that fails on some verdicts gets the others minutes late |
+| [N55](N55-bridge-tags-run-away.md) | fixed | a bridge that tagged every event ran ahead of its own times |
+| [N56](N56-bridge-stray-stalls.md) | fixed | a bridge's second source stalled rules |
+| [N57](N57-watched-events-called-late.md) | fixed | accepted events of a watched Python source were also reported as late |
+| [N60](N60-handover-drops-a-watched-key.md) | fixed | after an edit, a live key was watched by neither text |
+| [N61](N61-late-event-judged-by-the-present.md) | partly fixed | a late event was tried against the present state |
+| [N62](N62-a-race-with-a-dropped-events-deadline.md) | fixed | a false violation where an event raced with a deadline that a dropped event had started |
+| [N63](N63-twins-differ-after-an-upgrade.md) | open | after an upgrade, twins differ about events that were dropped just before it |
 | [N90](N90-bridge-overflow-before-contact.md) | fixed | a bridge's overflow before its first contact left a gap that was too short |
 | [N91](N91-rule-that-throws.md) | fixed | a rule that threw stopped both twins and every other rule |
