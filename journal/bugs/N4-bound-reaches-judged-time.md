@@ -1,6 +1,6 @@
 # N4: a newcomer's event whose bound reached judged time withdrew nothing
 
-State: fixed
+State: partly fixed
 
 **Found by** a model, testing real processes.
 
@@ -13,3 +13,6 @@ State: fixed
 **Tests.** `OwnTimesTest`.
 
 **Cost.** Such an event's bindings are in doubt, as a late one's are, so a true violation of theirs may be a suspect. That is needed: the events that it races with may already be forgotten.
+
+**Left.** A rule's very first post without times, if it takes between about 0.3 and 1 s to reach its lane. The fix was undone there, because of [N72](N72-first-post-called-late.md).
+`OwnTimesTest.suchAPostCanWithdrawWhatItMayHaveAverted` is expected to fail.

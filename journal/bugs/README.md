@@ -111,7 +111,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N1](N1-leaders-clock-jumps-ahead.md) | partly fixed | a jump of the leader's monotonic clock became cluster time |
 | [N2](N2-followers-clock-jumps-ahead.md) | fixed | a jump of a follower's clock put its lane's frontier in the future |
 | [N3](N3-the-scouts-evidence.md) | fixed | the scout's violations had other evidence than the engine's |
-| [N4](N4-bound-reaches-judged-time.md) | fixed | a newcomer's event whose bound reached judged time withdrew nothing |
+| [N4](N4-bound-reaches-judged-time.md) | partly fixed | a newcomer's event whose bound reached judged time withdrew nothing |
 | [N5](N5-refused-lines.md) | fixed | a 422 listed only 100 refused lines, and its retry claimed them as accepted |
 | [N6](N6-status-omits-a-blind-rule.md) | fixed | with over 200 silent sources in a lane, `status` left out the rules that later ones made blind |
 | [N7](N7-new-rule-walks-from-1970.md) | fixed | a new rule's first alerts were late, since it walked from 1970 |
@@ -160,5 +160,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N61](N61-late-event-judged-by-the-present.md) | partly fixed | a late event was tried against the present state |
 | [N62](N62-a-race-with-a-dropped-events-deadline.md) | fixed | a false violation where an event raced with a deadline that a dropped event had started |
 | [N63](N63-twins-differ-after-an-upgrade.md) | open | after an upgrade, twins differ about events that were dropped just before it |
+| [N64](N64-a-review-taken-for-a-deadline.md) | fixed | the fix of V25 lasted only a minute |
+| [N72](N72-first-post-called-late.md) | fixed | a rule's first post without a time got 200, and was also reported as refused |
 | [N90](N90-bridge-overflow-before-contact.md) | fixed | a bridge's overflow before its first contact left a gap that was too short |
 | [N91](N91-rule-that-throws.md) | fixed | a rule that threw stopped both twins and every other rule |

@@ -1,0 +1,17 @@
+# N72: a rule's first post without a time got 200, and was also reported as refused
+
+State: fixed
+
+**Found by** a model that checked clients' records against the promises. The fix of N4 caused it, and no release has it.
+
+**How it showed.** With no fault, a first post that took 0.56 s, most of it a TLS handshake, gave "sent an event that was refused as late", and its true violations were suspects.
+`FeedNamesTest` failed once on a busy machine with such a suspect. I put that down to the load, and reran it three times without learning anything.
+
+**Cause.** Nobody waits for the very first post, so its bound reaches into judged time. N4's fix logs a late copy of such an event, which the engine takes for a second event.
+
+**Fix.** N4's fix is undone for posts without times, which are again treated as in baf7057. A cold client or node is that slow in plain use, while the violation that the copy could
+withdraw needs a deadline in that same half second. A notice that only withdraws, and adds no event, would serve both. It was not built.
+
+**Test.** `OwnTimesTest.aFirstPostWithoutTimesThatIsALittleSlowIsNotCalledLate`.
+
+**Cost.** That part of N4 is open again.
