@@ -10,7 +10,6 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
-import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
@@ -221,21 +220,21 @@ class ClockHolesTest {
     assertNoFalseViolation();
   }
 
-  /** Shards replay the step after the wall clocks have been set, or put right again. */
+  /** A straggler delays the verdict until the wall clocks have been set, or put right again. */
   @ParameterizedTest
   @CsvSource({"0, 600000", "600000, 0"})
-  void aReplayJudgesADateByTheSkewAtItsStep(int thenMs, int laterMs) {
-    world.network().addObserver(new SameVerdictEverywhere(cluster));
-    Application shop = connect("use");
+  void aDateIsJudgedByTheSkewAtItsStep(int thenMs, int laterMs) {
+    Application shop = connect("lease");
+    Application straggler = connect("give_back");
     setWallClocks(thenMs);
     run(3000);
-    shop.emit("use", Map.of("id", "k", "ends_s", 1L));
-    run(1000);
-    setWallClocks(laterMs);
+    straggler.host().pause();
+    shop.emit("lease", Map.of("id", "k", "ends_ms", world.trueTimeNs() / MS + 500));
     run(2000);
-    cluster.hosts().forEach(Host::kill);
-    cluster.hosts().forEach(cluster::boot);
-    run(40_000);
+    setWallClocks(laterMs);
+    run(8000);
+    straggler.host().resume();
+    run(5000);
     assertThat(subscriber.verdicts())
         .singleElement()
         .matches(verdict -> verdict.isViolation() == (thenMs == 0));
