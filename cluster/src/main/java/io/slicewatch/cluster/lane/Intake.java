@@ -195,8 +195,8 @@ final class Intake {
   }
 
   /**
-   * No event is earlier than its source promised, and a bound over the greatest is a gap anyway.
-   * A rule's first post without times is left out, since a cold start makes it this slow.
+   * No event is earlier than its source promised, and a bound over the greatest is a gap anyway. A
+   * rule's first post without times is left out, since a cold start makes it this slow.
    */
   private void noteIfPartlyLate(Source source, long sequence, long judgedNs) {
     long fromNs = Math.max(earliestNs(), Math.max(source.promiseNs, source.happenedAfterNs) + 1);
