@@ -128,9 +128,10 @@ class OldDataFoldersTest {
   }
 
   /** What becomes of such a checkpoint depends on its cut, and the twins' cuts differ. */
-  @Test
-  void twinsUpgradeOneCheckpointOfTheFirstReleaseBetweenThem() throws IOException {
-    try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-doubt.zip"))) {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0-doubt", "baf7057"})
+  void twinsUpgradeOneOldCheckpointBetweenThem(String version) throws IOException {
+    try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       audit(client, 3);
       eventually(() -> verdicts(client, "balance"), found -> found.size() > 1);

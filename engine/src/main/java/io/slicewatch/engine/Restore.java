@@ -23,8 +23,8 @@ public interface Restore {
   void finish();
 
   /**
-   * Whether a chunk so far is of release 0.1.0. What becomes of such a state depends on its cut,
-   * where doubt is blurred and some one-line forms change their meaning.
+   * Whether a chunk so far has an older format. What becomes of such a state depends on its cut,
+   * since the release that wrote it judged the events before that in its own way.
    */
-  boolean isOfFirstRelease();
+  boolean isOfOlderFormat();
 }

@@ -160,7 +160,7 @@ final class Recovery {
 
   /** Twins' checkpoints have different cuts, so only one of them upgrades its own. */
   private boolean awaitsUpgradeOf(ShardCopy twin, StateReader reader) {
-    return reader.isOfFirstRelease()
+    return reader.isOfOlderFormat()
         && twin.id() < home.copy.id()
         && home.context.monotonicNs() - startedNs < UPGRADE_PATIENCE_NS;
   }

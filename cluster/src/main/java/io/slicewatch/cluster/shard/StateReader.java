@@ -78,9 +78,9 @@ final class StateReader {
             * header.inputBytesPerSecond();
   }
 
-  /** See {@link Restore#isOfFirstRelease}. */
-  boolean isOfFirstRelease() {
-    return restore.isOfFirstRelease();
+  /** See {@link Restore#isOfOlderFormat}. */
+  boolean isOfOlderFormat() {
+    return restore.isOfOlderFormat();
   }
 
   Part finish() {

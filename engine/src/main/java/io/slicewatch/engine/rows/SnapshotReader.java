@@ -36,7 +36,7 @@ final class SnapshotReader implements Restore {
   private @Nullable RowCodec codec;
 
   private boolean overlapping;
-  private boolean isOfFirstRelease;
+  private boolean isOfOlderFormat;
   private int chunks;
   private long rows;
 
@@ -106,8 +106,8 @@ final class SnapshotReader implements Restore {
   }
 
   @Override
-  public boolean isOfFirstRelease() {
-    return isOfFirstRelease;
+  public boolean isOfOlderFormat() {
+    return isOfOlderFormat;
   }
 
   private void readHead(ByteReader in, int version) {
@@ -119,7 +119,7 @@ final class SnapshotReader implements Restore {
     ranges.add(range);
     engine.readHead(in, ranges.size() == 1);
     codec = new RowCodec(engine.sources(), version);
-    isOfFirstRelease |= version == Chunks.WITHOUT_RACES;
+    isOfOlderFormat |= version < Chunks.VERSION;
     rows = 0;
   }
 
