@@ -1,6 +1,6 @@
 # N63: after an upgrade, twins differ about events that were dropped just before it
 
-State: open
+State: fixed
 
 **Found by** a model that upgraded real nodes from baf7057 while a source dropped events.
 
@@ -9,6 +9,12 @@ State: open
 **Cause.** By reading: twins checkpoint at different cuts. One restores a drop as baf7057 judged it, and the other judges it again with the fix of V25, which doubts less.
 Any fix that changes what is kept about an event has this effect between the two cuts.
 
-**Not tried.** Twins could start from one twin's checkpoint when its format is older. Leaving old cases out of the digest would not do, since the other twin's are new.
+**Fix.** The fix of [V42](V42-upgrade-from-the-first-release.md) was only for 0.1.0. Now, for any older format of snapshot, one twin upgrades its checkpoint and the other takes its state.
+Leaving old cases out of the digest would not do, since the other twin's are new.
 
-**Left.** All of it, and it has no JUnit test, which would need two twins' checkpoints from the older build. Dismissing those gaps should end it, which was not tried.
+**Test.** `OldDataFoldersTest.twinsUpgradeOneOldCheckpointBetweenThem` tests only that one twin takes the other's state. The reproduction on real processes passed, in one run.
+
+**Cost.** At such an upgrade each shard's state is copied once, and the second twin waits for the first.
+
+**Left.** If the first twin is not running within two minutes, or the map has it as down, the second upgrades its own checkpoint, and they may differ. A release that changes a judgement must also raise the snapshot's
+format to get this.
