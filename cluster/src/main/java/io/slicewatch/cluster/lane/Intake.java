@@ -83,7 +83,7 @@ final class Intake {
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
-    this.partlyLate = new PartlyLate(draft, gaps);
+    this.partlyLate = new PartlyLate(draft);
   }
 
   void take(

@@ -1,8 +1,6 @@
 package io.slicewatch.cluster.lane;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.engine.gaps.GapNotice;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,54 +11,45 @@ import java.util.List;
  */
 final class PartlyLate {
   private record Event(
-      Source source, int schema, long sequence, byte[] keys, long fromNs, long untilNs) {
-    String type() {
-      return source.declarations.names.get(schema);
-    }
-  }
+      Source source, int schema, long sequence, byte[] keys, long fromNs, long untilNs) {}
 
   private final Draft draft;
-  private final SourceGaps gaps;
   private final List<Event> events = new ArrayList<>();
 
-  PartlyLate(Draft draft, SourceGaps gaps) {
+  PartlyLate(Draft draft) {
     this.draft = draft;
-    this.gaps = gaps;
   }
 
   void add(Source source, int schema, long sequence, byte[] keys, long fromNs, long untilNs) {
     events.add(new Event(source, schema, sequence, keys, fromNs, untilNs));
   }
 
+  /** All keep their keys, however many they are, since no event of any other key is missing. */
   void log() {
-    if (events.size() > GapNotice.Stretch.MOST_KEYED_DROPS) {
-      gaps.stretch(
-          events.getFirst().source,
-          events.stream().map(Event::type).distinct().toList(),
-          events.stream().mapToLong(Event::fromNs).min().orElseThrow(),
-          events.stream().mapToLong(Event::untilNs).max().orElseThrow(),
-          Gap.Reason.LATE);
-    } else if (!events.isEmpty()) {
-      events.forEach(this::logKeys);
+    Source last = null;
+    for (Event event : events) {
+      Source source = event.source;
+      if (last == null || !last.declarations.equals(source.declarations)) {
+        draft.note(new Note.Types(source.declarations.schemas));
+      }
+      if (!source.equals(last)) {
+        // With an incarnation of their own, they are not taken for the accepted events.
+        long incarnation = Hashing.komihash5_0().hashLongToLong(source.info.incarnation());
+        draft.note(new Note.Passing(source.info.name(), incarnation, event.sequence));
+      }
+      last = source;
+      long errorNs = Math.ceilDiv(event.untilNs - event.fromNs, 2);
+      draft.refused(
+          LaneSource.PASSING,
+          new RefusedEvent(
+              event.sequence,
+              false,
+              event.untilNs + 1,
+              event.untilNs - errorNs,
+              errorNs,
+              event.schema,
+              event.keys));
     }
     events.clear();
-  }
-
-  /** It gets an incarnation of its own, so that it is not taken for the accepted event. */
-  private void logKeys(Event event) {
-    long incarnation = Hashing.komihash5_0().hashLongToLong(event.source.info.incarnation());
-    long errorNs = Math.ceilDiv(event.untilNs - event.fromNs, 2);
-    draft.note(new Note.Types(List.of(event.source.declarations.schemas.get(event.schema))));
-    draft.note(new Note.Passing(event.source.info.name(), incarnation, event.sequence));
-    draft.refused(
-        LaneSource.PASSING,
-        new RefusedEvent(
-            event.sequence,
-            false,
-            event.untilNs + 1,
-            event.untilNs - errorNs,
-            errorNs,
-            0,
-            event.keys));
   }
 }

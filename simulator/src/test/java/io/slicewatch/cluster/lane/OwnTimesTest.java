@@ -350,6 +350,20 @@ class OwnTimesTest {
     assertThat(rig.transcript).containsExactly("a");
   }
 
+  @Test
+  void manyEventsThatArePartlyLateKeepTheirKeys() {
+    rig.run(2000);
+    Posted posted = new Posted(RULES);
+    for (int i = 0; i < 1500; i++) {
+      posted.line("shop", i % 2 == 0 ? "tick" : "login", "k" + i, rig.nowNs(), Post.ABSENT, false);
+    }
+    send(posted.as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(900 * MS, rig.nowNs(), true)));
+
+    assertThat(rig.notices).isEmpty();
+    assertThat(rig.refusals).hasSize(1500);
+    assertThat(rig.transcript).endsWith("refused k1499");
+  }
+
   private void promise(long promiseNs, boolean closes) {
     Post.Part part = part(new Post.OwnTimes(0, promiseNs, closes), 0);
     send(new Post(List.of(RULES.event("tick")), List.of(part), new byte[0], null));
