@@ -9,6 +9,7 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
+import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -278,6 +279,28 @@ class OwnTimesTest {
   }
 
   @Test
+  void aFirstPostWithoutTimesThatIsALittleSlowIsNotCalledLate() {
+    sendFirstPostSlowly();
+
+    assertThat(rig.transcript).containsExactly("first");
+  }
+
+  @Test
+  @KnownBug("N4")
+  void suchAPostCanWithdrawWhatItMayHaveAverted() {
+    sendFirstPostSlowly();
+
+    assertThat(rig.refusals.size() + rig.notices.size()).isPositive();
+  }
+
+  private void sendFirstPostSlowly() {
+    rig.run(3000);
+    Post first = new Posted(RULES).event("", "tick", "first").unnumbered();
+    long nowNs = rig.nowNs();
+    send(first.with(first.parts(), new Post.Arrival(nowNs - 900 * MS, nowNs, 0, 890 * MS)));
+  }
+
+  @Test
   void aFailoverDoesNotStartTheWaitForASilentSourceAgain() {
     promise(rig.nowNs(), false);
     rig.run(26_000);
@@ -348,6 +371,20 @@ class OwnTimesTest {
     send(narrow.with(tick.as(Post.Numbering.CLIENT, 1, 0, wide).parts(), null));
 
     assertThat(rig.transcript).containsExactly("a");
+  }
+
+  @Test
+  void manyEventsThatArePartlyLateKeepTheirKeys() {
+    rig.run(2000);
+    Posted posted = new Posted(RULES);
+    for (int i = 0; i < 1500; i++) {
+      posted.line("shop", i % 2 == 0 ? "tick" : "login", "k" + i, rig.nowNs(), Post.ABSENT, false);
+    }
+    send(posted.as(Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(900 * MS, rig.nowNs(), true)));
+
+    assertThat(rig.notices).isEmpty();
+    assertThat(rig.refusals).hasSize(1500);
+    assertThat(rig.transcript).endsWith("refused k1499");
   }
 
   private void promise(long promiseNs, boolean closes) {
