@@ -181,7 +181,8 @@ final class Recovery {
             .filter(seat -> all.values().stream().anyMatch(other -> other.replaces(seat)))
             .count();
     // Those that are left must commit a map that seats a restarted voter.
-    if ((emptySeats > 0 ? emptySeats + stalledSeats(newest, all) : 0) * 2 >= newest.seats().size()) {
+    if ((emptySeats > 0 ? emptySeats + stalledSeats(newest, all) : 0) * 2
+        >= newest.seats().size()) {
       return false;
     }
     List<Standing> running =
