@@ -159,8 +159,10 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N60](N60-handover-drops-a-watched-key.md) | fixed | after an edit, a live key was watched by neither text |
 | [N61](N61-late-event-judged-by-the-present.md) | partly fixed | a late event was tried against the present state |
 | [N62](N62-a-race-with-a-dropped-events-deadline.md) | fixed | a false violation where an event raced with a deadline that a dropped event had started |
-| [N63](N63-twins-differ-after-an-upgrade.md) | open | after an upgrade, twins differ about events that were dropped just before it |
+| [N63](N63-twins-differ-after-an-upgrade.md) | fixed | after an upgrade, twins differ about events that were dropped just before it |
 | [N64](N64-a-review-taken-for-a-deadline.md) | fixed | the fix of V25 lasted only a minute |
+| [N65](N65-accepted-first-post-blinds-all-keys.md) | fixed | a newcomer's fully accepted first post put every key in doubt |
+| [N70](N70-replaced-agent-keeps-old-host.md) | fixed | a Python source kept its first agent's host, so `--live-hosts` retired it |
 | [N72](N72-first-post-called-late.md) | fixed | a rule's first post without a time got 200, and was also reported as refused |
 | [N90](N90-bridge-overflow-before-contact.md) | fixed | a bridge's overflow before its first contact left a gap that was too short |
 | [N91](N91-rule-that-throws.md) | fixed | a rule that threw stopped both twins and every other rule |

@@ -358,6 +358,7 @@ final class LaneState implements RecordSink {
         declare(source(declared.ref()), declared.types().stream().map(EventSchema::of).toList());
         source(declared.ref()).listing = declared.listing();
       }
+      case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
       case Note.Delay more -> delays.add(more);
       case Note.DelayOver _ -> delays.clear();

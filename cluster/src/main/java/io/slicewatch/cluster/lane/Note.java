@@ -30,7 +30,8 @@ sealed interface Note {
           Bookmarked.class,
           Delay.class,
           DelayOver.class,
-          Silent.class);
+          Silent.class,
+          Rehosted.class);
 
   /**
    * A source's first contact.
@@ -112,6 +113,9 @@ sealed interface Note {
    * @param listing see {@link Source#listing}
    */
   record Declared(int ref, List<String> types, long listing) implements Note {}
+
+  /** A relayed log's agent is on another host than it was. */
+  record Rehosted(int ref, String host) implements Note {}
 
   /** The time of the last event of one of a relayed log's sources. See {@link LastTimes}. */
   record Reached(long incarnation, long lastNs) implements Note {}

@@ -97,6 +97,10 @@ final class PostedSources {
     boolean isNew = draft.state().find(hello.source(), 0) == null;
     Source source = registry.open(hello, draft.state().nextPostedRef(), nowNs);
     gather(source, post);
+    String host = hello.source().host();
+    if (!host.equals(Posts.HOST) && !host.equals(source.info.host())) {
+      draft.note(new Note.Rehosted(source.ref(), host));
+    }
     if (isNew && hello.earliestNs() <= 1) {
       source.promiseNs = draft.state().floorNs(source);
     }

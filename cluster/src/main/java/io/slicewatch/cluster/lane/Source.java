@@ -97,6 +97,10 @@ final class Source {
     info = declaring(info, others);
   }
 
+  void rehost(String host) {
+    info = new SourceInfo(info.name(), info.incarnation(), host, info.pid(), info.ownTimes(), declarations.schemas);
+  }
+
   private static SourceInfo declaring(SourceInfo info, Declarations declarations) {
     return new SourceInfo(
         info.name(),

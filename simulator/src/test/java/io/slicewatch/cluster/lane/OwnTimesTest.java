@@ -313,6 +313,24 @@ class OwnTimesTest {
   }
 
   @Test
+  void aLogHasTheHostOfItsLatestAgent() {
+    sendFromAgent("gone");
+    sendFromAgent("alive");
+    rig.failOver(100);
+    rig.run(3000);
+    rig.tell(new LaneMessage.Retire(Set.of(), Set.of("alive")));
+    rig.run(200);
+
+    assertThat(rig.toAgent).contains(new LaneMessage.Retired(List.of(), List.of()));
+  }
+
+  private void sendFromAgent(String host) {
+    Post plain = relayed(new Posted(RULES), 5, rig.nowNs(), false);
+    Post.Relay relay = new Post.Relay(5, 0, true, List.of(), Set.of(), host, null);
+    send(new Post(plain.schemas(), plain.parts(), plain.values(), null, relay));
+  }
+
+  @Test
   void aLogKeepsItsBookmarkAndItsHostThroughAFailover() {
     Post plain = relayed(new Posted(RULES), 5, rig.nowNs(), false);
     Post.Relay relay = new Post.Relay(5, 0, true, List.of(), Set.of(), "gone", 7L);
