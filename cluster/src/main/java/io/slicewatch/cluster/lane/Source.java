@@ -98,7 +98,14 @@ final class Source {
   }
 
   void rehost(String host) {
-    info = new SourceInfo(info.name(), info.incarnation(), host, info.pid(), info.ownTimes(), declarations.schemas);
+    info =
+        new SourceInfo(
+            info.name(),
+            info.incarnation(),
+            host,
+            info.pid(),
+            info.ownTimes(),
+            declarations.schemas);
   }
 
   private static SourceInfo declaring(SourceInfo info, Declarations declarations) {
