@@ -63,7 +63,7 @@ final class Leader {
     this.clock = clock;
     this.token = context.random().nextLong();
     this.draft = new Draft(context, consensus, map);
-    this.feed = new MapFeed(context, map);
+    this.feed = new MapFeed(context, map, consensus::lapsedNs);
     this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
     this.liveness = new Liveness(map, context.monotonicNs());
     this.shunning = new Shunning(self, liveness);

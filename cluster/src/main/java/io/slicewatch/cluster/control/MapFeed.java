@@ -4,7 +4,9 @@ import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Leadership;
 import io.slicewatch.cluster.control.ControlMessage.Pulse;
 import io.slicewatch.cluster.control.ControlMessage.Push;
+import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Lineage;
 import io.slicewatch.cluster.map.MapDelta;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.PackedMap;
@@ -14,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +34,14 @@ final class MapFeed {
   private static final int RELAYS = 2;
 
   private final Context context;
+  private final LongSupplier lapsedNs;
   private final ArrayDeque<MapDelta> recent = new ArrayDeque<>();
   private ClusterMap map;
   private @Nullable PackedMap packed;
 
-  MapFeed(Context context, ClusterMap map) {
+  MapFeed(Context context, ClusterMap map, LongSupplier lapsedNs) {
     this.context = context;
+    this.lapsedNs = lapsedNs;
     this.map = map;
   }
 
@@ -65,7 +70,7 @@ final class MapFeed {
     for (List<Integer> group : groups.values()) {
       int relays = Math.min(RELAYS, group.size());
       List<Integer> rest = List.copyOf(group.subList(relays, group.size()));
-      Push push = new Push(leadership, map.ancestry(), delta, rest);
+      Push push = new Push(leadership, ancestry(), delta, rest);
       group.subList(0, relays).forEach(relay -> context.send(Address.agent(relay), push));
     }
   }
@@ -78,7 +83,14 @@ final class MapFeed {
   }
 
   void call(int node, Leadership leadership) {
-    context.send(Address.agent(node), new Push(leadership, map.ancestry(), null, List.of()));
+    context.send(Address.agent(node), new Push(leadership, ancestry(), null, List.of()));
+  }
+
+  /** Owns up to a lapse that is in no map yet, or those who overrode it would stand down. */
+  private Ancestry ancestry() {
+    Lineage lineage = map.control().lineage();
+    long resumedNs = Math.max(lineage.resumedNs(), lapsedNs.getAsLong());
+    return new Ancestry(lineage.resumedAt(resumedNs), map.version());
   }
 
   Pulse pulse(Leadership leadership, Heartbeat heartbeat, long clusterNs, boolean disksAreLow) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.consensus.RaftWire;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Network;
 import java.util.List;
@@ -159,6 +160,54 @@ class PartedHistoriesTest {
 
       rig.set(2, "later");
       assertThat(reasons(rig, 2)).anyMatch(reason -> reason.contains("Two controllers"));
+    }
+  }
+
+  @Test
+  void votersThatStillListenAfterASuspensionDoNotMakeTheOverridingSideStandDown() {
+    try (ControlRig rig = ControlRig.started(1, 4, 2)) {
+      rig.run(5);
+      rig.host(1).losePower();
+      rig.await("node 1 is down", 10, () -> !rig.map(0).isUp(1));
+      assertThat(rig.map(0).voters()).containsExactlyInAnyOrder(0, 1, 2);
+      rig.host(3).losePower();
+      rig.set(0, "only on nodes 0 and 2");
+      List.of(0, 2).forEach(node -> rig.host(node).suspend());
+      List.of(1, 3).forEach(rig::boot);
+      rig.run(5);
+      override(rig, 1, 0, 2);
+
+      List.of(0, 2).forEach(node -> rig.host(node).resume());
+      rig.run(15);
+
+      for (int node : List.of(1, 3)) {
+        assertThat(reasons(rig, node))
+            .noneMatch(reason -> reason.contains("stood down"))
+            .anyMatch(reason -> reason.contains("Two controllers"));
+        rig.set(node, "later");
+      }
+    }
+  }
+
+  @Test
+  void aVoterThatWasPausedDoesNotWaitForTheLeaderThatItHasFollowedSince() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      rig.host(0).pause();
+      rig.run(6);
+      rig.host(0).resume();
+      rig.run(2.5);
+      int leader = rig.status(0).leader();
+      assertThat(leader).isNotZero();
+      // Only node 0 can win the election.
+      rig.world
+          .network()
+          .setFilter((from, _, sent) -> from.node() != 0 && sent instanceof RaftWire.Candidacy);
+
+      rig.host(leader).losePower();
+
+      rig.await("a failover", 4, rig::allReady);
+      assertThat(rig.status(0).leader()).isZero();
     }
   }
 

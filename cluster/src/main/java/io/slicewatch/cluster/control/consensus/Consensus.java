@@ -306,6 +306,8 @@ public final class Consensus {
     } else if (group != null) {
       if (message instanceof RaftWire.Append || message instanceof RaftWire.Appended) {
         lapses.heard();
+        // A leader sends no heartbeat to its followers, and may be dead when one of them leads.
+        lapses.heardFrom(from.node());
       }
       group.receive(from.node(), message);
       if (ledger.isStalled() && standing().holdsUpTwoSeats()) {
