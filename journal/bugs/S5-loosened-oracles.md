@@ -24,6 +24,10 @@ Some checks failed right runs, and were replaced:
 | No gap for a fault of the cluster | The cluster now reports an outage that it could not measure | Allowed only in a run that did guess, after a loss of power with a cut, a delay or a pause, or after two that left no node with the time |
 | An accepted event is never late | One whose bound reaches into judged time is now logged as late too | No violation is demanded after it, if its loss was excused anyway and its binding names that gap |
 
+A model that had written none of this then read every changed test. It found 35 changes sound, and six that were looser than they need be. Five were tightened: a guess is excused only if
+no node had the time, a wait for a vouch only while no leader gave it, and a late gap only for the events that it overlaps. Two marks of fixed bugs went. The old seeds also run
+without the new fault, which had changed their draws.
+
 **Test.** `PlantedBugsTest` still catches every planted bug. **Cost.** `SeedsTest` has three times the seeds, and runs four at a time.
 
 **Left.**
@@ -31,5 +35,6 @@ Some checks failed right runs, and were replaced:
 - In seed 64000117 a failure under a `delayed` gap is neither a violation nor a suspect. It was not traced.
 - Seed 63000155 has a suspect where the oracle demands a violation, among holds that race with a close. It was not traced.
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
+- The sixth: the reference interpreter shares `Handover` with the product, so the property tests of edits compare that decision with itself. N60 was in that class.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
 - `RacesPropertyTest`'s single bound for rules that store times, and `faultcheck`'s failing of a lawful mass loss, were not looked at.

@@ -98,7 +98,7 @@ final class Guesses implements Network.Observer {
   private void allow(int node) {
     boolean wasCutOff = lately(OUTAGES) > 0 && lately(HINDRANCES) > 0;
     Invariant.NO_NEEDLESS_DOUBT.require(
-        wasCutOff || (allLostTheTime && lately(OUTAGES) > 1),
+        allLostTheTime && (wasCutOff || lately(OUTAGES) > 1),
         () -> "no fault explains why node " + node + " had to guess the time");
     tenants.forEach(tenant -> tenant.clients().forEach(client -> client.allowClockGap(REACH)));
   }

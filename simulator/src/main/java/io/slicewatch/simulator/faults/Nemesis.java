@@ -51,7 +51,6 @@ public final class Nemesis {
   private final Map<Fault, Integer> struck = new EnumMap<>(Fault.class);
   private boolean stopped;
   private boolean lostNode;
-  private long lostNodeNs = Long.MAX_VALUE;
   private boolean drained;
 
   /**
@@ -154,7 +153,7 @@ public final class Nemesis {
             && actor.status().role() == LogStatus.Role.WAITING
             && actor.status().waitingFor() == nodes.fragile().id()) {
           schedule.note("the operator vouches for node " + node);
-          limits.waitedSince(lostNodeNs);
+          limits.waitedSince(guesses.answeredNs());
           operator.request(new Request.Vouch(node), _ -> {});
         }
       }
@@ -251,7 +250,6 @@ public final class Nemesis {
   private void loseNode() {
     if (canSpareANode()) {
       lostNode = true;
-      lostNodeNs = cluster.world().trueTimeNs();
       schedule.note("NODE_LOSS of node " + nodes.fragile().id());
       cluster.giveUp(nodes.fragile());
     }

@@ -204,14 +204,15 @@ final class RuleJudge {
    * An event that might rightly have been refused can be accepted, and late for part of its bound.
    */
   private long firstPartlyLateNs(Slice slice, List<Verdict> own) {
-    Set<String> lateClients =
+    List<Verdict.Gap> late =
         own.stream()
             .flatMap(verdict -> verdict.gaps().stream())
             .filter(gap -> gap.cause().equals("late"))
-            .map(Verdict.Gap::source)
-            .collect(Collectors.toSet());
+            .distinct()
+            .toList();
     return slice.events().stream()
-        .filter(event -> lateClients.contains(event.emission().client()))
+        .filter(event -> late.stream().anyMatch(gap -> gap.source().equals(event.emission().client())
+            && gap.fromNs() <= event.latestNs() && event.earliestNs() <= gap.untilNs()))
         .filter(event -> tenant.history().mayBeLost(event.emission()))
         .mapToLong(TrueEvent::earliestNs)
         .min()
