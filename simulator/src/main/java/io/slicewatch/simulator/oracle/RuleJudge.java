@@ -211,8 +211,12 @@ final class RuleJudge {
             .distinct()
             .toList();
     return slice.events().stream()
-        .filter(event -> late.stream().anyMatch(gap -> gap.source().equals(event.emission().client())
-            && gap.fromNs() <= event.latestNs() && event.earliestNs() <= gap.untilNs()))
+        .filter(event ->
+            late.stream()
+                .anyMatch(gap ->
+                    gap.source().equals(event.emission().client())
+                        && gap.fromNs() <= event.latestNs()
+                        && event.earliestNs() <= gap.untilNs()))
         .filter(event -> tenant.history().mayBeLost(event.emission()))
         .mapToLong(TrueEvent::earliestNs)
         .min()
