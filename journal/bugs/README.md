@@ -165,5 +165,7 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N70](N70-replaced-agent-keeps-old-host.md) | fixed | a Python source kept its first agent's host, so `--live-hosts` retired it |
 | [N71](N71-bad-disk-gets-its-vote-back.md) | fixed | with one hung disk of three, a pause of another node stopped the controller |
 | [N72](N72-first-post-called-late.md) | fixed | a rule's first post without a time got 200, and was also reported as refused |
+| [N80](N80-failover-after-a-pause.md) | fixed | a failover took 10 s if the next leader had just been paused |
+| [N81](N81-calls-before-the-lapse-is-committed.md) | fixed | a leader that was still listening made the overriding side stand down |
 | [N90](N90-bridge-overflow-before-contact.md) | fixed | a bridge's overflow before its first contact left a gap that was too short |
 | [N91](N91-rule-that-throws.md) | fixed | a rule that threw stopped both twins and every other rule |
