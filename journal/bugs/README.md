@@ -169,3 +169,4 @@ N was found while they were being fixed, and some of those came from a fix. Numb
 | [N81](N81-calls-before-the-lapse-is-committed.md) | fixed | a leader that was still listening made the overriding side stand down |
 | [N90](N90-bridge-overflow-before-contact.md) | fixed | a bridge's overflow before its first contact left a gap that was too short |
 | [N91](N91-rule-that-throws.md) | fixed | a rule that threw stopped both twins and every other rule |
+| [N92](N92-fault-check-ignored-a-bound.md) | fixed | the fault check demanded a violation within an error bound of the end of a rule's past |

@@ -82,7 +82,8 @@ final class GapOracle {
     Truth edited = after(pass.time(), revised);
     boolean mayRace = oracle.bounds.later(pass.time(), badge, 3 * SECOND) == Truth.MAYBE;
     oracle.due(broken.and(edited.not()), mayRace, slice, "no badge in revision 1", pass.time());
-    Truth remembered = after(pass.time(), revised.plus(3 * SECOND));
+    // The pass may race with the end of a badge that the rule has not seen.
+    Truth remembered = after(oracle.bounds.around(pass.time()), revised.plus(3 * SECOND));
     oracle.due(
         broken.and(edited).and(remembered.or(Truth.MAYBE)),
         mayRace,
