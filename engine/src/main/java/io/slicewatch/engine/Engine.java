@@ -83,6 +83,9 @@ public interface Engine extends Instances, AutoCloseable {
   /** Returns the engine's reasoning about gaps. */
   GapHooks gaps();
 
+  /** Has it asked again for its {@linkplain GapHooks#interest interest} in a rule. */
+  void askGaps(int rule);
+
   /**
    * Returns the engine's reasoning about races. Events whose times have an error must be shown to
    * it before they are applied, as an inbox does.

@@ -224,7 +224,7 @@ public final class BindingMap {
         : slots.binding(slots.at(0));
   }
 
-  long firstDueNs() {
+  public long firstDueNs() {
     return slots == null || slots.size() == 0 ? Long.MAX_VALUE : slots.dueNs(slots.at(0));
   }
 

@@ -1,5 +1,9 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.Map;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.Timer;
@@ -69,6 +73,7 @@ final class Case {
   boolean hasInexactTimes;
 
   Straying straying = Straying.NONE;
+  Leeway leeway = Leeway.NONE;
 
   /** The first deadline that the last step met, and may have ended. It is not stored. */
   private long metDeadlineNs = Timer.NEVER;
@@ -108,6 +113,7 @@ final class Case {
     extended.drops = drops;
     extended.hasInexactTimes = hasInexactTimes;
     extended.straying = straying.inherited();
+    extended.leeway = leeway;
     return extended;
   }
 
@@ -137,9 +143,36 @@ final class Case {
     return false;
   }
 
-  /** Whether an event at a time may have come before the step that ended a drop's effect. */
+  /** Whether an event at a time may race with an earlier one, or the end of a drop's effect. */
   boolean isSettling(long timeNs) {
-    return !drops.isEmpty() && timeNs < straying.overNs();
+    return timeNs < settledNs();
+  }
+
+  long settledNs() {
+    long racingNs = Times.plus(leeway.racingNs(), Protocol.MAX_ERROR_NS + 1L);
+    return drops.isEmpty() ? racingNs : Math.max(racingNs, straying.overNs());
+  }
+
+  /** What the hidden worlds rest on, if there are any. */
+  @Nullable Cause hiddenCause() {
+    return IntStream.range(0, possible.length)
+        .filter(this::isAbout)
+        .mapToObj(level -> possible[level].hidden())
+        .flatMap(List::stream)
+        .map(world -> Objects.requireNonNull(world.cause()))
+        .reduce(Cause::join)
+        .orElse(null);
+  }
+
+  /** Lets the instances that an event with some parameters can reach be anything at all. */
+  void blur(int mask, @Nullable Cause cause) {
+    Belief[] anything = shape.anything.at(nextNs);
+    for (int level = 0; level < possible.length; level++) {
+      if (RuleShape.inside(mask, shape.levels[level])) {
+        List<World> worlds = anything[level].worlds();
+        possible[level] = possible[level].join(worlds.stream().map(w -> w.restingOn(cause)).toList());
+      }
+    }
   }
 
   /** Notes an event that is taken while astray, or that makes it so. */
@@ -165,6 +198,7 @@ final class Case {
   void strayThrough(long deadlineNs) {
     if (hasFired && straying.hasErrorBounds()) {
       hasInexactTimes = true;
+      leeway = leeway.firedAt(deadlineNs);
       straying = straying.until(Value.later(deadlineNs, Protocol.MAX_ERROR_NS)).raced();
     }
   }
@@ -255,6 +289,55 @@ final class Case {
       fire(timeline, stopNs, listener);
     }
     drift(timeline, timeNs);
+  }
+
+  /**
+   * Does the same for an event whose time may be off. A timer that no row has may then fire on
+   * either side of it. The search for races tries those of the rows.
+   */
+  void meet(Timeline timeline, long timeNs, long errorNs, TimerListener listener) {
+    long slackNs = errorNs + leeway.errorNs();
+    leeway = leeway.withError(errorNs);
+    if (slackNs == 0) {
+      reach(timeline, timeNs, listener);
+      return;
+    }
+    reach(timeline, Math.max(nextNs, timeNs - slackNs), listener);
+    Belief[] early = possible.clone();
+    reach(timeline, timeNs, listener);
+    boolean wasKnown = reported && hasOnePlainWorld();
+    for (int level = 0; level < possible.length; level++) {
+      List<World> more = early[level].keeping(timeline::allows).hidden();
+      more.removeIf(w -> w.deadlineNs().high() >= timeNs || w.deadlineNs().high() < timeNs - slackNs);
+      more.addAll(firedBy(timeNs + slackNs, level));
+      possible[level] = more.isEmpty() ? possible[level] : possible[level].join(more);
+    }
+    if (!drops.isEmpty() && leeway.firedNs() >= timeNs - slackNs) {
+      blur(0, null);
+    }
+    reported &= !wasKnown || hasOnePlainWorld();
+  }
+
+  /** What becomes of the worlds that are not the row's, if their timers fire by a time. */
+  private List<World> firedBy(long timeNs, int level) {
+    List<Move> moves = new ArrayList<>();
+    for (World world : possible[level].worlds()) {
+      Value dueNs = world.deadlineNs();
+      boolean isRows = world.isPlain() && (drops.isEmpty() || base[level].only().covers(world));
+      if (dueNs.low() <= timeNs && !isRows) {
+        Value firesNs = Value.between(dueNs.low(), Math.min(dueNs.high(), timeNs));
+        new Step(shape, Step.TIMER, Map.of(), firesNs, false).move(world, level, possible, moves);
+      }
+    }
+    return destinations(moves);
+  }
+
+  /**
+   * Whether it is known what the dropped events did. When error bounds end that, the next step that
+   * may fail is news again.
+   */
+  boolean hasOnePlainWorld() {
+    return Arrays.stream(possible).allMatch(belief -> belief.keeping(_ -> false).isExact());
   }
 
   /** Goes on through the timers of this time. */

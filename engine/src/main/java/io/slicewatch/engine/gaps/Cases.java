@@ -117,34 +117,35 @@ final class Cases {
   /**
    * Returns the cases that an event matches, just before it. The caller must drain them.
    *
+   * @param errorNs how far its time may be off
    * @param all whether to open cases for bindings that no stored case bears on
    */
-  ScratchMap<Case> matching(Binding event, long timeNs, boolean all, TimerListener listener) {
+  ScratchMap<Case> matching(Binding event, long timeNs, long errorNs, boolean all, TimerListener listener) {
     table.forEachContaining(
         event,
         binding -> {
           Case stored = get(binding);
-          stored.reach(timeline, timeNs, listener);
+          stored.meet(timeline, timeNs, errorNs, listener);
           opened.put(binding, stored);
         });
     boolean opensOwn = shape.isScope(event.mask()) && (all || isUnderCase(event));
     if (event.mask() != shape.version.fullMask() && (all || opensOwn)) {
-      openUnder(event, timeNs);
+      openUnder(event, timeNs, errorNs);
     }
     if (opensOwn && !opened.has(event)) {
-      opened.put(event, open(event, rowOf(event), timeNs));
+      opened.put(event, open(event, rowOf(event), timeNs, errorNs));
     }
     return opened;
   }
 
   /** Opens the cases of the rows and the marks that contain a partial binding, and have none. */
-  private void openUnder(Binding part, long timeNs) {
+  private void openUnder(Binding part, long timeNs, long errorNs) {
     rows.forEachContaining(
         shape.version.index(),
         part,
         row -> {
           if (!table.has(row.binding())) {
-            opened.put(row.binding(), open(row.binding(), row, timeNs));
+            opened.put(row.binding(), open(row.binding(), row, timeNs, errorNs));
           }
         });
     marks.forEachContaining(
@@ -152,18 +153,23 @@ final class Cases {
         timeNs,
         marked -> {
           if (!table.has(marked) && rowOf(marked) == null) {
-            opened.put(marked, open(marked, null, timeNs));
+            opened.put(marked, open(marked, null, timeNs, errorNs));
           }
         });
   }
 
   /** Returns one binding's case just before an event at this time, for reading. */
   Case peek(Binding binding, long timeNs) {
+    return peek(binding, timeNs, 0);
+  }
+
+  /** Does the same for an event whose time may be off. */
+  Case peek(Binding binding, long timeNs, long errorNs) {
     Case stored = find(binding);
     if (stored == null) {
-      return open(binding, rowOf(binding), timeNs);
+      return open(binding, rowOf(binding), timeNs, errorNs);
     }
-    stored.reach(timeline, timeNs, TimerListener.NOBODY);
+    stored.meet(timeline, timeNs, errorNs, TimerListener.NOBODY);
     return stored;
   }
 
@@ -189,13 +195,17 @@ final class Cases {
     return open(binding, row, timeNs, 0);
   }
 
-  /** Does the same for steps whose times may be off, which is as if each gap were wider. */
-  Case open(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
+  /**
+   * Does the same for a step whose time may be off. With that and the row's own errors, it is as if
+   * each gap were wider.
+   */
+  Case open(Binding binding, @Nullable Instance row, long timeNs, long errorNs) {
+    long marginNs = Math.max(errorNs, row == null ? 0 : row.story().worstErrorNs());
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
         above == null
             ? presume(binding, row, timeNs, marginNs)
-            : peek(above, timeNs).extendedTo(binding);
+            : peek(above, timeNs, errorNs).extendedTo(binding);
     for (int mask : shape.partMasks) {
       if (!shape.isScope(mask) && table.hasPart(binding, mask)) {
         Case pin = peek(binding.project(mask), timeNs);
@@ -221,6 +231,7 @@ final class Cases {
 
   private Case presume(Binding binding, @Nullable Instance given, long timeNs, long marginNs) {
     Case presumed = fromRows(binding, given, timeNs);
+    presumed.leeway = Leeway.NONE.withError(marginNs);
     Instance row = binding.mask() == shape.version.fullMask() ? given : null;
     Standing standing =
         marker.isNeeded() ? standingForReplay(binding, row, timeNs, marginNs) : null;
@@ -335,7 +346,7 @@ final class Cases {
     if (doubt.reviewNs <= timeNs) {
       doubt.reviewNs = Value.later(timeNs, Math.max(Marker.GRACE_NS, timeNs - doubt.touchedNs));
     }
-    long settledNs = doubt.isSettling(timeNs) ? doubt.straying.overNs() : Timer.NEVER;
+    long settledNs = doubt.isSettling(timeNs) ? doubt.settledNs() : Timer.NEVER;
     put(doubt, Math.min(dueNs(doubt), settledNs));
   }
 
@@ -393,7 +404,7 @@ final class Cases {
 
   private void storeUnder(Instance parent) {
     long deadlineNs = parent.deadlineNs();
-    openUnder(parent.binding(), deadlineNs);
+    openUnder(parent.binding(), deadlineNs, 0);
     opened.drain((_, doubt) -> {
       doubt.touchedNs = deadlineNs;
       doubt.reviewNs = Value.later(deadlineNs, Marker.GRACE_NS);

@@ -39,8 +39,9 @@ final class DoubtCodec {
       writeAll(out, doubt.possible[level].worlds(), DoubtCodec::writeWorld);
     }
     writeAll(out, doubt.drops, DoubtCodec::writeNotice);
-    if (!doubt.straying.equals(Straying.NONE)) {
+    if (!doubt.straying.equals(Straying.NONE) || !doubt.leeway.equals(Leeway.NONE)) {
       doubt.straying.write(out);
+      doubt.leeway.write(out);
     }
     return out.toArray();
   }
@@ -61,6 +62,7 @@ final class DoubtCodec {
     }
     doubt.drops = in.readAll(DoubtCodec::readStretch);
     doubt.straying = in.hasMore() ? Straying.read(in) : Straying.NONE;
+    doubt.leeway = in.hasMore() ? Leeway.read(in) : Leeway.NONE;
     return doubt;
   }
 

@@ -1,17 +1,25 @@
 package io.slicewatch.engine.gaps;
 
+import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.engine.races.RaceFacts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds how a gap may spare a failing step once error bounds count. Cases take each step at its
- * stamp. But a gap that starts just after a step may hold an event that came first, and the order
- * of a race that changes nothing in the rows may matter in what a gap left.
+ * Finds how gaps and error bounds may spare a binding together. Cases take each step at its stamp,
+ * and the search for races follows only the rows.
+ *
+ * <p>So where the two meet, the binding may be in any state from then on, until its later steps
+ * tell which. They meet where events race whose order may matter in what a gap left, and where a
+ * gap may have acted on what another order left. A gap that starts just after a failing step may
+ * also hold an event that came first.
  */
 final class Edges {
   /** The hidden events that may have spared a step, and those of their gaps that start after it. */
@@ -19,33 +27,129 @@ final class Edges {
 
   private final Cases cases;
   private final Ledger ledger;
-  private final BiPredicate<Binding, Occasion.Event> hasRacer;
+  private final Supplier<RaceFacts> races;
 
-  Edges(Cases cases, Ledger ledger, BiPredicate<Binding, Occasion.Event> hasRacer) {
+  Edges(Cases cases, Ledger ledger, Supplier<RaceFacts> races) {
     this.cases = cases;
     this.ledger = ledger;
-    this.hasRacer = hasRacer;
+    this.races = races;
   }
 
-  /** Whether an event that can change a binding may have come on the other side of this one. */
-  boolean hasRacer(Binding binding, Occasion.Event event) {
-    return hasRacer.test(binding, event);
+  RaceFacts races() {
+    return races.get();
+  }
+
+  /** Whether an event may have met another instance than the trace's order gives it. */
+  boolean hasRaced(Binding binding, Occasion.Event event) {
+    return hasRacer(binding, event) || races().meetsOthers(event.id(VIOLATION, binding));
+  }
+
+  private boolean hasRacer(Binding binding, Occasion.Event event) {
+    return races().hasRacer(binding, event.id(VIOLATION, binding), event.timeNs());
+  }
+
+  /** Whether two events race that can both change an instance, of which this is one. */
+  boolean hasRival(Binding own, Occasion.Event event) {
+    return cases.shape().isWriter(event.route().trigger())
+        && races().hasRival(own, event.id(VIOLATION, own), event.timeNs());
+  }
+
+  /**
+   * Has a case take an event, and then allows for the other orders of that and its rivals.
+   *
+   * @param hasRival whether it has one among the events of its own binding's slice
+   */
+  void inAnyOrder(Case doubt, Occasion.Event event, boolean hasRival, Runnable step) {
+    RuleShape shape = cases.shape();
+    int trigger = event.route().trigger();
+    // A child's event is not in its parent's slice.
+    boolean isAfterChilds =
+        !shape.isFull(trigger)
+            && shape.isWriter(trigger)
+            && event.earliestNs() < doubt.leeway.racingNs();
+    if (!hasRival && !isAfterChilds) {
+      step.run();
+      return;
+    }
+    Cause cause = join(doubt.hiddenCause(), bearingOn(doubt.binding, event.timeNs()));
+    boolean followsDrop =
+        !doubt.drops.isEmpty()
+            && (doubt.isAstray() || event.earliestNs() < doubt.straying.latestNs());
+    step.run();
+    if (followsDrop) {
+      doubt.reported &= !doubt.hasOnePlainWorld();
+      doubt.blur(shape.mask(trigger), null);
+    } else if (cause != null) {
+      doubt.blur(shape.mask(trigger), cause);
+    }
+    if (hasRival && (followsDrop || cause != null)) {
+      doubt.leeway = doubt.leeway.racingUntil(event.latestNs());
+    }
+  }
+
+  /**
+   * Takes the next binding whose orders are about to agree again. Until now a gap may have met an
+   * instance that only another order had.
+   */
+  void settle(Case.TimerListener listener) {
+    long timeNs = races().nextSettlementNs();
+    Binding binding = races().takeSettlement();
+    Cause cause = bearingOnOtherOrders(binding, timeNs);
+    if (cause != null) {
+      cases
+          .matching(binding, timeNs, 0, true, listener)
+          .drain((_, doubt) -> {
+            doubt.blur(binding.mask(), cause);
+            cases.keep(doubt, timeNs);
+          });
+    }
+  }
+
+  /** The hidden events that may have touched a binding by a time, if any may. */
+  @Nullable Cause bearingOn(Binding binding, long timeNs) {
+    return cases.marker.isNeeded() ? allowed(cases.doubtFromNs(binding, timeNs), timeNs) : null;
+  }
+
+  /** The same for an instance that no row shows, and that is as old as the rule lets it be. */
+  private @Nullable Cause bearingOnOtherOrders(Binding binding, long timeNs) {
+    Cause own = bearingOn(binding, timeNs);
+    if (cases.presumption.isExact() || isMinted(cases.rowOf(binding))) {
+      return own;
+    }
+    long lifeNs = Value.later(cases.shape().lifetimeNs(), cases.shape().lifetimeNs());
+    long sinceNs = cases.presumption.causeAt(timeNs).fromNs();
+    return join(own, allowed(Math.max(sinceNs, Times.plus(timeNs, -lifeNs)), timeNs));
+  }
+
+  private boolean isMinted(@Nullable Instance row) {
+    return row != null
+        && cases.shape().mintedMask(row.story().openedTrigger(), row.story().openedNs()) != 0;
+  }
+
+  private @Nullable Cause allowed(long fromNs, long untilNs) {
+    Cause cause = new Cause(Cause.ALL_TYPES, fromNs, untilNs);
+    return fromNs <= untilNs && cases.timeline.allows(cause) ? cause : null;
+  }
+
+  private static @Nullable Cause join(@Nullable Cause one, @Nullable Cause other) {
+    return one == null ? other : other == null ? one : one.join(other);
   }
 
   /** Asks about a failure, while the binding's row is still as the step met it. */
   @Nullable Sparing sparing(Binding binding, Occasion step) {
     long timeNs = step.timeNs();
     Cause cause = null;
-    if (cases.marker.isNeeded()
+    if (cases.marker.isNeeded() && races().meetsOthers(step.id(VIOLATION, binding))) {
+      cause = bearingOnOtherOrders(binding, timeNs);
+    } else if (cases.marker.isNeeded()
         && step instanceof Occasion.Event event
         && hasRacer(binding, event)) {
-      cause = new Cause(Cause.ALL_TYPES, cases.doubtFromNs(binding, timeNs), timeNs);
-      cause = cause.fromNs() <= timeNs && cases.timeline.allows(cause) ? cause : null;
+      cause = bearingOn(binding, timeNs);
     }
     List<Stretch> coming =
         ledger.startsAnyAfter(timeNs) ? saving(timeNs, latestNs(binding, step)) : List.of();
     for (Stretch gap : coming) {
-      cause = cause == null ? causeIn(gap) : cause.join(causeIn(gap));
+      cause = join(cause, causeIn(gap));
     }
     return cause == null ? null : new Sparing(cause, coming);
   }

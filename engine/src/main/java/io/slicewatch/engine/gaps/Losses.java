@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Losses {
   private final Cases cases;
   private final Judge judge;
+  private final Edges edges;
 
-  Losses(Cases cases, Judge judge) {
+  Losses(Cases cases, Judge judge, Edges edges) {
+    this.edges = edges;
     this.cases = cases;
     this.judge = judge;
   }
@@ -40,7 +42,7 @@ final class Losses {
                 && shape.keepsTotals
                 && plain.reported
                 && outcome.moves().stream().map(Move::to).anyMatch(shape::hasLostTotal);
-        Case opened = isHopeless ? plain : cases.open(binding, row, event.timeNs());
+        Case opened = isHopeless ? plain : cases.open(binding, row, event.timeNs(), event.errorNs());
         opened.reported = plain.reported;
         follow(opened, step, event, drop);
       }
@@ -61,6 +63,12 @@ final class Losses {
   }
 
   private void follow(Case doubt, Step step, Occasion.Event event, Stretch drop) {
+    boolean hasRival = edges.hasRival(event.binding(), event);
+    edges.inAnyOrder(doubt, event, hasRival, () -> take(doubt, step, event, drop));
+    keep(doubt, event);
+  }
+
+  private void take(Case doubt, Step step, Occasion.Event event, Stretch drop) {
     Belief[] before = doubt.possible;
     noteWhetherHastening(doubt, event);
     doubt.strayThrough(event);
@@ -74,7 +82,6 @@ final class Losses {
         doubt.straying = doubt.straying.owing(1);
       }
     }
-    keep(doubt, event);
   }
 
   private static @Nullable String failure(Outcome outcome) {
@@ -151,13 +158,14 @@ final class Losses {
    * Otherwise what the event led to is lost with the history, and could be anything.
    */
   private void admit(Case doubt, int eventMask, boolean wasAllowedFor) {
+    if (!wasAllowedFor) {
+      doubt.blur(eventMask, null);
+      return;
+    }
     RuleShape shape = cases.shape();
-    Belief[] anything = wasAllowedFor ? null : shape.anything.at(doubt.nextNs);
     for (int level = 0; level < shape.levels.length; level++) {
       if (RuleShape.inside(eventMask, shape.levels[level])) {
-        Belief belief = doubt.possible[level];
-        doubt.possible[level] =
-            anything == null ? belief.pinned() : belief.join(anything[level].worlds());
+        doubt.possible[level] = doubt.possible[level].pinned();
       }
     }
   }
@@ -166,10 +174,10 @@ final class Losses {
   private void forEachTouched(Occasion.Event event, boolean pins, Consumer<Case> taker) {
     Binding binding = event.binding();
     if (event.route().isReader()) {
-      taker.accept(cases.peek(binding, event.timeNs()));
+      taker.accept(cases.peek(binding, event.timeNs(), event.errorNs()));
       return;
     }
-    ScratchMap<Case> touched = cases.matching(binding, event.timeNs(), true, judge);
+    ScratchMap<Case> touched = cases.matching(binding, event.timeNs(), event.errorNs(), true, judge);
     if (pins) {
       touched.put(binding, cases.pin(binding, event.timeNs()));
     }

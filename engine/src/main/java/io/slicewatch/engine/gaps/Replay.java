@@ -57,6 +57,7 @@ final class Replay {
     // Without marks of partial events, strays may have moved an instance that nobody saw.
     Binding followed = shape.isFlat() ? binding : binding.project(seen);
     this.walk = new Case(shape, followed, above, above.clone(), standing.fromNs());
+    walk.leeway = rows.leeway;
   }
 
   /** Adds the last events that had a part of a flat rule's binding. */
@@ -182,7 +183,7 @@ final class Replay {
         add(anything(lasting, lastingNs));
       }
     }
-    walk.reach(timeline, timeNs, Case.TimerListener.NOBODY);
+    walk.meet(timeline, timeNs, walk.leeway.errorNs(), Case.TimerListener.NOBODY);
   }
 
   private List<World> stepped(Step step) {

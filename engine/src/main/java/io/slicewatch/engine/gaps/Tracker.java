@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.Optional;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -31,6 +32,7 @@ final class Tracker {
   final Cases cases;
   final Losses losses;
 
+  private final Edges edges;
   private final Timeline timeline;
   private final Presumption presumption;
   private final Marker marker;
@@ -50,24 +52,9 @@ final class Tracker {
   Tracker(RuleVersion rule, Engine engine, VerdictSink sink, Room room, Ledger ledger) {
     int index = rule.index();
     this.cases = new Cases(new RuleShape(rule), engine, room);
-    this.judge =
-        new Judge(
-            cases,
-            new Edges(
-                cases,
-                ledger,
-                (binding, event) ->
-                    engine
-                        .races()
-                        .hasRacer(
-                            index,
-                            binding,
-                            event.id(Verdict.Kind.VIOLATION, binding),
-                            event.timeNs())),
-            engine,
-            sink,
-            room);
-    this.losses = new Losses(cases, judge);
+    this.edges = new Edges(cases, ledger, () -> engine.races().facts(index));
+    this.judge = new Judge(cases, edges, engine, sink, room);
+    this.losses = new Losses(cases, judge, edges);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
     this.marker = cases.marker;
@@ -84,7 +71,8 @@ final class Tracker {
   }
 
   Interest interest() {
-    boolean hasCases = cases.table.size() > 0;
+    // A race may open a case at any step.
+    boolean hasCases = cases.table.size() > 0 || (marker.isNeeded() && edges.races().hasAny());
     if (!hasCases && presumption.isExact() && holdsNoBinding() && !marker.hasMarks()) {
       return Interest.IDLE;
     }
@@ -124,7 +112,7 @@ final class Tracker {
         events,
         untraced,
         timers,
-        (trigger, hash) -> !shape.isFull(trigger) || cases.table.mayConcern(fullMask, hash),
+        (trigger, hash) -> !shape.isFull(trigger) || cases.table.mayConcern(fullMask, hash) || edges.races().mayConcern(hash),
         isOverflowing);
   }
 
@@ -152,6 +140,14 @@ final class Tracker {
   }
 
   private void passCases(long timeNs) {
+    for (long nextNs; (nextNs = edges.races().nextSettlementNs()) - 1 <= timeNs && nextNs != Timer.NEVER; ) {
+      reviewCases(nextNs - 1);
+      edges.settle(judge);
+    }
+    reviewCases(timeNs);
+  }
+
+  private void reviewCases(long timeNs) {
     for (Binding next = cases.table.firstDueBy(timeNs);
         next != null;
         next = cases.table.firstDueBy(timeNs)) {
@@ -172,19 +168,25 @@ final class Tracker {
       marker.partial(event, true);
     }
     boolean opensAll = isPartialWriter && !shape.isFlat() && marker.isNeeded();
-    if (!opensAll && cases.table.size() == 0) {
+    if (!marker.isNeeded() && cases.table.size() == 0) {
       return;
     }
     Binding binding = event.binding();
+    boolean hasRival = edges.hasRival(binding, event);
+    opensAll |=
+        hasRival
+            && (isPartialWriter
+                ? marker.isNeeded() && marker.wantsPartial(trigger)
+                : edges.bearingOn(binding, timeNs) != null);
     if (event.route().isReader()) {
       if (cases.concern(binding)) {
-        read(cases.peek(binding, timeNs), event);
+        read(cases.peek(binding, timeNs, event.errorNs()), event);
       }
     } else if (opensAll || cases.concernEvent(binding)) {
       Step step = event.step(shape);
-      ScratchMap<Case> matching = cases.matching(binding, timeNs, opensAll, judge);
+      ScratchMap<Case> matching = cases.matching(binding, timeNs, event.errorNs(), opensAll, judge);
       matching.drain((_, doubt) -> {
-        judge.stepped(doubt, doubt.take(step, true), event);
+        edges.inAnyOrder(doubt, event, hasRival, () -> judge.stepped(doubt, doubt.take(step, true), event));
         if (event.hasErrorBound()) {
           doubt.allowForGapsAround(timeline, event);
           losses.allowForLateEventsAround(doubt, event);
@@ -222,7 +224,7 @@ final class Tracker {
     Instance row = cases.rowOf(binding);
     long fromNs = cases.standing(binding, row, timeNs).fromNs();
     if (fromNs <= timeNs && timeNs - fromNs <= Rehearsal.MAX_STALL_NS && !cases.concern(binding)) {
-      Case doubt = cases.open(binding, row, timeNs);
+      Case doubt = cases.open(binding, row, timeNs, event.errorNs());
       doubt.take(event.step(shape), true);
       cases.keep(doubt, timeNs);
     }
@@ -257,9 +259,7 @@ final class Tracker {
           judge.saved(binding, violation, owned, saving);
           return;
         }
-        long rowErrorNs = row == null ? 0 : row.story().worstErrorNs();
-        long marginNs = Math.max(rowErrorNs, event == null ? 0 : event.errorNs());
-        reckon(cases.open(binding, row, timeNs, marginNs), event);
+        reckon(cases.open(binding, row, timeNs, event == null ? 0 : event.errorNs()), event);
       }
     }
     Occasion step = event != null ? event : new Occasion.Deadline(cases.shape().version, timeNs);
@@ -450,12 +450,7 @@ final class Tracker {
     List<Stretch> gaps = new ArrayList<>(cases.abandoned.drops(binding));
     if (!doubt.agreesWithRows()) {
       gaps.addAll(doubt.drops);
-      IntStream.range(0, doubt.possible.length)
-          .filter(doubt::isAbout)
-          .mapToObj(level -> doubt.possible[level].hidden())
-          .flatMap(List::stream)
-          .map(world -> Objects.requireNonNull(world.cause()))
-          .reduce(Cause::join)
+      Optional.ofNullable(doubt.hiddenCause())
           .ifPresent(cause -> gaps.addAll(timeline.blamedFor(cause, Judge.MAX_GAPS_NAMED)));
     }
     return gaps;

@@ -199,6 +199,10 @@ final class Commutation {
             && !isRoughSum(other, state));
   }
 
+  boolean commuteInEachState(int trigger, int other) {
+    return IntStream.range(0, rule.stateCount()).allMatch(state -> commute(trigger, other, state));
+  }
+
   boolean commuteRoughly(int trigger, int other, int state) {
     return alwaysCommute(trigger, other)
         || state == Glimpse.FROZEN

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.function.Function;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import java.util.List;
@@ -74,6 +75,17 @@ record Doubt(List<Scenario> scenarios, List<Failure> unjudged, long untriedUntil
                 !each.hasStandIn(failure)
                     && (each.own().hasOpenTimer()
                         || each.own().deadline().racing().firstNs() > failure.lastNs()));
+  }
+
+  /** Whether one instance of the trace is another in some order. */
+  boolean differs(Scenario trace, Function<Scenario, InstanceState> instance) {
+    return scenarios.isEmpty()
+        || !scenarios.stream().map(instance).allMatch(instance.apply(trace)::isLike);
+  }
+
+  /** Whether an event in a span may meet another instance than it does in the trace. */
+  boolean offersOthers(Scenario trace, Function<Scenario, InstanceState> instance, Span span) {
+    return differs(trace, instance) || instance.apply(trace).due().overlaps(span);
   }
 
   /** Takes out of each scenario the failure that stands for a violation. */

@@ -41,7 +41,7 @@ public final class EarlyJudge {
     List<SliceEvent> events = kept.storedTimes().mark(binding, slice(binding, known));
     RacedBinding start = kept.start(engine, binding);
     SliceReplay replay =
-        new SliceReplay(kept.steps(), start, events, new Stretch(cutNs, timeNs, horizonNs));
+        new SliceReplay(kept.steps(), start, events, new Stretch(cutNs, timeNs, horizonNs), false);
     return !replay.hasRaced()
         && replay.undecidedNs() == Long.MAX_VALUE
         && hasMargins(

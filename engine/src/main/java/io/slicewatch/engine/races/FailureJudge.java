@@ -86,14 +86,14 @@ final class FailureJudge {
     return false;
   }
 
-  /** See {@link Races#hasRacer}. */
-  boolean hasRacer(RuleRaces races, Binding binding, VerdictId step, long timeNs) {
+  /** See {@link Margins#hasRival}. */
+  boolean hasRacer(RuleRaces races, Binding binding, VerdictId step, long timeNs, boolean countsSums) {
     Slice slice = slice(races, binding);
     List<SliceEvent> events = slice.margins.slice();
     int index = slice.margins.firstFrom(timeNs);
     for (; index < events.size() && events.get(index).timeNs() == timeNs; index++) {
       if (violationId(binding, slice.matches.get(index)).equals(step)) {
-        return slice.margins.hasRival(index);
+        return slice.margins.hasRival(index, countsSums);
       }
     }
     return false;

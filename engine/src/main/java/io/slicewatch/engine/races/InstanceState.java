@@ -103,6 +103,11 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
     return hasValuesOf(other) && deadline.covers(other.deadline);
   }
 
+  /** Whether both are known, and differ in no more than the error of one deadline. */
+  boolean isLike(InstanceState other) {
+    return hasValuesOf(other) && !hasOpenTimer() && !other.hasOpenTimer() && due().overlaps(other.due());
+  }
+
   private boolean hasValuesOf(InstanceState other) {
     return state == other.state && Arrays.equals(variables, other.variables);
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.function.IntPredicate;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
@@ -63,6 +64,8 @@ final class Margins {
   private final List<SliceEvent> slice;
   private final Map<Added, Line[]> additions = new HashMap<>();
   private final long reachNs;
+  private final BitSet triggers = new BitSet();
+  private final boolean isOfOneSource;
 
   /** By event, what it adds in one state. */
   private long[] @Nullable [] knownAmounts = {};
@@ -76,6 +79,8 @@ final class Margins {
     this.declared = steps.rule.variables();
     this.slice = slice;
     this.reachNs = 2L * slice.stream().mapToInt(SliceEvent::errorNs).max().orElse(0);
+    this.isOfOneSource = slice.stream().allMatch(event -> event.sharesOrderWith(slice.getFirst()));
+    slice.forEach(event -> triggers.set(event.trigger()));
   }
 
   /** The index of the first event that is not before a time. */
@@ -214,30 +219,40 @@ final class Margins {
         .noneMatch(ScenarioSteps::testsVariables);
   }
 
-  /** Whether an event races with one that can change an instance, to an effect in some state. */
-  boolean hasRival(int index) {
+  /**
+   * Whether an event races with one that can change an instance, to an effect in some state.
+   *
+   * @param countsSums whether one will do that only decides which of the two fails
+   */
+  boolean hasRival(int index, boolean countsSums) {
+    Commutation commutation = steps.commutation;
     int trigger = slice.get(index).trigger();
-    return unordered(index).stream()
-        .map(i -> slice.get(i).trigger())
-        .anyMatch(other ->
-            !steps.commutation.isObserver(other)
-                && !steps.commutation.alwaysCommute(trigger, other));
+    BitSet rivals = (BitSet) triggers.clone();
+    triggers.stream()
+        .filter(other ->
+            commutation.isObserver(other)
+                || commutation.alwaysCommute(trigger, other)
+                || (!countsSums && commutation.commuteInEachState(trigger, other)))
+        .forEach(rivals::clear);
+    return !rivals.isEmpty()
+        && !isOfOneSource
+        && !unordered(index, i -> rivals.get(slice.get(i).trigger()), 1).isEmpty();
   }
 
-  /** The events that are not known to come before or after one. */
-  private List<Integer> unordered(int index) {
+  /** Up to so many of the wanted events that are not known to come before or after one. */
+  private List<Integer> unordered(int index, IntPredicate isWanted, int most) {
     SliceEvent event = slice.get(index);
     List<Integer> racers = new ArrayList<>();
     Proofs earlier = Proofs.before(event);
-    for (int i = index - 1, first = firstFrom(event.span().firstNs() - reachNs); i >= first; i--) {
-      if (isNear(i, event) && !earlier.covers(slice.get(i))) {
+    for (int i = index - 1, first = firstFrom(event.span().firstNs() - reachNs); i >= first && racers.size() < most; i--) {
+      if (isNear(i, event) && !earlier.covers(slice.get(i)) && isWanted.test(i)) {
         racers.add(i);
       }
     }
     Collections.reverse(racers);
     Proofs later = Proofs.after(event);
-    for (int i = index + 1, end = firstFrom(event.span().lastNs() + reachNs + 1); i < end; i++) {
-      if (isNear(i, event) && !later.covers(slice.get(i))) {
+    for (int i = index + 1, end = firstFrom(event.span().lastNs() + reachNs + 1); i < end && racers.size() < most; i++) {
+      if (isNear(i, event) && !later.covers(slice.get(i)) && isWanted.test(i)) {
         racers.add(i);
       }
     }
@@ -247,7 +262,7 @@ final class Margins {
   /** Those of them that are sums, and change a variable. */
   private List<Integer> racers(int index, InstanceState met) {
     SliceEvent event = slice.get(index);
-    List<Integer> racers = unordered(index);
+    List<Integer> racers = unordered(index, _ -> true, Integer.MAX_VALUE);
     racers.removeIf(i ->
         steps.commutation.alwaysCommute(event.trigger(), slice.get(i).trigger())
             || !addsSomething(i, met)

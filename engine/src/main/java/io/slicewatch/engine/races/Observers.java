@@ -27,7 +27,7 @@ final class Observers {
    * @param reachedNs an event that truly happened at or after this came after all the moves
    * @param during the scenarios on the way from the point before
    */
-  private record Point(int taken, long reachedNs, List<Scenario> during, Doubt after) {}
+  private record Point(int taken, long reachedNs, List<Scenario> during, Scenario trace, Doubt after) {}
 
   private final ScenarioSteps steps;
   private final Orders orders;
@@ -83,23 +83,24 @@ final class Observers {
   }
 
   /** Notes where the replay starts, and then each point that it reaches. */
-  void passed(int taken, long reachedNs, List<Scenario> during, Doubt after) {
+  void passed(int taken, long reachedNs, List<Scenario> during, Scenario trace, Doubt after) {
     if (!failing.isEmpty()) {
       afterDue.set(taken, !points.isEmpty() && points.getLast().taken == taken);
       boolean isAlone = taken == metByWriter.size() + 1;
       while (metByWriter.size() < taken) {
         metByWriter.add(isAlone ? points.getLast().after.scenarios() : List.of());
       }
-      points.add(new Point(taken, reachedNs, during, after));
+      points.add(new Point(taken, reachedNs, during, trace, after));
     }
   }
 
   /**
    * Reports the failures that are suspects, and the times of those that cannot be judged yet.
    *
+   * @param meetingOthers is given those of the rest that {@link SliceReplay#meetingOthers} lists
    * @param playedNs every move before this true time has been made
    */
-  void judge(long playedNs, Consumer<SliceEvent> suspects, LongConsumer undecided) {
+  void judge(long playedNs, Consumer<SliceEvent> suspects, Consumer<SliceEvent> meetingOthers, LongConsumer undecided) {
     int place = 0;
     for (Placed observer : failing) {
       while (place + 1 < points.size() && points.get(place + 1).taken <= observer.writersBefore) {
@@ -109,17 +110,28 @@ final class Observers {
         undecided.accept(observer.event.timeNs());
       } else if (!alwaysFails(observer, place)) {
         suspects.accept(observer.event);
+      } else {
+        Point before = points.get(lastBefore(observer.event, place));
+        if (before.after.offersOthers(before.trace, steps.metBy(observer.event), observer.event.span())) {
+          meetingOthers.accept(observer.event);
+        }
       }
     }
+  }
+
+  /** Goes back from a point to the last that an event is sure to have come after. */
+  private int lastBefore(SliceEvent event, int point) {
+    int last = point;
+    while (last > 0 && points.get(last).reachedNs > event.span().firstNs()) {
+      last--;
+    }
+    return last;
   }
 
   /** Judges an observer, given the last point that has taken no writer which is after it. */
   private boolean alwaysFails(Placed observer, int place) {
     SliceEvent event = observer.event;
-    int base = place;
-    while (base > 0 && points.get(base).reachedNs > event.span().firstNs()) {
-      base--;
-    }
+    int base = lastBefore(event, place);
     Point start = points.get(base);
     List<Scenario> states = points.get(lastGroupBy(place, base)).after.scenarios();
     int firstRival = observer.writersBefore;

@@ -67,6 +67,7 @@ final class RaceSearch {
   private long mostEarlyNs;
   private long mostLateNs;
   private int mostErrorNs;
+  private boolean hasLosses;
 
   RaceSearch(
       Engine engine,
@@ -86,6 +87,7 @@ final class RaceSearch {
     this.horizonNs = wanted.horizonNs();
     for (int event = 0; event < block.size(); event++) {
       long timeNs = block.timeNs(event);
+      hasLosses |= block.flags(event) != 0;
       mostEarlyNs = Math.max(mostEarlyNs, timeNs - block.earliestNs(event));
       mostLateNs = Math.max(mostLateNs, block.latestNs(event) - timeNs);
       if (block.latestNs(event) > horizonNs && timeNs > cutNs) {
@@ -235,8 +237,9 @@ final class RaceSearch {
             sources.incarnation(block.source(later)));
   }
 
+  /** Where events are missing, the true instance may be in another state than the row. */
   private boolean isSafe(RuleRaces races, Contest contest, Binding binding) {
-    if (contest.safeStates().isEmpty()) {
+    if (contest.safeStates().isEmpty() || hasLosses || races.mayMeetGaps) {
       return false;
     }
     int state = races.steps().read(engine, binding).stateMet();

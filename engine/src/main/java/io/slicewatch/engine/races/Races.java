@@ -129,6 +129,8 @@ public final class Races implements Lookahead, VerdictSink {
     long shortestTimerNs = Long.MAX_VALUE;
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       RuleRaces races = ofRule(rule);
+      races.forgetStretch();
+      races.mayMeetGaps = !engine.gaps().interest(rule).isIdle();
       tidy(races, cutNs);
       shortestTimerNs = Math.min(shortestTimerNs, races.shortestTimerNs());
       doubting.set(
@@ -145,6 +147,7 @@ public final class Races implements Lookahead, VerdictSink {
       startJudging(rules, new FailureJudge(engine, slices));
       gradeUntilNs[search.grade()] = Math.max(gradeUntilNs[search.grade()], untilNs);
       hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
+      search.picking.forEach(races -> engine.askGaps(races.rule().index()));
       if (ErrorGrade.errorNs(search.grade()) > StoredTimes.USUAL_ERROR_NS) {
         Stretch given = new Stretch(cutNs, untilNs, horizonNs);
         whenApplied = () -> noteStoredTimes(around, rules, given);
@@ -168,10 +171,7 @@ public final class Races implements Lookahead, VerdictSink {
       }
       untilNs = undecidedNs - 1;
     }
-    for (RuleRaces races : search.picking) {
-      races.picked.clear();
-      races.replayed.clear();
-    }
+    search.picking.forEach(RuleRaces::forgetStretch);
     return cutNs;
   }
 
@@ -209,6 +209,7 @@ public final class Races implements Lookahead, VerdictSink {
       } else {
         judges[rule] = null;
         judging.clear(rule);
+        ofRule(rule).forgetStretch();
       }
     }
     if (isNeeded && chains != null) {
@@ -293,15 +294,10 @@ public final class Races implements Lookahead, VerdictSink {
     return true;
   }
 
-  /**
-   * Whether an event that can change a binding may have come on the other side of one that is being
-   * applied to it.
-   *
-   * @param step the ID that a violation of that event would have
-   */
-  public boolean hasRacer(int rule, Binding binding, VerdictId step, long timeNs) {
+  /** Returns what is known of a rule's races in the stretch that is being applied. */
+  public RaceFacts facts(int rule) {
     FailureJudge judge = hasSeenErrors && rule < judges.length ? judges[rule] : null;
-    return judge != null && judge.hasRacer(ofRule(rule), binding, step, timeNs);
+    return judge == null ? RaceFacts.NONE : new RaceFacts(ofRule(rule), judge);
   }
 
   /** Returns a judge for a reader ahead of one rule, good until the program changes. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplayedFailures {
   private static final int SUSPECT = 1;
   private static final int TRIED = 2;
+  private static final int MEETS_OTHERS = 4;
 
   private final BindingMap map;
 
@@ -29,6 +30,15 @@ final class ReplayedFailures {
 
   boolean isSuspect(VerdictId id) {
     return !isEmpty() && map.has(key(SUSPECT, id));
+  }
+
+  /** See {@link SliceReplay#meetingOthers}. */
+  void meetingOthers(VerdictId violation) {
+    map.put(key(MEETS_OTHERS, violation), new byte[0], Long.MAX_VALUE);
+  }
+
+  boolean meetsOthers(VerdictId violation) {
+    return !isEmpty() && map.has(key(MEETS_OTHERS, violation));
   }
 
   /** See {@link SliceReplay#tried}. */

@@ -28,7 +28,7 @@ final class Replays {
   private static final int MOST_SHARED_RESULTS = 256;
 
   private record Result(
-      RacedBinding kept, List<Step> suspects, List<Tried> tried, long undecidedNs) {}
+      RacedBinding kept, List<Step> suspects, List<Tried> tried, List<Step> meetingOthers, List<Long> settlementsNs, long undecidedNs) {}
 
   /** The events of bindings that have none of their own, and their results by how they start. */
   private record SharedSlice(
@@ -51,6 +51,7 @@ final class Replays {
     this.slices = slices;
     this.stretch = stretch;
     races.failures.clear();
+    races.settlements.clear();
     races.replayed.clear();
     races.picked.forEach((binding, _, _) -> replay(binding));
   }
@@ -62,7 +63,6 @@ final class Replays {
 
   /** Stores where the next replays start. Parents go first, since children take after them. */
   void keep() {
-    races.picked.clear();
     for (int level : races.rule().levels()) {
       races.replayed.forEach((binding, kept, _) -> {
         if (binding.mask() == level) {
@@ -151,8 +151,8 @@ final class Replays {
   }
 
   private Result play(RacedBinding start, List<SliceEvent> events) {
-    SliceReplay replay = new SliceReplay(races.steps(), start, events, stretch);
-    return new Result(replay.kept(), replay.suspects, replay.tried, replay.undecidedNs());
+    SliceReplay replay = new SliceReplay(races.steps(), start, events, stretch, races.mayMeetGaps);
+    return new Result(replay.kept(), replay.suspects, replay.tried, replay.meetingOthers, replay.settlementsNs, replay.undecidedNs());
   }
 
   private void note(Binding binding, Result result, RacedBinding kept) {
@@ -167,6 +167,8 @@ final class Replays {
     }
     result.tried.forEach(
         each -> races.failures.tried(violationId(binding, each.step()), each.group()));
+    result.meetingOthers.forEach(step -> races.failures.meetingOthers(violationId(binding, step)));
+    races.settlements.put(binding, result.settlementsNs);
     races.replayed.put(binding, kept.toBytes(), Long.MAX_VALUE);
   }
 

@@ -40,6 +40,10 @@ final class RuleRaces {
   final BindingMap replayed;
 
   final ReplayedFailures failures;
+  final Settlements settlements;
+
+  /** Whether a gap may bear on this stretch. */
+  boolean mayMeetGaps;
 
   /**
    * Half of the ID of each binding's suspects that a gap holds back, and that a race bears on too.
@@ -70,6 +74,7 @@ final class RuleRaces {
     this.picked = new BindingMap(room, engine.program(), new int[0]);
     this.replayed = new BindingMap(room, engine.program(), new int[0]);
     this.failures = new ReplayedFailures(new BindingMap(room, engine.program(), new int[0]));
+    this.settlements = new Settlements(new BindingMap(room, engine.program(), new int[0]));
   }
 
   /** Moves to the same version in a newer program. */
@@ -275,8 +280,13 @@ final class RuleRaces {
 
   void clear() {
     maps().forEach(BindingMap::clear);
+    forgetStretch();
+    failures.clear();
+  }
+
+  void forgetStretch() {
     picked.clear();
     replayed.clear();
-    failures.clear();
+    settlements.clear();
   }
 }

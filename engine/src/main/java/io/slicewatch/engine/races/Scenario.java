@@ -41,6 +41,11 @@ record Scenario(InstanceState[] instances, List<Failure> failures) {
     return instances[parent];
   }
 
+  /** The instance that an event of the binding's own steps or copies. */
+  InstanceState original() {
+    return original(top());
+  }
+
   /** The state in which the binding meets an event of its own. */
   int stateMet() {
     int state = original(top()).state();

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.function.Function;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Glimpse;
@@ -83,6 +84,11 @@ final class ScenarioSteps {
         && (instance.isLive()
             ? event.route().lines(instance.state()).length > 0
             : event.route().level() == level);
+  }
+
+  /** Which instance decides what an event does to a binding. Only its own events copy one. */
+  Function<Scenario, InstanceState> metBy(SliceEvent event) {
+    return each -> event.route().level() == each.top() ? each.original() : each.own();
   }
 
   /** The instance that a binding's own event steps, or copies. */

@@ -47,6 +47,16 @@ final class SliceReplay {
   /** The stretch's failures in groups whose every order was tried. */
   final List<Tried> tried = new ArrayList<>();
 
+  /** The stretch's failures and dropped events that meet another instance in some other order. */
+  final List<Step> meetingOthers = new ArrayList<>();
+
+  /**
+   * The stretch's <em>settlements</em>. At each of these times, the orders that gave the binding
+   * different instances are about to agree, or have just come to. Only gaps need them.
+   */
+  final List<Long> settlementsNs = new ArrayList<>();
+
+  private final boolean findsSettlements;
   private final ScenarioSteps steps;
   private final Orders orders;
   private final Stretch stretch;
@@ -70,9 +80,11 @@ final class SliceReplay {
   private int keptWriters;
   private long undecidedNs = Long.MAX_VALUE;
   private boolean hasRaced;
+  private boolean differedBeforeMove;
 
   /** Plays a binding from what was kept, given its events after the cut. */
-  SliceReplay(ScenarioSteps steps, RacedBinding start, List<SliceEvent> events, Stretch stretch) {
+  SliceReplay(ScenarioSteps steps, RacedBinding start, List<SliceEvent> events, Stretch stretch, boolean findsSettlements) {
+    this.findsSettlements = findsSettlements;
     this.steps = steps;
     this.orders = new Orders(steps);
     this.stretch = stretch;
@@ -115,7 +127,7 @@ final class SliceReplay {
 
   private void play() {
     for (List<Scenario> during = List.of(); during != null; during = move()) {
-      observers.passed(next, reachedNs, during, doubt == null ? Doubt.of(trace) : doubt);
+      observers.passed(next, reachedNs, during, trace, doubtOrTrace());
       if (lastStepNs <= stretch.untilNs && reachedNs <= observers.laterFloorNs()) {
         kept = new RacedBinding(trace, doubt, List.of());
         keptWriters = next;
@@ -123,10 +135,43 @@ final class SliceReplay {
     }
     unjudged.forEach(step -> undecided(step.timeNs));
     failUnplayed();
+    meetUnplayed();
     observers.judge(
         Math.min(nextDueNs(), writers.floorNs(next)),
         event -> suspect(new Step(event.timeNs(), event)),
+        event -> noteMeeting(new Step(event.timeNs(), event)),
         this::undecided);
+  }
+
+  private Doubt doubtOrTrace() {
+    return doubt == null ? Doubt.of(trace) : doubt;
+  }
+
+  private boolean ownDiffers() {
+    return doubt != null && doubt.differs(trace, Scenario::own);
+  }
+
+  private boolean meetsOthers(SliceEvent event) {
+    return doubtOrTrace().offersOthers(trace, steps.metBy(event), event.span());
+  }
+
+  /** The stretch's writers that are left are all of one group, which may be a settlement. */
+  private void meetUnplayed() {
+    for (int i = next; writers.timeNs(i) <= stretch.untilNs; i++) {
+      SliceEvent event = writers.events.get(i);
+      if (event.isLost() && meetsOthers(event)) {
+        noteMeeting(new Step(event.timeNs(), event));
+      }
+      if (findsSettlements && meetsOthers(event)) {
+        undecided(event.timeNs());
+      }
+    }
+  }
+
+  private void noteMeeting(Step step) {
+    if (stretch.holds(step.timeNs)) {
+      meetingOthers.add(step);
+    }
   }
 
   /** Makes the next move if it is needed and can be made, and returns the scenarios on its way. */
@@ -137,6 +182,7 @@ final class SliceReplay {
         Math.min(Math.min(dueNs, trace.deadlineNs()), writers.timeNs(next)) <= stretch.untilNs
             || Math.min(dueNs, floorNs) <= observers.neededNs()
             || unjudged.stream().anyMatch(step -> stretch.holds(step.timeNs));
+    differedBeforeMove = ownDiffers();
     if (!isNeeded) {
       return null;
     } else if (dueNs < floorNs) {
@@ -162,6 +208,9 @@ final class SliceReplay {
     reachedNs = Math.max(reachedNs, timeNs + 1);
     judge(timeNs);
     doubt = doubt == null ? null : doubt.passing(timeNs, trace).settledAgainst(trace);
+    if (findsSettlements && differedBeforeMove && !ownDiffers() && stretch.holds(Math.max(timeNs, lastStepNs))) {
+      settlementsNs.add(Math.max(timeNs, lastStepNs) + 1);
+    }
   }
 
   private List<Scenario> takeGroup(List<SliceEvent> group) {
@@ -179,10 +228,14 @@ final class SliceReplay {
       return during;
     }
     hasRaced = true;
+    List<Boolean> metOthers = group.stream().map(this::meetsOthers).toList();
     Outcome outcome = tryOrders(group, span);
     for (int i = 0; i < group.size(); i++) {
       SliceEvent event = group.get(i);
       boolean fails = takeInTrace(event);
+      if (metOthers.get(i) && (fails || event.isLost())) {
+        noteMeeting(new Step(event.timeNs(), event));
+      }
       if (fails && stretch.holds(event.timeNs()) && outcome.isTried()) {
         Span times = new Span(first.timeNs(), group.getLast().timeNs());
         tried.add(new Tried(new Step(event.timeNs(), event), times));
@@ -195,12 +248,16 @@ final class SliceReplay {
     }
     judge(Long.MIN_VALUE);
     doubt = Objects.requireNonNull(doubt).settledAgainst(trace);
+    int met = findsSettlements && !ownDiffers() ? metOthers.indexOf(true) : -1;
+    if (met >= 0 && stretch.holds(group.get(met).timeNs())) {
+      settlementsNs.add(group.get(met).timeNs());
+    }
     return outcome.during();
   }
 
   /** Takes a group in every scenario. */
   private Outcome tryOrders(List<SliceEvent> group, Span span) {
-    Doubt before = doubt == null ? Doubt.of(trace) : doubt;
+    Doubt before = doubtOrTrace();
     long untriedUntilNs = before.untriedUntilNs();
     Outcome outcome =
         span.firstNs() <= untriedUntilNs ? null : orders.tryAll(before.scenarios(), group, span);
@@ -225,6 +282,9 @@ final class SliceReplay {
   private void fireInTrace(int level) {
     InstanceState due = trace.instances()[level];
     if (follow(steps.timerAsRows(trace, level), due.deadlineNs()) && doubt != null) {
+      if (differedBeforeMove) {
+        noteMeeting(new Step(due.deadlineNs(), null));
+      }
       awaitJudgment(new Step(due.deadlineNs(), null), due.deadline().racing());
     }
   }

@@ -472,6 +472,11 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public void askGaps(int rule) {
+    watchers.ask(rule);
+  }
+
+  @Override
   public Program program() {
     return program;
   }

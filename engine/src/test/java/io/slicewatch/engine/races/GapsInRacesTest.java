@@ -144,7 +144,6 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("V4")
   void alsoIfThatRaceWasBeforeTheFailure() {
     emit(0, 1, "desk", "request");
     gap("approve", 1000, 2000);

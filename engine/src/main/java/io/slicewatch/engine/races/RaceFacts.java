@@ -1,0 +1,60 @@
+package io.slicewatch.engine.races;
+
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.VerdictId;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the reasoning about gaps may know of one rule's races, in the stretch that is being applied.
+ * An event or a deadline is named by the ID that its violation would have.
+ */
+public final class RaceFacts {
+  static final RaceFacts NONE = new RaceFacts(null, null);
+
+  private final @Nullable RuleRaces races;
+  private final @Nullable FailureJudge judge;
+
+  RaceFacts(@Nullable RuleRaces races, @Nullable FailureJudge judge) {
+    this.races = races;
+    this.judge = judge;
+  }
+
+  /** Whether any binding may be in a race. */
+  public boolean hasAny() {
+    return races != null && races.picked.size() > 0;
+  }
+
+  /** Returns false only if the whole binding with this hash is in no race. */
+  public boolean mayConcern(int keysHash) {
+    return races != null && races.picked.mayConcern(races.rule().fullMask(), keysHash);
+  }
+
+  /** Whether an event that can change a binding may have come on the other side of this one. */
+  public boolean hasRacer(Binding binding, VerdictId event, long timeNs) {
+    return races != null && judge != null && judge.hasRacer(races, binding, event, timeNs, true);
+  }
+
+  /** The same for an event that can change it too, where the two are not sums that commute. */
+  public boolean hasRival(Binding binding, VerdictId event, long timeNs) {
+    return races != null
+        && judge != null
+        && (binding.mask() != races.rule().fullMask() || races.picked.has(binding))
+        && judge.hasRacer(races, binding, event, timeNs, false);
+  }
+
+  /** Whether a failing step or a dropped event meets another instance in some other order. */
+  public boolean meetsOthers(VerdictId step) {
+    return races != null && races.failures.meetsOthers(step);
+  }
+
+  /** The time of the next {@linkplain SliceReplay#settlementsNs settlement}, or the end of time. */
+  public long nextSettlementNs() {
+    return races == null ? Long.MAX_VALUE : races.settlements.firstNs();
+  }
+
+  /** Takes that settlement, and returns its binding. */
+  public Binding takeSettlement() {
+    return Objects.requireNonNull(races).settlements.takeFirst();
+  }
+}

@@ -1,0 +1,200 @@
+package io.slicewatch.engine.races;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Failures that neither missing events nor another order spare alone, but both together do. */
+final class GapsAndOtherOrdersTest extends StampedScenarios {
+  private static final String EVENTS =
+      "event a(k: key) event b(k: key) event c(k: key) event h(k: key) event use(k: key)\n";
+
+  /** Only b, then a, then h spares a use. After c it fails whatever came before. */
+  private static final String SEQUENCE =
+      EVENTS
+          + """
+          rule r per k {
+            state start  { on a or c -> wrong  on b -> first }
+            state first  { on a -> second  on c -> wrong  on use fail "early" }
+            state second { on h -> ready   on c -> wrong  on use fail "early"  on b -> wrong }
+            state ready  { on c -> wrong }
+            state wrong  { on use fail "early" }
+          }
+          """;
+
+  private void race(int apartMs) {
+    emit(1000, 2, "one", "a");
+    emit(1000 + apartMs, 2, "two", "b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, suspect", "10, violation"})
+  void aGapMayHaveActedOnWhatAnotherOrderLeft(int apartMs, String kind) {
+    race(apartMs);
+    gap("h", 3000, 4000);
+    emit(9000, 2, "one", "use");
+
+    assertThat(failures(SEQUENCE)).containsExactly(kind + " 9000");
+  }
+
+  @Test
+  void alsoIfTheOrdersHaveComeToAgreeSince() {
+    race(1);
+    gap("h", 3000, 4000);
+    emit(6000, 2, "two", "b");
+    emit(9000, 2, "one", "use");
+
+    assertThat(failures(SEQUENCE)).containsExactly("suspect 9000");
+  }
+
+  @Test
+  void butNotAfterAStepThatLeavesOnlyOneState() {
+    race(1);
+    gap("h", 3000, 4000);
+    emit(6000, 2, "two", "c");
+    emit(9000, 2, "one", "use");
+
+    assertThat(failures(SEQUENCE)).containsExactly("violation 9000");
+  }
+
+  @Test
+  void norIfTheyAgreedBeforeTheGap() {
+    race(1);
+    emit(2000, 2, "two", "b");
+    gap("h", 3000, 4000);
+    emit(9000, 2, "one", "use");
+
+    assertThat(failures(SEQUENCE)).containsExactly("violation 9000");
+  }
+
+  @Test
+  void ifTheGapProvesEmptyTheViolationsFollow() {
+    race(1);
+    notice(
+        new GapNotice.Opened(at(3000), new Gap(1, "s", List.of("h"), at(3000), Gap.Reason.SILENT)));
+    emit(5000, 2, "one", "use");
+    emit(6000, 2, "two", "b");
+    emit(9000, 2, "one", "use");
+    notice(new GapNotice.Ended(at(12_000), 1, at(12_000), true));
+    emit(15_000, 2, "one", "use");
+
+    assertThat(failures(SEQUENCE))
+        .containsExactly(
+            "suspect 5000", "suspect 9000", "violation 5000", "violation 9000", "violation 15000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, suspect", "10, violation"})
+  void aGapMayHaveRenewedALeaseThatOnlyAnotherOrderHad(int apartMs, String kind) {
+    race(apartMs);
+    gap("h", 3000, 4000);
+    emit(7000, 2, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start  { on b -> asked  on use fail "no lease" }
+                      state asked  { on a -> leased  on use fail "no lease"  after 1s -> done }
+                      state leased { on h -> leased  after 4s -> done }
+                    }
+                    """))
+        .containsExactly(kind + " 7000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7020, suspect", "7500, violation"})
+  void aTimerThatOnlyRunsAfterAGapMayHaveFiredLate(int ms, String kind) {
+    emit(0, 20, "one", "a");
+    gap("h", 1000, 2000);
+    emit(5000, 20, "one", "b");
+    emit(ms, 20, "two", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start   { on a -> asked }
+                      state asked   { on h -> granted  on b -> shut }
+                      state granted { on b -> open }
+                      state open    { after 2s -> shut }
+                      state shut    { on use fail "shut" }
+                    }
+                    """))
+        .containsExactly(kind + " " + ms);
+  }
+
+  /** With the dropped h, the order of a and b decides. Without it, both lead to one state. */
+  @ParameterizedTest
+  @CsvSource({"1, suspect", "10, violation"})
+  void eventsMayHaveRacedInWhatADroppedOneLeft(int apartMs, String kind) {
+    emit(0, 2, "one", "h");
+    lost();
+    race(apartMs);
+    emit(9000, 2, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start { on h -> armed  on a or b -> wrong }
+                      state armed { on a -> wrong  on b -> ready }
+                      state ready { }
+                      state wrong { on use fail "early" }
+                    }
+                    """))
+        .containsExactly(kind + " 9000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3020, suspect", "3500, violation"})
+  void anEventMayHaveBeatenADroppedOnesTimer(int ms, String kind) {
+    emit(0, 20, "one", "h");
+    lost();
+    emit(ms, 20, "two", "a");
+    emit(9000, 2, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start { on h -> armed  on a -> wrong }
+                      state armed { on a -> ready  after 3s -> done }
+                      state ready { }
+                      state wrong { on use fail "early" }
+                    }
+                    """))
+        .containsExactly(kind + " 9000");
+  }
+
+  @Test
+  void aKeyThatWasMintedAfterAGapOwesItNothingThoughItRaces() {
+    gap("h", 0, 500);
+    emit(2000, 2, "one", "c");
+    emit(3000, 2, "one", "a");
+    emit(3001, 2, "two", "b");
+    emit(9000, 2, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS.replace("c(k: key)", "c(k: new key)")
+                    + """
+                    rule r per k {
+                      state start { on c -> open }
+                      state open  { on a -> left  on b -> right }
+                      state left  { on h -> done  on use fail "used" }
+                      state right { on h -> done  on use fail "used" }
+                    }
+                    """))
+        .containsExactly("violation 9000");
+  }
+}
