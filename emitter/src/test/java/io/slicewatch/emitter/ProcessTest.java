@@ -186,37 +186,31 @@ class ProcessTest {
   }
 
   @Test
-  void anotherClustersSpoolIsLeftUntilItIsAWeekOld() throws Exception {
+  void anotherClustersSpoolIsLeftForItHoweverOld() throws Exception {
     startAndAwait().destroyForcibly().waitFor();
-    node.lane.clusterId = "its successor";
+    String owner = node.lane.clusterId;
+    node.lane.clusterId = "another";
     Path folder;
     try (Stream<Path> folders = Files.list(spools)) {
       folder = folders.findFirst().orElseThrow();
     }
-    Path mark = folder.resolve("found-dead");
-    try (SpoolAgent agent = agent()) {
-      while (!Files.exists(mark)) {
-        Thread.sleep(10);
+    // Released adopters leave this mark. The wall clock has stepped a year ahead since.
+    Files.writeString(folder.resolve("found-dead"), "");
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.toList()) {
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofDays(365))));
       }
     }
-    assertThat(folder.resolve("0.spool")).exists();
-    Duration age = Duration.ofDays(8);
-    String boot = Files.readString(mark).split(" ", -1)[0];
 
-    // The wall clock steps ahead. An agent that has adopted a later process has looked here too.
-    Files.setLastModifiedTime(mark, FileTime.from(Instant.now().minus(age)));
+    // An agent that has adopted a later process has looked here too.
     startAndAwait().destroyForcibly().waitFor();
     adoptOne();
     assertThat(folder.resolve("0.spool")).exists();
-
-    Files.writeString(mark, boot + " " + (System.nanoTime() - age.toNanos()));
-    Files.setLastModifiedTime(mark, FileTime.from(Instant.now().minus(age)));
-    try (SpoolAgent agent = agent()) {
-      while (Files.exists(folder.resolve("0.spool"))) {
-        Thread.sleep(10);
-      }
-    }
     assertThat(node.lane.sources().get(0).ending).isNull();
+
+    node.lane.clusterId = owner;
+    adoptOne();
+    assertThat(node.lane.sources().get(0).ending).isNotNull();
   }
 
   private SpoolAgent agent() {

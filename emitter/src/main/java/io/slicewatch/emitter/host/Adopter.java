@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.host;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -15,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,11 +34,11 @@ import org.jspecify.annotations.Nullable;
  * as a backup tool in it might, silently loses the lock. The adopter then holds the lock, so that
  * there is only one. If the cluster does not answer it, it lets go again, since another process may
  * be able to get through.
+ *
+ * <p>Another cluster's spool is left alone, however old. Its age does not show that its cluster is
+ * gone.
  */
 final class Adopter {
-  /** A dead process's spool that no adopter recognizes belongs to a cluster that is gone. */
-  private static final Duration KEEP_ORPHANS = Duration.ofDays(7);
-
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(8);
 
@@ -50,7 +48,7 @@ final class Adopter {
   private static final Duration STAY_INFORMED = Duration.ofSeconds(2);
   private static final int PEEK_BYTES = 64;
 
-  /** Folders that were passed over are looked at again this often, since they may have expired. */
+  /** Folders that were passed over are reported, and looked at again, this often. */
   private static final Duration LOOK_AGAIN = Duration.ofHours(1);
 
   /** The folders that this process has locked. Opening such a lock again would free it. */
@@ -108,13 +106,25 @@ final class Adopter {
       attempt(root, () -> folders.addAll(SpoolFiles.list(root)));
     }
     boolean lookAgain = ++scans % LOOK_AGAIN.dividedBy(interval) == 0;
-    passedOver.keySet().retainAll(lookAgain ? Set.of() : folders);
+    passedOver.keySet().retainAll(folders);
     folders.removeAll(HELD);
+    if (lookAgain) {
+      folders.stream().filter(passedOver::containsKey).findAny().ifPresent(Adopter::warnOfOrphan);
+      passedOver.clear();
+    }
     for (Path folder : scans < standsBackUntilScan ? Set.<Path>of() : folders) {
       ProcessIdentity.ofFolder(String.valueOf(folder.getFileName()))
           .filter(owner -> !sender.clusterId().equals(passedOver.get(folder)) && !owner.isRunning())
           .ifPresent(owner -> attempt(folder, () -> adoptIfUnlocked(folder, owner)));
     }
+  }
+
+  private static void warnOfOrphan(Path folder) {
+    Warnings.warn(
+        "dead processes have left spools that this cluster cannot take, as in "
+            + folder
+            + ". Run an agent for their cluster, or delete them if it is gone",
+        null);
   }
 
   private void adoptIfUnlocked(Path folder, ProcessIdentity owner) throws IOException {
@@ -127,10 +137,9 @@ final class Adopter {
       if (!sender.confirmCluster()) {
         return;
       }
-      boolean expired = hasExpiredIfKnown(folder);
       for (Path file : SpoolFiles.list(folder)) {
         if (file.toString().endsWith(SpoolFile.SUFFIX)) {
-          attempt(file, () -> adoptOrExpire(file, owner, expired, closing));
+          attempt(file, () -> adopt(file, owner, closing));
         }
       }
       passedOver.put(folder, sender.clusterId());
@@ -152,8 +161,7 @@ final class Adopter {
             });
   }
 
-  private void adoptOrExpire(
-      Path file, ProcessIdentity owner, boolean expired, List<CompletableFuture<?>> closing)
+  private void adopt(Path file, ProcessIdentity owner, List<CompletableFuture<?>> closing)
       throws IOException {
     Spool spool = openIfOurs(file);
     if (spool != null) {
@@ -164,8 +172,6 @@ final class Adopter {
       Session session = sender.adopt(spool);
       closing.add(session.ended().thenRun(() -> report.accept(closed)));
       letGoIfUnanswered(session, Objects.requireNonNull(file.getParent()), patience);
-    } else if (expired && Files.deleteIfExists(file)) {
-      Warnings.warn("deleted spools in " + file.getParent() + " that no cluster has claimed", null);
     }
   }
 
@@ -199,35 +205,6 @@ final class Adopter {
     } catch (UnsupportedOperationException anotherVersion) {
       return null;
     }
-  }
-
-  /** A full file system has no room for the mark, and must not stop the adoption. */
-  private static boolean hasExpiredIfKnown(Path folder) {
-    try {
-      return hasExpired(folder);
-    } catch (IOException noRoom) {
-      return false;
-    }
-  }
-
-  /**
-   * A folder's age counts from when its process was first found dead. A wall clock may be set, so
-   * within one boot the monotonic clock must agree. The mark holds that boot and that moment.
-   */
-  private static boolean hasExpired(Path folder) throws IOException {
-    Path mark = folder.resolve("found-dead");
-    String boot = ProcessIdentity.SELF.boot() + " ";
-    if (!Files.exists(mark)) {
-      Path draft = Files.writeString(folder.resolve("draft"), boot + System.nanoTime());
-      Files.move(draft, mark, ATOMIC_MOVE);
-    }
-    String found = Files.readString(mark);
-    if (found.startsWith(boot)
-        && System.nanoTime() - Long.parseLong(found.substring(boot.length()))
-            < KEEP_ORPHANS.toNanos()) {
-      return false;
-    }
-    return Files.getLastModifiedTime(mark).toInstant().plus(KEEP_ORPHANS).isBefore(Instant.now());
   }
 
   private interface Io {
