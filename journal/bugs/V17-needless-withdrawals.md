@@ -1,6 +1,6 @@
 # V17: true violations were withdrawn after a suspension, or a fault of the cluster
 
-State: partly fixed
+State: fixed
 
 **Found by** a model checking the promises under faults, on real processes.
 
@@ -10,5 +10,8 @@ lane now starts such a gap after the log's last promise (`GapEdgesTest.theGapOfA
 **An agent with a right clock** made a `clock` gap of 35 s during partitions. That run was not repeated, so the cause is from reading: one call for the time is retried from node to node, which makes a reading
 as wide as the outage, and it counted at once. [V20](V20-needless-clock-gaps.md) has the fix.
 
-**Cost.** None. **Left.** A Java emitter that is suspended for longer than the source wait withdraws the true violations of the 50 ms before it stopped: 53 in 8 suspensions, in a case of `SuspendedEmitterTest` that is expected to fail.
-Shorter suspensions did not show it. Its `clock` gap starts inside its `silent` one, so the lane is right. The engine takes it for late news all the same, and widens it by 50 ms. Why was not traced.
+**A Java emitter that was suspended for longer than the source wait** withdrew the true violations of the 50 ms before it stopped: 53 in 8 suspensions. Its `clock` gap starts inside its `silent` one, so the lane was right.
+But a `clock` gap hides events of every type, since it may also have misplaced some, and so no gap of named types was taken to cover it. The engine called it late news, and widened it by 50 ms.
+A gap that starts inside an open one of its own source is now no news (`SuspendedEmitterTest.norDoesOneThatOutlastsTheSourceWait`).
+
+**Cost.** None. When many sources fall silent at once they share a gap that names none of them, and those 50 ms may still be withdrawn. Each such violation stays listed.

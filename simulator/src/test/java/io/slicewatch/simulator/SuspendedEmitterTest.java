@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,6 @@ class SuspendedEmitterTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("V17")
   void norDoesOneThatOutlastsTheSourceWait() {
     assertNoWithdrawals(15, 35_000);
   }

@@ -338,6 +338,20 @@ final class Timeline {
             entry -> entry.stretch.gap().source().equals(source) && entry.reach.covers(cause));
   }
 
+  /**
+   * Whether a gap starts inside an open one of the same source and types. All the events that it may
+   * hold have then been allowed for, and none was judged in a wrong place.
+   */
+  boolean isInSilenceOfItsSource(Gap gap) {
+    return !gap.source().equals(Gap.SEVERAL_SOURCES)
+        && open.values().stream()
+            .map(entry -> entry.stretch.gap())
+            .anyMatch(silence ->
+                silence.source().equals(gap.source())
+                    && silence.fromNs() <= gap.fromNs()
+                    && silence.types().containsAll(gap.types()));
+  }
+
   /** Returns the first few gaps that allow a cause, closed ones first. */
   List<Stretch> blamedFor(Cause cause, int limit) {
     List<Stretch> blamed = new ArrayList<>();

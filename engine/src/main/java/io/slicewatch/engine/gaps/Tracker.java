@@ -348,7 +348,8 @@ final class Tracker {
     return judged.types() != 0
         && judged.fromNs() <= judged.untilNs()
         && !presumption.allowsFor(judged)
-        && !timeline.closedCovers(gap.source(), judged);
+        && !timeline.closedCovers(gap.source(), judged)
+        && !timeline.isInSilenceOfItsSource(gap);
   }
 
   /** Takes a gap whose keys are not known. Returns false if it has been taken before. */
