@@ -11,12 +11,14 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -71,12 +73,45 @@ class ClockHolesTest {
   }
 
   @Test
-  @KnownBug("V13")
-  void clusterTimeLeansTowardsWallClocksThatAreALittleAhead() {
+  void wallClocksThatAreALittleAheadShortenNoTimer() {
     Application shop = connect("order", "settle");
     setWallClocks(500);
     run(5000);
     settle(shop, order(shop) - 3 * MS);
+    assertNoFalseViolation();
+  }
+
+  @Test
+  void wallClocksThatAreALittleBehindLengthenNoTimer() {
+    applyRule("rule waits per id { expect no ping after order for 60s }");
+    Application shop = connect("order", "settle", "ping");
+    setWallClocks(-500);
+    run(5000);
+    long dueNs = order(shop);
+    shop.emit("settle", Map.of("id", "k"));
+    runUntil(dueNs + MS);
+    shop.emit("ping", Map.of("id", "k"));
+    assertNoFalseViolation();
+  }
+
+  @Test
+  void anOperatorPutsClusterTimeRightWhileATimerRuns() {
+    applyRule("rule waits per id { expect no ping after order for 60s }");
+    Application before = connect("order");
+    setWallClocks(5000);
+    long dueNs = order(before);
+    before.close();
+    run(2000);
+    before.kill();
+    for (Host host : cluster.hosts()) {
+      host.kill();
+      Map<String, byte[]> files = new TreeMap<>(host.disk().image().files());
+      assertThat(files.remove("clock")).isNotNull();
+      host.disk().restore(new FakeDisk.Image(files));
+    }
+    cluster.hosts().forEach(cluster::boot);
+    run(5000);
+    settle(connect("settle"), dueNs - 500 * MS);
     assertNoFalseViolation();
   }
 

@@ -146,6 +146,11 @@ final class ClockElection {
         : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS, true);
   }
 
+  /** Whether any vote rests on more than a wall clock. */
+  boolean remembersTime() {
+    return with(Basis.WALL, votes.values()).size() < votes.size();
+  }
+
   /**
    * Returns how far a slow network may have shifted a result, through the votes or the witnesses.
    */

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,19 +15,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks. If the
  * leader's clock stops, the others' probes show it to be behind, and it catches up. If it may have
- * jumped, there is a {@link LeapTrial}. No wall clock is believed: time leans towards their median
- * so slowly that even a wrong majority does no harm.
+ * jumped, there is a {@link LeapTrial}. It never moves towards the wall clocks, however slowly:
+ * every timer that ran meanwhile would be wrong by as much. Their distance is the {@link
+ * CalendarSkew}.
  */
 public final class ClockKeeper {
-  /** Wall clocks that are nearer than this to cluster time are not worth leaning towards. */
-  private static final long CLOSE_TO_WALL_NS = Duration.ofMillis(50).toNanos();
-
-  /** Leaning puts every timer out a little, and would take over a week to get further than this. */
-  private static final long FAR_FROM_WALL_NS = Duration.ofMinutes(1).toNanos();
-
-  /** The lean is one part in this many: about nine seconds a day. */
-  private static final int LEAN_DIVISOR = 10_000;
-
   private static final double ERROR_HALF_LIFE_NS = Duration.ofSeconds(1).toNanos();
 
   /** Having caught up with the others, it may still be behind by their error. */
@@ -62,7 +54,6 @@ public final class ClockKeeper {
   private double gain;
 
   private long gainedAtNs;
-  private long leanedNs;
   private long keptNs;
   private long probedNs;
   private long errorNs;
@@ -77,13 +68,12 @@ public final class ClockKeeper {
     this.upsets = clock.upsets();
     this.trial = new LeapTrial(clock);
     this.election = new ClockElection(self, nowNs);
-    this.leanedNs = nowNs;
     this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
   }
 
   /** Counts the vote in a heartbeat that has just arrived, and sets the clock once it can. */
-  public void count(int node, ClockVote vote, RoundTrip trip, Collection<Integer> voters) {
+  public void count(int node, ClockVote vote, RoundTrip trip, ClusterMap map) {
     long notBeforeNs = trip.earliestAnswerNs();
     long nowNs = trip.returnedNs();
     forgetWhatAJumpSpoiled(nowNs);
@@ -93,9 +83,11 @@ public final class ClockKeeper {
     }
     election.count(node, vote, notBeforeNs, nowNs);
     clock.noteGuess(vote.guessedAtNs());
-    ClockElection.Result result = clock.isSet() ? null : election.result(voters, nowNs);
+    ClockElection.Result result = clock.isSet() ? null : election.result(map.voters(), nowNs);
     if (result != null) {
-      clock.noteGuess(result.isGuess() ? nowNs + result.offsetNs() : 0);
+      // Rules that were applied show that there was a time before, which every node has forgotten.
+      boolean isReset = !election.remembersTime() && map.inForce().number() > 0;
+      clock.noteGuess(result.isGuess() || isReset ? nowNs + result.offsetNs() : 0);
       clock.aimAt(result.offsetNs());
       // Its first answers replace the skew that the other nodes know.
       clock.setCalendarSkew(result.offsetNs() - election.roughWallOffsetNs(result.offsetNs()));
@@ -216,18 +208,12 @@ public final class ClockKeeper {
 
   /** Call this about once a second. */
   public void tick(long nowNs) {
-    long reachNs = (nowNs - leanedNs) / LEAN_DIVISOR;
-    leanedNs = nowNs;
     if (!clock.isSet()) {
       return;
     }
     forgetWhatAJumpSpoiled(nowNs);
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
-    long skewNs = clock.calendarSkewNs();
-    if (Math.abs(skewNs) > CLOSE_TO_WALL_NS && Math.abs(skewNs) <= FAR_FROM_WALL_NS) {
-      clock.aimAt(clock.targetOffsetNs() - Math.clamp(skewNs, -reachNs, reachNs));
-    }
     if (!trial.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {
       keep(nowNs, ABSENCE_NS / 2);
     }

@@ -164,7 +164,7 @@ final class Leader {
       ControlMessage.Echo echo = heartbeat.echo();
       if (echo != null && echo.token() == token) {
         RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);
-        keeper.count(member.id(), heartbeat.clock(), trip, feed.map().voters());
+        keeper.count(member.id(), heartbeat.clock(), trip, feed.map());
       }
       admit(
           member,
