@@ -339,8 +339,8 @@ final class Timeline {
   }
 
   /**
-   * Whether a gap starts inside an open one of the same source and types. All the events that it may
-   * hold have then been allowed for, and none was judged in a wrong place.
+   * Whether a gap starts inside an open one of the same source and types. All the events that it
+   * may hold have then been allowed for, and none was judged in a wrong place.
    */
   boolean isInSilenceOfItsSource(Gap gap) {
     return !gap.source().equals(Gap.SEVERAL_SOURCES)
