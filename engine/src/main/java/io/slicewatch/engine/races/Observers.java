@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.stream.IntStream;
 import io.slicewatch.engine.races.Orders.Outcome;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
@@ -155,7 +156,10 @@ final class Observers {
         rivalsEnd = commute(i, event, states) ? rivalsEnd : i + 1;
       }
     }
-    return orders.alwaysFails(between(base, firstRival, rivalsEnd), event)
+    // The replay goes on without a dropped event that races with no other writer.
+    boolean isReplayed =
+        IntStream.range(firstRival, rivalsEnd).noneMatch(i -> writers.events.get(i).isLost() && writers.floorNs(i + 1) < event.span().lastNs());
+    return (isReplayed && orders.alwaysFails(between(base, firstRival, rivalsEnd), event))
         || failsInEveryOrder(start.after, race, observer.writersBefore - start.taken);
   }
 

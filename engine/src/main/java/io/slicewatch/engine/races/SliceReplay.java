@@ -208,8 +208,12 @@ final class SliceReplay {
     reachedNs = Math.max(reachedNs, timeNs + 1);
     judge(timeNs);
     doubt = doubt == null ? null : doubt.passing(timeNs, trace).settledAgainst(trace);
-    if (findsSettlements && differedBeforeMove && !ownDiffers() && stretch.holds(Math.max(timeNs, lastStepNs))) {
-      settlementsNs.add(Math.max(timeNs, lastStepNs) + 1);
+    if (findsSettlements && differedBeforeMove && !ownDiffers()) {
+      // It counts as a step, so that what is kept never lies past a later stretch's settlement.
+      lastStepNs = Math.max(lastStepNs, timeNs);
+      if (stretch.holds(lastStepNs)) {
+        settlementsNs.add(lastStepNs + 1);
+      }
     }
   }
 

@@ -177,6 +177,27 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
   }
 
   @Test
+  void aDroppedEventAndALaterOneMayBothHaveComeBeforeAFailure() {
+    emit(0, 0, "one", "a");
+    emit(3000, 5, "two", "use");
+    emit(3003, 0, "one", "h");
+    lost();
+    emit(3009, 5, "three", "c");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start { on a -> shut  on c -> open  on use fail "shut" }
+                      state shut  { on h -> done  on use fail "shut" }
+                      state open  { }
+                    }
+                    """))
+        .containsExactly("suspect 3000");
+  }
+
+  @Test
   void aKeyThatWasMintedAfterAGapOwesItNothingThoughItRaces() {
     gap("h", 0, 500);
     emit(2000, 2, "one", "c");
