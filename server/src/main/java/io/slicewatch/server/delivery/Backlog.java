@@ -6,6 +6,7 @@ import io.slicewatch.server.delivery.Notification.Group;
 import io.slicewatch.server.delivery.Notification.Loss;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It counts every verdict and keeps the first few of each rule, so a storm takes bounded room.
  * New verdicts of one subject go out together. If the receiver refuses them, they are set aside by
  * rule and tried in ever smaller parts, in turn with the new ones, which so never wait for long.
+ * Those that have failed alone may do so for ever, and come last.
  *
  * <p>A verdict is given up only if the receiver keeps blaming it alone, has taken another verdict
  * since it first did, and takes an empty test in between. One that is busy or down, or has a wrong
@@ -40,6 +42,9 @@ final class Backlog {
 
   /** A verdict over this size that is refused alone is tried again without its evidence. */
   private static final int LARGE_VERDICT_BYTES = 8 << 10;
+
+  /** What has failed alone waits at most this many turns for all else. */
+  private static final int TURNS_BEFORE_LONE = 8;
 
   private static final long BETWEEN_DOUBTS_NS = Duration.ofSeconds(5).toNanos();
 
@@ -77,7 +82,7 @@ final class Backlog {
   /**
    * The piles that are sent together: a subject's new ones, or one that has been refused.
    *
-   * @param failedAlone whether each of its verdicts has failed alone, and was not blamed for it
+   * @param failedAlone whether each of its verdicts has failed alone
    */
   private record Queue(Subject subject, @Nullable String refusedRule, boolean failedAlone) {
     Queue(Subject subject, @Nullable String refusedRule) {
@@ -108,6 +113,9 @@ final class Backlog {
 
   /** By whether the queues have failed alone. */
   private final Map<Boolean, Long> restUntilNanos = new HashMap<>();
+
+  private @Nullable Long newHeldUntilNanos;
+  private int turnsSinceLone;
 
   /**
    * @param subject gets at least every other turn
@@ -191,14 +199,19 @@ final class Backlog {
     return sending == null || wasRefused(sending);
   }
 
-  /** Whether it has only verdicts that have failed alone, and so may do so for ever. */
+  /** Whether it has only verdicts that have failed alone, or is the test that follows one. */
   boolean isRetryingLoneFailures() {
-    return sending != null && sending.failedAlone;
+    return sending == null || sending.failedAlone;
   }
 
   /** Keeps back what has been refused like the last notification. All else goes on. */
   void restUntil(long nanos) {
     restUntilNanos.put(isRetryingLoneFailures(), nanos);
+  }
+
+  /** Keeps back what is new, unless the receiver accepts something sooner. */
+  void holdNewUntil(long nanos) {
+    newHeldUntilNanos = nanos;
   }
 
   private boolean wasRefused(Queue queue) {
@@ -220,13 +233,15 @@ final class Backlog {
       return new Notification(main.subject, cursor, cursor, List.of(), List.of());
     }
     Queue queue =
-        queues.containsKey(main) && !main.equals(sending)
-            ? main
-            : queues.keySet().stream().filter(one -> isDue(one, nowNanos)).findFirst().orElse(null);
+        queues.keySet().stream()
+            .filter(one -> isDue(one, nowNanos))
+            .min(Comparator.comparingInt(this::rank))
+            .orElse(null);
     if (queue == null) {
       return null;
     }
     sending = queue;
+    turnsSinceLone = queue.failedAlone ? 0 : Math.min(turnsSinceLone + 1, TURNS_BEFORE_LONE);
     lastSentNanos.put(queue.subject, nowNanos);
     List<Loss> told = queue.equals(LOSSES) ? List.copyOf(losses) : List.of();
     long from = told.stream().mapToLong(Loss::from).reduce(cursor, Math::min);
@@ -241,6 +256,13 @@ final class Backlog {
     return new Notification(queue.subject, from, cursor, groups, told);
   }
 
+  private int rank(Queue queue) {
+    if (queue.equals(main)) {
+      return main.equals(sending) ? 3 : 0;
+    }
+    return queue.failedAlone && turnsSinceLone < TURNS_BEFORE_LONE ? 2 : 1;
+  }
+
   void accepted() {
     Queue taken = sending;
     if (LOSSES.equals(taken)) {
@@ -251,6 +273,7 @@ final class Backlog {
       entriesOf(queue -> taken.subject == main.subject || queue.subject != main.subject)
           .forEach(entry -> entry.othersPassed |= entry.wasBlamed);
     }
+    newHeldUntilNanos = null;
     if (isRetrying()) {
       restUntilNanos.remove(isRetryingLoneFailures());
     }
@@ -282,10 +305,11 @@ final class Backlog {
       pile.part().forEach(entry -> entry.wasBlamed |= blamesContent);
       pile.partSize = Math.max(1, tried / 2);
       boolean wasAlone = tried == 1 && queue.refusedRule != null;
-      if (wasAlone && !blamesContent && !queue.failedAlone) {
+      if (wasAlone && !queue.failedAlone) {
         Pile alone = new Pile(pile.from);
         alone.partSize = 1;
         alone.entries.add(pile.entries.removeFirst());
+        refusedAlone(alone, why, blamesContent);
         keep(new Queue(queue.subject, rule, true), rule, alone);
       } else if (wasAlone) {
         refusedAlone(pile, why, blamesContent);
@@ -405,6 +429,9 @@ final class Backlog {
   private boolean isDue(Queue queue, long nowNanos) {
     if (wasRefused(queue)) {
       return nowNanos - restUntilNanos.getOrDefault(queue.failedAlone, nowNanos) >= 0;
+    }
+    if (newHeldUntilNanos != null && nowNanos - newHeldUntilNanos < 0) {
+      return false;
     }
     Long sentNanos = lastSentNanos.get(queue.subject);
     boolean isDoubt = queue.subject == Subject.SUSPECTS || queue.subject == Subject.MASS_LOSS;

@@ -31,19 +31,8 @@ final class Courier implements Runnable {
   private static final Duration READ_WAIT = Duration.ofSeconds(1);
   private static final Duration MAX_GATHERING = Duration.ofSeconds(2);
 
-  /** Pagers take about two calls a second. */
-  private static final Duration BETWEEN_NOTIFICATIONS = Duration.ofSeconds(1);
-
-  private static final Duration FIRST_RETRY = Duration.ofMillis(500);
-  private static final Duration LONGEST_RETRY = Duration.ofSeconds(15);
   private static final Duration REMIND_EVERY = Duration.ofSeconds(10);
   private static final Duration SURVEY_EVERY = Duration.ofSeconds(5);
-
-  /** After this many failures in a row, the notification may be what the receiver fails on. */
-  private static final int FAILURES_TO_DIVIDE = 4;
-
-  /** Enough to halve a notification down to one verdict and test the receiver, before slowing. */
-  private static final int PROMPT_REFUSALS = 12;
 
   private final VerdictLog log;
   private final Destination destination;
@@ -56,7 +45,6 @@ final class Courier implements Runnable {
   private @Nullable String reminderProblem;
   private @Nullable String undelivered;
   private int failuresInARow;
-  private int loneFailuresInARow;
 
   /**
    * @param troubles gives the present ones, or null while another node reports them
@@ -77,7 +65,7 @@ final class Courier implements Runnable {
     try {
       while (true) {
         serve();
-        Thread.sleep(retryPause(failuresInARow));
+        Thread.sleep(Pacing.backOff(failuresInARow));
       }
     } catch (InterruptedException stopped) {
       LOG.debug("Delivery to {} has moved or ended", destination);
@@ -107,6 +95,7 @@ final class Courier implements Runnable {
     undelivered = saved.revision() == destination.revision() ? saved.undelivered() : null;
     problem = null;
     Backlog backlog = new Backlog(destination.subject(), settled, SHARE_BYTES, this::lost);
+    Pacing pacing = new Pacing(backlog);
     long remindedNanos = System.nanoTime();
     gather(backlog, receiver);
     for (long sent = backlog.cursor(); ; ) {
@@ -114,7 +103,7 @@ final class Courier implements Runnable {
       sent = gather(backlog, receiver) ? backlog.cursor() : sent;
       Notification notification = backlog.next(System.nanoTime());
       Duration pause =
-          notification == null ? Duration.ZERO : deliver(notification, receiver, backlog);
+          notification == null ? Duration.ZERO : deliver(notification, receiver, backlog, pacing);
       long notBeforeNanos = System.nanoTime() + pause.toNanos();
       if (System.nanoTime() - remindedNanos >= REMIND_EVERY.toNanos()) {
         remind(receiver);
@@ -139,7 +128,7 @@ final class Courier implements Runnable {
       try {
         page = log.read(VerdictMessage.Read.inOrder(cursor, SHARE_BYTES, waitNs));
       } catch (HttpFailure unavailable) {
-        Thread.sleep(FIRST_RETRY);
+        Thread.sleep(Pacing.SHORTEST_PAUSE);
         break;
       }
       if (page.skipsVerdictsFrom(cursor)) {
@@ -183,38 +172,23 @@ final class Courier implements Runnable {
     }
   }
 
-  /** Tries one notification until it is accepted or refused, and returns how long to rest. */
-  private Duration deliver(Notification notification, Receiver receiver, Backlog backlog)
+  /** Tries one notification until it is accepted or set aside, and returns how long to rest. */
+  private Duration deliver(
+      Notification notification, Receiver receiver, Backlog backlog, Pacing pacing)
       throws InterruptedException {
     while (true) {
       try {
         receiver.send(notification);
-        backlog.accepted();
+        pacing.accepted();
         failuresInARow = 0;
-        loneFailuresInARow = backlog.isRetryingLoneFailures() ? 0 : loneFailuresInARow;
         problem = backlog.holdsRefused() ? problem : null;
-        return BETWEEN_NOTIFICATIONS;
+        return pacing.pause();
       } catch (PostFailure failure) {
-        String why = String.valueOf(failure.getMessage());
-        failed(why);
-        int failures = failuresInARow;
-        if (backlog.isRetryingLoneFailures() && failure.status != PostFailure.UNREACHABLE) {
-          // These say nothing about the receiver, so they must not slow the other verdicts.
-          failuresInARow--;
-          failures = ++loneFailuresInARow;
+        failed(String.valueOf(failure.getMessage()));
+        if (pacing.failed(failure, System.nanoTime())) {
+          return pacing.pause();
         }
-        boolean isRetry = backlog.isRetrying();
-        boolean divides =
-            failure.status != PostFailure.UNREACHABLE
-                && (isRetry || failuresInARow >= FAILURES_TO_DIVIDE);
-        if (failure.isRefusal() || divides) {
-          backlog.refused(why, failure.blamesContent());
-          Duration rest = retryPause(failures - (failure.isRefusal() ? PROMPT_REFUSALS : 0));
-          backlog.restUntil(System.nanoTime() + rest.toNanos());
-          // What is refused may be so for ever, and must not slow what is new.
-          return isRetry ? FIRST_RETRY : rest;
-        }
-        Thread.sleep(retryPause(failuresInARow));
+        Thread.sleep(pacing.pause());
       }
     }
   }
@@ -249,7 +223,7 @@ final class Courier implements Runnable {
         // Only the end of troubles is still true when another node has taken over.
         unsent = unsent != null && unsent.isEmpty() ? unsent : null;
         failed(String.valueOf(failure.getMessage()));
-        Thread.sleep(retryPause(failuresInARow));
+        Thread.sleep(Pacing.backOff(failuresInARow));
       }
     }
   }
@@ -270,11 +244,6 @@ final class Courier implements Runnable {
         }
       }
     }
-  }
-
-  private static Duration retryPause(int failures) {
-    Duration pause = FIRST_RETRY.multipliedBy(1L << Math.clamp(failures - 1L, 0, 10));
-    return pause.compareTo(LONGEST_RETRY) < 0 ? pause : LONGEST_RETRY;
   }
 
   private void failed(String why) {

@@ -30,6 +30,11 @@ final class PostFailure extends IOException {
     return status / 100 == 4 && status != 408 && status != 429;
   }
 
+  /** The same, or an error in the receiver's own code, which one verdict may cause every time. */
+  boolean mayRecurForThisBody() {
+    return isRefusal() || status == 500;
+  }
+
   /** Whether it may be the verdicts that the receiver refuses. */
   boolean blamesContent() {
     return status / 100 == 4 && !NOT_ABOUT_CONTENT.contains(status);

@@ -12,7 +12,6 @@ import io.slicewatch.engine.Verdicts;
 import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
-import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
@@ -146,7 +144,6 @@ class CourierTest implements VerdictLog {
   }
 
   @Test
-  @KnownBug("N54")
   void aVerdictThatGetsA500HoldsUpNoLaterOne() throws InterruptedException {
     BlockingQueue<JsonNode> failed = new LinkedBlockingQueue<>();
     receiver.removeContext("/");
@@ -164,7 +161,7 @@ class CourierTest implements VerdictLog {
     failed.take();
     store(violation(2));
 
-    assertThat(bodies.poll(5, TimeUnit.SECONDS)).as("the later verdict").isNotNull();
+    assertThat(bodies.take().findValuesAsString("order")).containsExactly("o-2");
   }
 
   @Test

@@ -1,0 +1,74 @@
+package io.slicewatch.server.delivery;
+
+import java.time.Duration;
+
+/**
+ * Decides when a receiver is called next, and when a notification that fails is set aside.
+ *
+ * <p>New verdicts, those that were set aside and those that have failed alone each back off by
+ * their own failures. So a receiver that is down is spared, and one that fails on some verdicts
+ * still gets the others at once.
+ */
+final class Pacing {
+  /** Pagers take about two calls a second. */
+  static final Duration SHORTEST_PAUSE = Duration.ofMillis(500);
+
+  private static final Duration BETWEEN_NOTIFICATIONS = Duration.ofSeconds(1);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(15);
+
+  /** After this many failures in a row, the notification may be what the receiver fails on. */
+  private static final int FAILURES_TO_DIVIDE = 4;
+
+  /** Enough to halve a notification down to one verdict and test the receiver, before slowing. */
+  private static final int PROMPT_REFUSALS = 12;
+
+  private final Backlog backlog;
+  private Duration pause = Duration.ZERO;
+
+  // Since the last success. Lone failures say nothing about the receiver, and are counted apart.
+  private int failures;
+  private int newFailures;
+  private int loneFailures;
+
+  Pacing(Backlog backlog) {
+    this.backlog = backlog;
+  }
+
+  static Duration backOff(int failures) {
+    Duration pause = SHORTEST_PAUSE.multipliedBy(1L << Math.clamp(failures - 1L, 0, 10));
+    return pause.compareTo(LONGEST_PAUSE) < 0 ? pause : LONGEST_PAUSE;
+  }
+
+  /** How long to make no call, after the last answer. */
+  Duration pause() {
+    return pause;
+  }
+
+  void accepted() {
+    failures = 0;
+    newFailures = 0;
+    loneFailures = backlog.isRetryingLoneFailures() ? 0 : loneFailures;
+    backlog.accepted();
+    pause = backlog.holdsRefused() ? SHORTEST_PAUSE : BETWEEN_NOTIFICATIONS;
+  }
+
+  /** Tells whether the notification is set aside. Otherwise it must be tried again as it is. */
+  boolean failed(PostFailure failure, long nowNanos) {
+    boolean wasReached = failure.status != PostFailure.UNREACHABLE;
+    int count = wasReached && backlog.isRetryingLoneFailures() ? ++loneFailures : ++failures;
+    boolean isNew = !backlog.isRetrying();
+    boolean mayPassAsItIs = isNew && !backlog.holdsRefused() && failures < FAILURES_TO_DIVIDE;
+    if (!wasReached || (mayPassAsItIs && !failure.isRefusal())) {
+      pause = backOff(failures);
+      return false;
+    }
+    backlog.refused(String.valueOf(failure.getMessage()), failure.blamesContent());
+    int prompt = failure.mayRecurForThisBody() ? PROMPT_REFUSALS : 0;
+    backlog.restUntil(nowNanos + backOff(count - prompt).toNanos());
+    if (isNew) {
+      backlog.holdNewUntil(nowNanos + backOff(++newFailures - prompt).toNanos());
+    }
+    pause = SHORTEST_PAUSE;
+    return true;
+  }
+}

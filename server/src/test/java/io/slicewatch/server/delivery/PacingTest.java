@@ -1,0 +1,91 @@
+package io.slicewatch.server.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A courier's turns in virtual time. Three violations are stored every two seconds. */
+class PacingTest {
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+  private static final int OK = 200;
+
+  private final List<Notification.Loss> losses = new ArrayList<>();
+  private final Backlog backlog = new Backlog(Subject.VIOLATIONS, 0, 1 << 20, losses::add);
+  private final Pacing pacing = new Pacing(backlog);
+  private final Map<Integer, Long> delayNs = new HashMap<>();
+  private @Nullable Notification next;
+  private long nowNs;
+  private int stored;
+  private int calls;
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 403, 500})
+  void verdictsThatAlwaysFailHoldUpNoOthers(int status) {
+    IntPredicate isBad = number -> number % 6 == 0;
+
+    run(180, 240, numbers -> numbers.stream().anyMatch(isBad::test) ? status : OK);
+
+    assertThat(delayNs.keySet())
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 180).filter(isBad.negate()).boxed().toList());
+    assertThat(delayNs.values()).allMatch(delay -> delay <= 10 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {PostFailure.UNREACHABLE, PostFailure.NO_ANSWER, 400, 403, 429, 500, 503})
+  void aReceiverThatFailsOnEverythingIsSparedAndThenGetsIt(int status) {
+    run(45, 120, _ -> status);
+    calls = 0;
+    run(90, 300, _ -> status);
+    assertThat(calls).as("calls in three minutes").isLessThanOrEqualTo(3 * 180 / 15 + 3);
+
+    run(90, 360, _ -> OK);
+
+    assertThat(delayNs).hasSize(90);
+    assertThat(losses).isEmpty();
+  }
+
+  private void run(int mostStored, int untilSecond, ToIntFunction<List<Integer>> receiver) {
+    while (nowNs < untilSecond * SECOND) {
+      while (next == null && stored < mostStored && storedNs(stored) <= nowNs) {
+        int number = stored++;
+        backlog.add(Subject.VIOLATIONS, "rule", () -> CourierTest.violation(number));
+        backlog.reach(stored);
+      }
+      next = next != null ? next : backlog.next(nowNs);
+      if (next == null) {
+        nowNs += SECOND / 10;
+        continue;
+      }
+      List<Integer> numbers =
+          next.groups().stream()
+              .flatMap(group -> group.verdicts().stream())
+              .map(verdict -> (int) verdict.id().low())
+              .toList();
+      int status = receiver.applyAsInt(numbers);
+      calls++;
+      if (status == OK) {
+        pacing.accepted();
+        numbers.forEach(number -> delayNs.put(number, nowNs - storedNs(number)));
+        next = null;
+      } else if (pacing.failed(new PostFailure("failed", status), nowNs)) {
+        next = null;
+      }
+      nowNs += pacing.pause().toNanos();
+    }
+  }
+
+  private static long storedNs(int number) {
+    return number / 3 * 2 * SECOND;
+  }
+}
