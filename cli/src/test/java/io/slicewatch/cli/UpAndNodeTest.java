@@ -3,15 +3,20 @@ package io.slicewatch.cli;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.lane.PostDesk;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +98,41 @@ class UpAndNodeTest {
     assertThat(doubted)
         .filteredOn(verdict -> !all.contains(verdict))
         .allMatch(verdict -> verdict.at("/gaps/0/cause").asString().equals("delayed"));
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aNodeThatIsJoiningKeepsAPostUntilItIsReady() throws IOException {
+    int port = LocalCluster.freePorts(3);
+    Process up = start("up", "--nodes", "2", "--data", folder + "/up", "--port", "" + port);
+    assertThat(up.inputReader().readLine()).startsWith("ready");
+    start(
+        "node", "--data", folder + "/new", "--port", "" + (port + 2), "--join", "127.0.0.1:" + port);
+
+    try (Socket client = connectAtOnce(port + 2)) {
+      long sentNs = System.nanoTime();
+      client
+          .getOutputStream()
+          .write(
+              "POST /v1/events HTTP/1.0\r\nContent-Length: 13\r\n\r\n{\"event\":\"a\"}"
+                  .getBytes(UTF_8));
+      String status = new String(client.getInputStream().readNBytes(12), UTF_8);
+
+      if (System.nanoTime() - sentNs < PostDesk.START_PATIENCE.toNanos()) {
+        assertThat(status).endsWith("200");
+      }
+      assertThat(status).matches("HTTP/1.. (200|503)");
+    }
+  }
+
+  private static Socket connectAtOnce(int port) {
+    while (true) {
+      try {
+        return new Socket(InetAddress.getLoopbackAddress(), port);
+      } catch (IOException notYet) {
+        LockSupport.parkNanos(5_000_000);
+      }
+    }
   }
 
   @Test

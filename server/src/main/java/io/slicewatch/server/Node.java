@@ -150,7 +150,14 @@ public final class Node {
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),
             guard,
-            revocations == null ? _ -> {} : revocations::catchUp,
+            route -> {
+              if (route.takesEvents()) {
+                cluster.awaitStart();
+              }
+              if (revocations != null) {
+                revocations.catchUp(route);
+              }
+            },
             HttpBudget.forNode(self.memoryBytes()),
             arrivals);
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));

@@ -114,6 +114,9 @@ public final class PostDesk implements Actor {
   /** How long a post waits for its lane. */
   public static final Duration PATIENCE = Duration.ofSeconds(8);
 
+  /** For how long a process that has just started keeps posts, before it turns them away. */
+  public static final Duration START_PATIENCE = Duration.ofSeconds(3);
+
   private static final long SERVICE_ID = 70;
   private static final long FIRST_RESEND_NS = 300_000_000;
 

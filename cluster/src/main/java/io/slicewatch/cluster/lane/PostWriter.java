@@ -90,7 +90,7 @@ final class PostWriter implements Intake.Refusals {
     Source source = draft.state().source(LaneSource.PASSING);
     types = source.declarations;
     source.gapId = owner.gapId;
-    source.isStamped = stamps != null;
+    source.overtakesNothing = stamps != null && !stamps.mayBeLate();
     // A batch has one bound for both sides, though a suspension widens only the later one.
     source.happenedAfterNs = post.relay() == null ? 0 : Math.min(owner.promiseNs, promisedNs);
     source.dropsInARow = post.parts().size() == 1 ? owner.dropsInARow : 0;

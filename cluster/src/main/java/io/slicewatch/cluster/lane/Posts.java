@@ -64,8 +64,9 @@ final class Posts {
    * Gives the answer, which must wait for the next commit.
    *
    * @param refused whether its node has refused it, so that it is only to become a gap
+   * @param mayBeLate what {@link Forerunners} says of it
    */
-  LaneMessage take(Post sent, boolean refused, long admittedNs) {
+  LaneMessage take(Post sent, boolean refused, boolean mayBeLate, long admittedNs) {
     long nowNs = clock.nowNs();
     // A clock that may be behind, as after a suspension, cannot tell yet what is from the future.
     long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
@@ -77,7 +78,7 @@ final class Posts {
     Post post = sent.with(sent.parts().stream().map(this::identify).toList(), sent.arrival());
     LaneMessage answer = refused ? new Post.Noted() : objectionTo(post, nowNs, horizonNs);
     if (answer == null) {
-      return accept(post, nowNs);
+      return accept(post, mayBeLate, nowNs);
     }
     if (!(answer instanceof Post.Busy) && nowNs <= horizonNs) {
       boolean skips =
@@ -163,7 +164,7 @@ final class Posts {
     return first > known.nextSequence ? Post.Conflict.Cause.OUT_OF_SEQUENCE : null;
   }
 
-  private Post.Taken accept(Post post, long nowNs) {
+  private Post.Taken accept(Post post, boolean mayBeLate, long nowNs) {
     Post.Part first = post.parts().getFirst();
     Source known = find(first);
     int repeats = repeats(first, known);
@@ -174,7 +175,7 @@ final class Posts {
       Map<Integer, DropReason> refused = acceptOwnTimes(post, known, nowNs);
       return new Post.Taken(repeated, doubtful, refused, tagOf(first, nowNs), 0);
     }
-    Map<Integer, DropReason> refused = acceptStamped(post, known, nowNs);
+    Map<Integer, DropReason> refused = acceptStamped(post, known, mayBeLate, nowNs);
     long settledNs = requireNonNull(find(first)).settledNs;
     long tagNs = settledNs > 0 ? settledNs : tagOf(first, nowNs);
     // This post may be late by one node's error, and the next early by another's, on either clock.
@@ -219,12 +220,12 @@ final class Posts {
     return races ? Tags.sign(source.lastNs, part.incarnation()) + 1 : source.lastNs;
   }
 
-  private Map<Integer, DropReason> acceptStamped(Post post, @Nullable Source known, long nowNs) {
+  private Map<Integer, DropReason> acceptStamped(Post post, @Nullable Source known, boolean mayBeLate, long nowNs) {
     Post.Part first = post.parts().getFirst();
     int repeats = repeats(first, known);
     Set<String> types = newTypes(post);
     long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
-    Stamps stamps = stamp(post, types, refusedFromNs, nowNs);
+    Stamps stamps = stamp(post, types, refusedFromNs, mayBeLate, nowNs);
     Source source = known != null ? known : sources.enrol(first, nowNs);
     if (repeats == first.lines().size()) {
       return Map.of();
@@ -259,7 +260,7 @@ final class Posts {
   }
 
   /** Decides the times of a post that has none, and makes a gap if it was kept out for too long. */
-  private Stamps stamp(Post post, Set<String> types, long refusedFromNs, long nowNs) {
+  private Stamps stamp(Post post, Set<String> types, long refusedFromNs, boolean mayBeLate, long nowNs) {
     Post.Arrival arrival =
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, clock.errorNs()));
     if (wasOvertaken(post, arrival)) {
@@ -290,7 +291,8 @@ final class Posts {
       }
       postWatch.noteKeys(post);
     }
-    return new Stamps(post, firstNs, earliestNs, arrival.readNs() + arrival.errorNs(), nowNs);
+    long latestNs = arrival.readNs() + arrival.errorNs();
+    return new Stamps(post, firstNs, earliestNs, latestNs, mayBeLate, nowNs);
   }
 
   /**

@@ -63,6 +63,7 @@ final class Primary implements ClientListener {
   private final RefusedPosts refusedPosts;
   private final PostedSources postedSources;
   private final Posts posts;
+  private final Forerunners forerunners;
   private final Admission admission;
   private final Misfits misfits;
   private final Shedder shedder;
@@ -120,6 +121,7 @@ final class Primary implements ClientListener {
     misfits = new Misfits(services.programs(), map);
     postedSources = new PostedSources(draft, watch, registry, gaps);
     posts = new Posts(draft, clock, postedSources, watch, intake, postWatch, refusedPosts);
+    forerunners = new Forerunners(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
     marks = new ChangeMarks(context, services, lane);
     feed =
@@ -161,18 +163,9 @@ final class Primary implements ClientListener {
       case LaneMessage.AskPast _ ->
           context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
       case LaneMessage.Shed shed -> shedder.plan(shed);
-      case PostDesk.Forward forward -> {
-        int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
-        LaneMessage answer =
-            forward.change() < change
-                ? new Post.Stale(change)
-                : posts.take(forward.post(), forward.refused(), admission.horizonNs());
-        // The reply must not hold the post: every repeat of it waits here too.
-        PostDesk.Return reply = PostDesk.Return.of(forward.id(), answer);
-        draft.afterCommit(() -> context.send(from, reply));
-        finishTaking();
-        prompter.postWaits();
-      }
+      case PostDesk.Forward forward ->
+          forerunners.ask(forward.post(), map, mayBeLate -> take(from, forward, mayBeLate));
+      case LaneMessage.Past past -> forerunners.heard(past);
       case Post.Expect expect -> postWatch.expect(expect.types());
       case PostDesk.Report report -> {
         postWatch.heard(from.node(), report);
@@ -191,7 +184,21 @@ final class Primary implements ClientListener {
     }
   }
 
+  private void take(Address desk, PostDesk.Forward forward, boolean mayBeLate) {
+    int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
+    LaneMessage answer =
+        forward.change() < change
+            ? new Post.Stale(change)
+            : posts.take(forward.post(), forward.refused(), mayBeLate, admission.horizonNs());
+    // The reply must not hold the post: every repeat of it waits here too.
+    PostDesk.Return reply = PostDesk.Return.of(forward.id(), answer);
+    draft.afterCommit(() -> context.send(desk, reply));
+    finishTaking();
+    prompter.postWaits();
+  }
+
   void resign() {
+    forerunners.resign();
     resigned = true;
     ticking.cancel();
     reporting.cancel();

@@ -68,8 +68,8 @@ final class Source {
   /** For a part of a post: its events are later than this, however wide their bounds. */
   long happenedAfterNs;
 
-  /** Whether the events that are passing got their times from the lane. */
-  boolean isStamped;
+  /** Whether the events that are passing can have overtaken none that was judged. */
+  boolean overtakesNothing;
 
   /** The connection that it last said hello on, while that lasts, and its handle there. */
   @Nullable Session session;

@@ -10,13 +10,15 @@ final class Stamps {
   private final long firstNs;
   private final long earliestNs;
   private final long latestNs;
+  private final boolean mayBeLate;
   private final long[] timesNs;
 
   /** Stamps a post that truly arrived between {@code earliestNs} and {@code latestNs}. */
-  Stamps(Post post, long firstNs, long earliestNs, long latestNs, long nowNs) {
+  Stamps(Post post, long firstNs, long earliestNs, long latestNs, boolean mayBeLate, long nowNs) {
     this.firstNs = firstNs;
     this.earliestNs = Math.min(earliestNs, firstNs);
     this.latestNs = latestNs;
+    this.mayBeLate = mayBeLate;
     this.timesNs = new long[post.size()];
     post.parts()
         .forEach(part -> part.lines().forEach(line -> timesNs[line.number()] = line.tagNs() + 1));
@@ -31,6 +33,11 @@ final class Stamps {
 
   long firstNs() {
     return firstNs;
+  }
+
+  /** Whether the bound may reach back to events that were judged. */
+  boolean mayBeLate() {
+    return mayBeLate;
   }
 
   long timeNs(Post.Line line) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
@@ -18,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ public final class ClusterAccess {
 
   private final NodeRuntime runtime;
   private final Supplier<@Nullable ClusterMap> maps;
+  private final long startedNs = System.nanoTime();
+  private volatile boolean isStarting = true;
 
   public ClusterAccess(NodeRuntime runtime, Supplier<@Nullable ClusterMap> maps) {
     this.runtime = runtime;
@@ -56,7 +60,22 @@ public final class ClusterAccess {
     return (Reply.NodeView) view;
   }
 
-  /** The same, from a node that thinks that events can be accepted. */
+  /**
+   * Waits until a node that has just started is ready, or should have been. No lane awaits retries
+   * of the posts that such a node turns away, so it keeps them, and their true times.
+   */
+  public void awaitStart() {
+    while (isStarting) {
+      if (System.nanoTime() - startedNs > PostDesk.START_PATIENCE.toNanos()
+          || view().notReady() == null) {
+        isStarting = false;
+      } else {
+        LockSupport.parkNanos(MAP_CHECK.toNanos());
+      }
+    }
+  }
+
+  /** The view of a node that thinks that events can be accepted. */
   public Reply.NodeView readyView() {
     Reply.NodeView view = view();
     if (view.notReady() != null) {

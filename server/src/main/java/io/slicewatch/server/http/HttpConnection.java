@@ -287,7 +287,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private boolean isPostOfEvents() {
-    return route != null && route.path().equals(EVENTS_PATH);
+    return route != null && route.takesEvents();
   }
 
   private void respond(HttpRequest head, Answer answer) {

@@ -36,6 +36,10 @@ public record Route(
     return new Route(method, path, role, maxBodyBytes, handler, true);
   }
 
+  public boolean takesEvents() {
+    return path.equals(HttpConnection.EVENTS_PATH);
+  }
+
   /** Whether a node without credentials serves this to every user of its machine. */
   boolean isForEveryLocalUser() {
     return role == Role.EMIT || MONITORING_PATHS.contains(path);

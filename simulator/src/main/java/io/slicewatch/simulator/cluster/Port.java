@@ -29,11 +29,13 @@ public final class Port {
   private final Address desk;
   private final Context context;
   private final Queue<Waiting> socket = new ArrayDeque<>();
+  private final long startedNs;
   private boolean turnedAway;
 
   Port(Host host, Operator operator) {
     this.host = host;
     this.operator = operator;
+    this.startedNs = host.monotonicNs();
     this.desk = PostDesk.address(host.id());
     this.context =
         host.spawn(new Address(host.id(), Address.Kind.CALLER, -1), _ -> new Inbox(_ -> {}));
@@ -47,6 +49,10 @@ public final class Port {
   }
 
   private void read() {
+    if (host.actor(desk) == null
+        && host.monotonicNs() - startedNs < PostDesk.START_PATIENCE.toNanos()) {
+      return;
+    }
     for (Waiting next = socket.poll(); next != null; next = socket.poll()) {
       if (host.actor(desk) == null) {
         turnedAway = true;

@@ -112,6 +112,11 @@ final class LaneRig implements Log {
     tell(new MapUpdate(map));
   }
 
+  void addLane(int id) {
+    map = map.with(LogChain.create(id, 0, List.of(0)));
+    tell(new MapUpdate(map));
+  }
+
   void decide(Change change) {
     map = map.with(change);
     tell(new MapUpdate(map));

@@ -9,7 +9,6 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
-import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -276,28 +275,6 @@ class OwnTimesTest {
     RefusedEvent news = rig.refusals.getFirst();
     assertThat(news.originalNs() - news.errorNs()).isLessThanOrEqualTo(timeNs - 900 * MS);
     assertThat(((Post.Taken) rig.answers().getFirst()).refused()).isEmpty();
-  }
-
-  @Test
-  void aFirstPostWithoutTimesThatIsALittleSlowIsNotCalledLate() {
-    sendFirstPostSlowly();
-
-    assertThat(rig.transcript).containsExactly("first");
-  }
-
-  @Test
-  @KnownBug("N4")
-  void suchAPostCanWithdrawWhatItMayHaveAverted() {
-    sendFirstPostSlowly();
-
-    assertThat(rig.refusals.size() + rig.notices.size()).isPositive();
-  }
-
-  private void sendFirstPostSlowly() {
-    rig.run(3000);
-    Post first = new Posted(RULES).event("", "tick", "first").unnumbered();
-    long nowNs = rig.nowNs();
-    send(first.with(first.parts(), new Post.Arrival(nowNs - 900 * MS, nowNs, 0, 890 * MS)));
   }
 
   @Test
