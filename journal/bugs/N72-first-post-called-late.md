@@ -9,9 +9,9 @@ State: fixed
 
 **Cause.** Nobody waits for the very first post, so its bound reaches into judged time. N4's fix logs a late copy of such an event, which the engine takes for a second event.
 
-**Fix.** N4's fix is undone for posts without times, which are again treated as in baf7057. A cold client or node is that slow in plain use, while the violation that the copy could
-withdraw needs a deadline in that same half second. A notice that only withdraws, and adds no event, would serve both. It was not built.
+**Fix.** N4's fix was first undone for posts without times. A cold client or node is that slow in plain use, while the violation that the copy could
+withdraw needs a deadline in that same half second. It now applies only if the rule has had an event before: see [N4](N4-bound-reaches-judged-time.md).
 
-**Test.** `OwnTimesTest.aFirstPostWithoutTimesThatIsALittleSlowIsNotCalledLate`.
+**Test.** `UnawaitedPostsTest.itIsNotCalledLateIfItsRulesHaveHadNoEvent`.
 
-**Cost.** That part of N4 is open again.
+**Cost.** Where emitters have fed a rule, its first post still puts its own bindings in doubt if it is that slow.

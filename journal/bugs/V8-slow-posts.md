@@ -1,6 +1,6 @@
 # V8: a post without a time was blamed for slow answers, a slow link or the post before it
 
-State: partly fixed
+State: fixed
 
 **Found by** models on real processes: the check of promises under faults, and a tester of senders. One part came from new simulator seeds.
 
@@ -9,6 +9,7 @@ State: partly fixed
 | Disks were slow, and a numbered client had to keep events back until it was answered | A slow answer was no trouble | An answer that takes over 1 s counts as turning a post away, so retries are awaited |
 | A body or a TLS handshake took over 1 s | A post was dated from its last byte | It is dated from its first, or from the start of the handshake that it followed. The sweep waits for it meanwhile |
 | A post was pipelined behind one whose answer was held back | The connection was not read until that answer | It is read until the next request has begun, which is then dated and waited for |
+| A node that was still joining answered 503, and the retry was stamped as new | No lane waits for a node before the map names its process | A process keeps posts for its first 3 s, until it is ready, so they keep their times. One that then reaches judged time is late news, as in [N4](N4-bound-reaches-judged-time.md) |
 
 The same change dates no post before the last answer on its connection. After a stall of the port, posts that followed one another used to race (part of V25).
 
@@ -17,9 +18,12 @@ first idea. A pool's idle connections would then have delayed every alert.
 
 A line end after a body, which some clients send, first counted as the start of the next request. That would have dated it minutes too early.
 
-**Tests.** `ArrivalsTest` and `SlowAnswersTest`. The testers' scripts pass.
+**Tests.** `ArrivalsTest`, `SlowAnswersTest`, `UnawaitedPostsTest` and `UpAndNodeTest.aNodeThatIsJoiningKeepsAPostUntilItIsReady`. The testers' scripts pass.
 
 **Cost.** Posts over slow links have wider bounds, so more of them race, and one that takes over 1 s is a `delayed` gap. Anyone who can reach a secured node's port
 can delay the alerts of types that are posted without times by up to 3 s, by leaving handshakes unfinished.
 
-**Left.** A node that is still joining answers 503 before any lane waits for it. The client's retry is then stamped as new, some tenths of a second late. `JoiningNodeTest` has a case for it that is expected to fail. Waiting from the join was not built: a node that takes over 1.2 s to start would then count as silent, and make a gap.
+A node that has just started answers a post up to 3 s later than it did.
+
+**Wrong guess.** A test first asked lanes to wait for a node from its join. That would not have helped: the retry goes to another node before anyone hears of the 503. And a node that takes over 1.2 s to start would have counted as silent.
+The test was replaced. A node that has not reached its cluster after 3 s answers 503, and for its client that is the same as reaching no node.

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.cluster.control.Reply;
 import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.NodesUser;
 import io.slicewatch.server.api.CompactPage;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
@@ -12,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -79,6 +82,7 @@ final class ClusterClient {
 
   private final CopyOnWriteArrayList<String> endpoints;
   private final @Nullable Login login;
+  private final NodesUser nodesUser;
   private final Duration leastPatience;
   private volatile int current;
   private volatile boolean everAnswered;
@@ -93,12 +97,14 @@ final class ClusterClient {
   private ClusterClient(List<String> endpoints, @Nullable Login login, Duration leastPatience) {
     this.endpoints = new CopyOnWriteArrayList<>(endpoints);
     this.login = login;
+    this.nodesUser = new NodesUser(this.endpoints);
     this.leastPatience = leastPatience;
   }
 
   private ClusterClient(ClusterClient first) {
     this.endpoints = first.endpoints;
     this.login = first.login;
+    this.nodesUser = first.nodesUser;
     this.leastPatience = first.leastPatience;
   }
 
@@ -294,6 +300,7 @@ final class ClusterClient {
   private Answer once(
       String endpoint, String method, String path, byte @Nullable [] body, int timeoutMs)
       throws IOException {
+    Runnable onSuccess = admit(endpoint, path);
     HttpURLConnection connection = open(endpoint, path);
     connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
     connection.setReadTimeout(timeoutMs);
@@ -316,8 +323,21 @@ final class ClusterClient {
       if (bytes.length < connection.getContentLengthLong()) {
         throw new IOException("the answer was cut short");
       }
+      if (status == 200) {
+        onSuccess.run();
+      }
       return new Answer(status, bytes, connection);
     }
+  }
+
+  private Runnable admit(String endpoint, String path) throws IOException {
+    if (login != null) {
+      return () -> {};
+    }
+    InetSocketAddress address = Destination.resolve(Destination.parse(endpoint));
+    return path.equals(DestinationsCommand.ADD)
+        ? nodesUser.admitForSecrets(address)
+        : nodesUser.admit(address);
   }
 
   private HttpURLConnection open(String endpoint, String path) throws IOException {

@@ -24,6 +24,8 @@ import tools.jackson.databind.JsonNode;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = DestinationsCommand.Add.class)
 final class DestinationsCommand {
+  static final String ADD = "/v1/destinations/add";
+
   @Command(name = "list", description = "Show each destination, and why it fails if it does.")
   void list(
       @Mixin ClusterOption cluster,
@@ -146,7 +148,7 @@ final class DestinationsCommand {
                 "secret",
                 secretFile == null ? SigningKeys.newSecret() : read(secretFile)));
       }
-      cluster.client().order("/v1/destinations/add", body);
+      cluster.client().order(ADD, body);
       if (webhook != null && secretFile == null) {
         Terminal.println("Its signing secret, which is shown only now: " + body.get("secret"));
       }

@@ -40,12 +40,16 @@ public record Destination(
   }
 
   /** Splits {@code host:port}, without resolving the host. */
-  static InetSocketAddress parse(String address) {
+  public static InetSocketAddress parse(String address) {
     Matcher parts = ADDRESS.matcher(address);
     if (!parts.matches()) {
       throw new IllegalArgumentException("\"" + address + "\" is not HOST:PORT");
     }
     String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
     return InetSocketAddress.createUnresolved(host, Integer.parseInt(parts.group(3)));
+  }
+
+  public static InetSocketAddress resolve(InetSocketAddress name) {
+    return new InetSocketAddress(name.getHostString(), name.getPort());
   }
 }

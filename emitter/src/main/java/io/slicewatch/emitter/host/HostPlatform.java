@@ -23,11 +23,13 @@ final class HostPlatform implements Platform {
   private final EventLoop loop;
   private final SpoolFiles spools;
   private final Supplier<@Nullable Credentials> credentials;
+  private final NodesUser nodesUser;
 
-  HostPlatform(EventLoop loop, SpoolFiles spools, Supplier<@Nullable Credentials> credentials) {
+  HostPlatform(EventLoop loop, SpoolFiles spools, Supplier<@Nullable Credentials> credentials, NodesUser nodesUser) {
     this.loop = loop;
     this.spools = spools;
     this.credentials = credentials;
+    this.nodesUser = nodesUser;
   }
 
   private static String findHostName() {
@@ -98,7 +100,7 @@ final class HostPlatform implements Platform {
 
   @Override
   public Connection connect(String address, int lane, Listener listener) {
-    TcpConnection connection = new TcpConnection(loop, credentials.get(), lane, listener);
+    TcpConnection connection = new TcpConnection(loop, credentials.get(), nodesUser, lane, listener);
     connection.connect(address);
     return connection;
   }

@@ -34,12 +34,14 @@ final class TcpConnection implements Platform.Connection {
   private final EventLoop loop;
   private final Platform.Listener listener;
   private final @Nullable Credentials credentials;
+  private final NodesUser nodesUser;
   private final String ticketName;
   private final ByteQueue unsent = new ByteQueue();
   private final ByteQueue encrypted;
   private final ByteQueue received = new ByteQueue();
   private final boolean takesTurns;
   private @Nullable Runnable leaveGate;
+  private @Nullable Runnable onAnswer;
   private @Nullable Tls tls;
   private @Nullable SelectionKey key;
   private boolean flushDue;
@@ -51,10 +53,11 @@ final class TcpConnection implements Platform.Connection {
   }
 
   TcpConnection(
-      EventLoop loop, @Nullable Credentials credentials, int lane, Platform.Listener listener) {
+      EventLoop loop, @Nullable Credentials credentials, NodesUser nodesUser, int lane, Platform.Listener listener) {
     this.loop = loop;
     this.listener = listener;
     this.credentials = credentials;
+    this.nodesUser = nodesUser;
     this.takesTurns = credentials != null && lane != Protocol.DIRECTORY;
     this.ticketName =
         lane == Protocol.DIRECTORY ? "directory" : "source-" + System.identityHashCode(listener);
@@ -95,17 +98,13 @@ final class TcpConnection implements Platform.Connection {
 
   private void lookUp(InetSocketAddress name) throws IOException {
     if (NEEDS_NO_LOOKUP.matcher(name.getHostString()).matches()) {
-      open(resolve(name));
+      open(Destination.resolve(name));
     } else {
       LOOKUPS.execute(() -> {
-        InetSocketAddress resolved = resolve(name);
+        InetSocketAddress resolved = Destination.resolve(name);
         loop.execute(() -> guarded(() -> open(resolved)));
       });
     }
-  }
-
-  private static InetSocketAddress resolve(InetSocketAddress name) {
-    return new InetSocketAddress(name.getHostString(), name.getPort());
   }
 
   private void open(InetSocketAddress address) throws IOException {
@@ -217,6 +216,8 @@ final class TcpConnection implements Platform.Connection {
     if (key != null && key.channel() instanceof SocketChannel channel && channel.isConnected()) {
       if (tls != null) {
         tls.encrypt(unsent, encrypted);
+      } else if (onAnswer == null) {
+        onAnswer = nodesUser.admit((InetSocketAddress) channel.getRemoteAddress());
       }
       if (encrypted.size() > 0) {
         channel.write(encrypted.waiting());
@@ -274,6 +275,9 @@ final class TcpConnection implements Platform.Connection {
         break;
       }
       bytes.position(start + length);
+      if (onAnswer != null) {
+        onAnswer.run();
+      }
       listener.frame(bytes.array(), bytes.arrayOffset() + start, length);
     }
     received.trim();

@@ -3,7 +3,6 @@ package io.slicewatch.server.delivery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.Answer;
@@ -82,6 +81,7 @@ final class Alertmanager implements Receiver {
   private final Map<String, Alert> savedUp = new HashMap<>();
   private final List<Alert> ending = new ArrayList<>();
   private Map<String, Alert> troubles = Map.of();
+  private int remindersSinceStart;
 
   Alertmanager(Destination destination, String cluster, String console) {
     this.console = console;
@@ -99,13 +99,12 @@ final class Alertmanager implements Receiver {
     List<Alert> alerts = new ArrayList<>();
     notification.groups().forEach(group -> addAlerts(notification, group, alerts));
     notification.losses().forEach(loss -> alerts.add(alertFor(loss)));
-    List<VerdictId> withdrawals =
+    List<Verdict> withdrawals =
         notification.groups().stream()
             .flatMap(group -> group.verdicts().stream())
-            .map(Verdict::withdraws)
-            .filter(Objects::nonNull)
+            .filter(verdict -> verdict.withdraws() != null)
             .toList();
-    withdrawals.forEach(id -> withdrawn(id.toString()));
+    withdrawals.forEach(withdrawal -> endIfFiring(String.valueOf(withdrawal.withdraws())));
     List<Alert> due = alerts.stream().filter(alert -> !mustWait(alert)).toList();
     // The rest end with the next reminder, so that halving a notification makes it smaller.
     List<Alert> resolved = ending.subList(0, Math.min(withdrawals.size(), ending.size()));
@@ -115,12 +114,21 @@ final class Alertmanager implements Receiver {
     due.forEach(this::fired);
   }
 
+  /** What the courier before this one fired may still be firing, though this one never fired it. */
   @Override
-  public void withdrawn(String id) {
-    Alert alert = firing.remove(id);
-    if (alert != null) {
+  public void withdrawn(Verdict withdrawal, long from) {
+    String id = String.valueOf(withdrawal.withdraws());
+    if (!endIfFiring(id) && remindersSinceStart < REMINDERS && ending.size() < MAX_SINGLE_ALERTS) {
+      Alert alert = alertFor(Subject.VIOLATIONS, id, withdrawal, from);
+      alert.labels.put("verdict", "violation");
+      alert.annotations.put("summary", "Withdrawn: " + withdrawal.message());
       ending.add(alert);
     }
+  }
+
+  private boolean endIfFiring(String id) {
+    Alert alert = firing.remove(id);
+    return alert != null && ending.add(alert);
   }
 
   private boolean mustWait(Alert alert) {
@@ -157,6 +165,7 @@ final class Alertmanager implements Receiver {
     repeat(List.copyOf(firing.values()), this::postFiring);
     repeat(List.copyOf(ending), resolved -> post(List.of(), resolved));
     ending.clear();
+    remindersSinceStart = Math.min(remindersSinceStart + 1, REMINDERS);
     firing.values().removeIf(alert -> --alert.remindersLeft == 0);
     lastOfGroups.values().removeIf(alert -> !mustWait(alert));
     List<Alert> due = savedUp.values().stream().filter(alert -> !mustWait(alert)).toList();

@@ -159,7 +159,7 @@ final class Courier implements Runnable {
         Subject subject = destination.subjectOf(model);
         if (subject == Subject.WITHDRAWALS) {
           Verdict withdrawal = batch.verdict();
-          receiver.withdrawn(String.valueOf(withdrawal.withdraws()));
+          receiver.withdrawn(withdrawal, page.from());
           backlog.addWithdrawal(withdrawal);
         } else if (subject != null) {
           backlog.add(subject, model.rule().name(), batch::verdict);

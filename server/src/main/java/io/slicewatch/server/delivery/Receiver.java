@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.api.Trouble;
 import java.util.List;
 
@@ -21,8 +22,8 @@ interface Receiver {
   /** Another node reports the troubles, so what this one last told may no longer stand. */
   default void othersTellTroubles() {}
 
-  /** Names a violation that is withdrawn, even if no notification will spell that out. */
-  default void withdrawn(String id) {}
+  /** Gives a withdrawal from the page at a cursor, even if no notification will spell it out. */
+  default void withdrawn(Verdict withdrawal, long from) {}
 
   /** The cursor before which the other end has heard of everything that was sent. */
   default long toldUpTo(long sent) {

@@ -1,8 +1,8 @@
 package io.slicewatch.server.security;
 
 import io.netty.channel.Channel;
+import io.slicewatch.emitter.host.ProcSockets;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.util.OptionalInt;
 
 /**
@@ -21,13 +21,15 @@ public enum LocalUser {
   /** Holds what takes a while to link, until it is needed. */
   private static final class Tables {
     static final SocketTable NETLINK = new NetlinkSocketTable();
-    static final SocketTable PROC = new ProcSocketTable();
+
+    /** For sandboxes and kernels that have no sock_diag. */
+    static final SocketTable PROC = ProcSockets::ownerOf;
     static volatile boolean netlinkHasAnswered;
   }
 
   /** Whether this system can tell who owns a socket. */
   public static boolean isSupported() {
-    return Files.isReadable(ProcSocketTable.IPV4);
+    return ProcSockets.isSupported();
   }
 
   /** Asks the kernel. Our own end shows both which table works here, and who our user is. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.server.http.Answer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -78,10 +79,26 @@ class AlertmanagerTest {
   void aViolationEndsEvenIfItsWithdrawalIsOnlyCounted() throws Exception {
     send("rule", 0, 2);
 
-    receiver.withdrawn(new VerdictId(1, 1).toString());
+    receiver.withdrawn(withdrawalOf(1), 2);
     receiver.remind();
 
     assertThat(resolved).containsExactly(new VerdictId(1, 1).toString());
+  }
+
+  @Test
+  void andIfAnEarlierCourierFiredIt() throws Exception {
+    send("rule", 1, 2);
+    receiver = newReceiver();
+
+    receiver.withdrawn(withdrawalOf(1), 2);
+    receiver.remind();
+
+    assertThat(resolved).containsExactly(new VerdictId(1, 1).toString());
+    assertThat(notified).as("one set of labels").hasSize(1);
+  }
+
+  private static Verdict withdrawalOf(int number) {
+    return Verdicts.withdrawal(CourierTest.violation(number), "a late event", List.of());
   }
 
   private List<Long> counts(String rule) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.slicewatch.emitter.host.ProcSockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
@@ -22,7 +23,7 @@ class SocketTableTest {
   })
   void onlyASocketThatAProcessHoldsHasAnOwner(
       boolean netlink, String host, StandardProtocolFamily family) throws IOException {
-    SocketTable table = netlink ? new NetlinkSocketTable() : new ProcSocketTable();
+    SocketTable table = netlink ? new NetlinkSocketTable() : ProcSockets::ownerOf;
     try (ServerSocketChannel listener = listen(host, family)) {
       InetSocketAddress server = (InetSocketAddress) listener.getLocalAddress();
       SocketChannel client = SocketChannel.open(family);

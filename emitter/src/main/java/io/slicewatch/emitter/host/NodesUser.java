@@ -1,0 +1,66 @@
+package io.slicewatch.emitter.host;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * The user whose listeners a client without credentials takes for its cluster's nodes. While a node
+ * is down, any other user of the machine could listen on its port.
+ *
+ * <p>The client's own user and root are always trusted. Since all nodes run as one user, anyone
+ * else is refused once a node of another user has answered, or one of those two listens at any of
+ * the cluster's addresses.
+ */
+public final class NodesUser {
+  private static final int ROOT = 0;
+  private static final OptionalInt SELF = ProcSockets.ownUser();
+
+  private final List<String> addresses;
+  private volatile OptionalInt known = OptionalInt.empty();
+
+  public NodesUser(List<String> addresses) {
+    this.addresses = addresses;
+  }
+
+  /** Refuses a stranger, and otherwise gives what to run if a node answers at the address. */
+  public Runnable admit(InetSocketAddress address) throws IOException {
+    OptionalInt owner = ownerOf(address);
+    if (!isTrusted(owner) && (known.isPresent() ? !owner.equals(known) : hasTrustedNode())) {
+      throw new IOException(
+          "user " + owner.getAsInt() + " listens there, who does not run the cluster's other nodes");
+    }
+    return () -> known = owner.isPresent() ? owner : known;
+  }
+
+  /** The same for a request with secrets, which goes only to the client's own user and root. */
+  public Runnable admitForSecrets(InetSocketAddress address) throws IOException {
+    OptionalInt owner = ownerOf(address);
+    if (!isTrusted(owner)) {
+      throw new IOException(
+          "user "
+              + owner.getAsInt()
+              + " listens there. Without credentials, only the nodes' user can send them secrets");
+    }
+    return admit(address);
+  }
+
+  private boolean hasTrustedNode() {
+    return addresses.stream()
+        .map(Destination::parse)
+        .map(Destination::resolve)
+        .map(NodesUser::ownerOf)
+        .anyMatch(owner -> owner.isPresent() && isTrusted(owner));
+  }
+
+  /** A port that has no owner here is forwarded by the kernel, which only root can arrange. */
+  private static boolean isTrusted(OptionalInt owner) {
+    return owner.isEmpty() || owner.getAsInt() == ROOT || owner.equals(SELF);
+  }
+
+  private static OptionalInt ownerOf(InetSocketAddress address) {
+    boolean isLocal = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    return isLocal && SELF.isPresent() ? ProcSockets.ownerOfPort(address) : OptionalInt.empty();
+  }
+}
