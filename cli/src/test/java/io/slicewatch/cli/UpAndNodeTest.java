@@ -107,7 +107,13 @@ class UpAndNodeTest {
     Process up = start("up", "--nodes", "2", "--data", folder + "/up", "--port", "" + port);
     assertThat(up.inputReader().readLine()).startsWith("ready");
     start(
-        "node", "--data", folder + "/new", "--port", "" + (port + 2), "--join", "127.0.0.1:" + port);
+        "node",
+        "--data",
+        folder + "/new",
+        "--port",
+        "" + (port + 2),
+        "--join",
+        "127.0.0.1:" + port);
 
     try (Socket client = connectAtOnce(port + 2)) {
       long sentNs = System.nanoTime();

@@ -2,10 +2,10 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.stream.Collectors.toCollection;
 
-import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
@@ -73,7 +73,8 @@ final class Forerunners {
   }
 
   void heard(LaneMessage.Past past) {
-    past.firstUseNs().forEach((type, sinceNs) -> firstUseElsewhereNs.merge(type, sinceNs, Math::min));
+    past.firstUseNs()
+        .forEach((type, sinceNs) -> firstUseElsewhereNs.merge(type, sinceNs, Math::min));
     for (Question question : List.copyOf(open)) {
       question.lanesAwaited.remove(past.lane());
       settle(question);

@@ -194,10 +194,14 @@ final class Intake {
     logRun(source, frame);
   }
 
-  /** No event is earlier than its source promised, and a bound over the greatest is a gap anyway. */
+  /**
+   * No event is earlier than its source promised, and a bound over the greatest is a gap anyway.
+   */
   private void noteIfPartlyLate(Source source, long sequence, long judgedNs) {
     long fromNs = Math.max(earliestNs(), Math.max(source.promiseNs, source.happenedAfterNs) + 1);
-    if (fromNs <= judgedNs && cursor.earlyNs() <= Protocol.MAX_ERROR_NS && !source.overtakesNothing) {
+    if (fromNs <= judgedNs
+        && cursor.earlyNs() <= Protocol.MAX_ERROR_NS
+        && !source.overtakesNothing) {
       reserve(cursor.valuesLength());
       byte[] keys = Arrays.copyOf(scratch, cursor.copyKeys(scratch, 0));
       partlyLate.add(source, cursor.schemaIndex(), sequence, keys, fromNs, judgedNs);

@@ -220,7 +220,8 @@ final class Posts {
     return races ? Tags.sign(source.lastNs, part.incarnation()) + 1 : source.lastNs;
   }
 
-  private Map<Integer, DropReason> acceptStamped(Post post, @Nullable Source known, boolean mayBeLate, long nowNs) {
+  private Map<Integer, DropReason> acceptStamped(
+      Post post, @Nullable Source known, boolean mayBeLate, long nowNs) {
     Post.Part first = post.parts().getFirst();
     int repeats = repeats(first, known);
     Set<String> types = newTypes(post);
@@ -260,7 +261,8 @@ final class Posts {
   }
 
   /** Decides the times of a post that has none, and makes a gap if it was kept out for too long. */
-  private Stamps stamp(Post post, Set<String> types, long refusedFromNs, boolean mayBeLate, long nowNs) {
+  private Stamps stamp(
+      Post post, Set<String> types, long refusedFromNs, boolean mayBeLate, long nowNs) {
     Post.Arrival arrival =
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, clock.errorNs()));
     if (wasOvertaken(post, arrival)) {

@@ -25,7 +25,11 @@ final class HostPlatform implements Platform {
   private final Supplier<@Nullable Credentials> credentials;
   private final NodesUser nodesUser;
 
-  HostPlatform(EventLoop loop, SpoolFiles spools, Supplier<@Nullable Credentials> credentials, NodesUser nodesUser) {
+  HostPlatform(
+      EventLoop loop,
+      SpoolFiles spools,
+      Supplier<@Nullable Credentials> credentials,
+      NodesUser nodesUser) {
     this.loop = loop;
     this.spools = spools;
     this.credentials = credentials;
@@ -100,7 +104,8 @@ final class HostPlatform implements Platform {
 
   @Override
   public Connection connect(String address, int lane, Listener listener) {
-    TcpConnection connection = new TcpConnection(loop, credentials.get(), nodesUser, lane, listener);
+    TcpConnection connection =
+        new TcpConnection(loop, credentials.get(), nodesUser, lane, listener);
     connection.connect(address);
     return connection;
   }

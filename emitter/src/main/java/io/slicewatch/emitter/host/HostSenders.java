@@ -62,7 +62,9 @@ public final class HostSenders {
   private static Sender newSender(
       Destination destination, Supplier<@Nullable Credentials> credentials) {
     return new Sender(
-        new HostPlatform(LOOP, spoolsOf(destination), credentials, new NodesUser(destination.seeds())), destination.seeds());
+        new HostPlatform(
+            LOOP, spoolsOf(destination), credentials, new NodesUser(destination.seeds())),
+        destination.seeds());
   }
 
   private static Supplier<@Nullable Credentials> credentialsOf(Destination destination) {

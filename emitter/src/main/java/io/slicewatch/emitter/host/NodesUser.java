@@ -29,7 +29,9 @@ public final class NodesUser {
     OptionalInt owner = ownerOf(address);
     if (!isTrusted(owner) && (known.isPresent() ? !owner.equals(known) : hasTrustedNode())) {
       throw new IOException(
-          "user " + owner.getAsInt() + " listens there, who does not run the cluster's other nodes");
+          "user "
+              + owner.getAsInt()
+              + " listens there, who does not run the cluster's other nodes");
     }
     return () -> known = owner.isPresent() ? owner : known;
   }

@@ -53,7 +53,11 @@ final class TcpConnection implements Platform.Connection {
   }
 
   TcpConnection(
-      EventLoop loop, @Nullable Credentials credentials, NodesUser nodesUser, int lane, Platform.Listener listener) {
+      EventLoop loop,
+      @Nullable Credentials credentials,
+      NodesUser nodesUser,
+      int lane,
+      Platform.Listener listener) {
     this.loop = loop;
     this.listener = listener;
     this.credentials = credentials;

@@ -24,6 +24,7 @@ public enum LocalUser {
 
     /** For sandboxes and kernels that have no sock_diag. */
     static final SocketTable PROC = ProcSockets::ownerOf;
+
     static volatile boolean netlinkHasAnswered;
   }
 

@@ -48,7 +48,10 @@ class UnawaitedPostsTest {
 
   @Test
   void orIfThisLaneHas() {
-    rig.post(new Posted(RuleSet.compile(RULES)).event("", "hold", "earlier").as(Post.Numbering.KEY, 7, 0, null));
+    rig.post(
+        new Posted(RuleSet.compile(RULES))
+            .event("", "hold", "earlier")
+            .as(Post.Numbering.KEY, 7, 0, null));
     rig.run(2000);
     postSlowly();
     rig.run(100);
