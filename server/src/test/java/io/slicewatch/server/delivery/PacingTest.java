@@ -86,6 +86,6 @@ class PacingTest {
   }
 
   private static long storedNs(int number) {
-    return number / 3 * 2 * SECOND;
+    return number / 3 * (2 * SECOND);
   }
 }
