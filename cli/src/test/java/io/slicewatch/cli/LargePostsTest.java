@@ -2,6 +2,7 @@ package io.slicewatch.cli;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
@@ -51,6 +52,35 @@ class LargePostsTest {
       assertThat(cluster.processes()).allMatch(Process::isAlive);
       for (Future<Integer> status : statuses) {
         assertThat(status.get()).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
+  void aLargeNodeTakesNoMoreThanTheSmallestCanHold(@TempDir Path folder) throws Exception {
+    var plan = new LocalCluster.Plan(folder.resolve("up"), 2, port, 512L << 20, null, List.of());
+    try (LocalCluster cluster = new LocalCluster(plan);
+        HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      cluster.start();
+      String large = "127.0.0.1:" + (port + 2);
+      Process node =
+          Processes.command(
+                  "node",
+                  "--data=" + folder.resolve("large"),
+                  "--port=" + (port + 2),
+                  "--memory=1g",
+                  "--join=" + cluster.endpoints().getFirst())
+              .start();
+      try {
+        ClusterClient client = new ClusterClient(List.of(large), null);
+        Processes.eventually(() -> client.isReady(large), isReady -> isReady);
+
+        assertThat(post(http, 2, 5_000)).isEqualTo(200);
+        assertThat(post(http, 5, 20_000)).isEqualTo(413);
+        assertThatThrownBy(() -> client.bytes("/v1/relay", new byte[3 << 20], 10_000))
+            .hasMessageContaining("while a node has under 1 GiB");
+      } finally {
+        node.destroyForcibly().onExit().join();
       }
     }
   }

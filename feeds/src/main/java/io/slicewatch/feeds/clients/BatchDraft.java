@@ -72,6 +72,15 @@ final class BatchDraft {
     return true;
   }
 
+  /** Adds a line, but of an event only that it was lost. */
+  void addAsLost(ClientFolder.Line line) {
+    if (line instanceof ClientFolder.Event event) {
+      lose(event.momentNs(), event.momentNs());
+    } else {
+      add(line);
+    }
+  }
+
   private boolean addEvent(ClientFolder.Event event) {
     long atNs = Math.clamp(event.momentNs(), Math.min(momentNs, readNs), readNs);
     ClockReadings.Span truth = clock.find(atNs);

@@ -1,6 +1,7 @@
 package io.slicewatch.feeds.clients;
 
 import io.slicewatch.feeds.ClusterTimes;
+import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -12,6 +13,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Relays one emitter's log until the emitter has ended, and then closes its source.
@@ -21,6 +24,7 @@ import java.util.stream.Stream;
  * such as the end, goes in a batch without lines, which is taken exactly if its position is right.
  */
 final class ClientRelay {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientRelay.class);
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
   /** How wrong a host's wall clock is taken to be, where nothing else dates a loss. */
@@ -40,6 +44,9 @@ final class ClientRelay {
   private long unknownFromNs;
 
   private boolean watched;
+
+  /** Falls when the nodes call a batch too large. At 0 the next line is too much by itself. */
+  private int mostLines = Integer.MAX_VALUE;
 
   /** What a batch left to do. */
   private enum Next {
@@ -127,8 +134,12 @@ final class ClientRelay {
     BatchDraft draft =
         hasDrops || !read.lines().isEmpty() ? confirmedDraft() : draft(System.nanoTime());
     int taken = 0;
-    while (taken < read.lines().size() && draft.add(read.lines().get(taken))) {
+    while (taken < Math.min(read.lines().size(), mostLines) && draft.add(read.lines().get(taken))) {
       taken++;
+    }
+    if (mostLines == 0 && !read.lines().isEmpty()) {
+      LOG.warn("{} has an event that is too large for the nodes' memory, and is a gap", header.source());
+      draft.addAsLost(read.lines().get(taken++));
     }
     boolean tookAll = taken == read.lines().size();
     long next = tookAll ? read.next() : read.lines().get(taken - 1).next();
@@ -140,7 +151,17 @@ final class ClientRelay {
     BatchDraft.Settled after = draft.settled();
     boolean closes = isEnd && hasEnded && watched && awaitNewcomersUntil(beforeNs);
     long promiseNs = Math.min(after.promiseNs(), mostPromiseNs(beforeNs));
-    if (!send(draft.toBatch(log(), position, next, promiseNs, closes))) {
+    try {
+      boolean wasTaken = send(draft.toBatch(log(), position, next, promiseNs, closes));
+      mostLines = (int) Math.min(Integer.MAX_VALUE, mostLines + mostLines / 8L + 1);
+      if (!wasTaken) {
+        return Next.SEND_MORE;
+      }
+    } catch (Nodes.TooLarge refused) {
+      if (taken == 0 || mostLines == 0) {
+        throw refused;
+      }
+      mostLines = taken / 2;
       return Next.SEND_MORE;
     }
     settle(after);

@@ -32,6 +32,7 @@ class ClientRelayTest implements Nodes {
   @TempDir Path folder;
   private long position = RelayBatch.NO_POSITION;
   private Predicate<RelayBatch> killsAgent = _ -> false;
+  private int mostBytes = Integer.MAX_VALUE;
   private int shareBytes = 1 << 20;
 
   @BeforeEach
@@ -112,6 +113,20 @@ class ClientRelayTest implements Nodes {
   }
 
   @Test
+  void aBatchThatIsTooLargeIsHalvedAndOnlyAnEventThatIsSoAloneIsLost() throws Exception {
+    for (int i = 0; i < 40; i++) {
+      emit(i == 25 ? "x".repeat(1000) : "");
+    }
+    mostBytes = 200;
+
+    run();
+
+    assertThat(taken.stream().mapToInt(batch -> batch.records().size()).sum()).isEqualTo(39);
+    assertThat(losses()).hasSize(1);
+    assertThat(taken.getLast().header().closes()).isTrue();
+  }
+
+  @Test
   void afterARebootALogThatWasNeverHeardOfIsAGapOnlySinceItsStart() throws Exception {
     writeHeader("an earlier boot");
 
@@ -132,6 +147,8 @@ class ClientRelayTest implements Nodes {
     long from = batch.header().from();
     if (killsAgent.test(batch)) {
       throw new CancellationException();
+    } else if (batch.records().stream().mapToInt(each -> each.json().length).sum() > mostBytes) {
+      throw new TooLarge("too large");
     } else if (from >= 0 && (position < 0 || position == from)) {
       taken.add(batch);
       position = batch.header().next();
@@ -165,8 +182,12 @@ class ClientRelayTest implements Nodes {
   }
 
   private void emit() throws IOException {
+    emit("");
+  }
+
+  private void emit(String note) throws IOException {
     long momentNs = System.nanoTime();
-    String line = momentNs + " " + (momentNs + offsetNs) + " {\"@event\":\"hold\"}\n";
+    String line = momentNs + " " + (momentNs + offsetNs) + " {\"@event\":\"hold\",\"n\":\"" + note + "\"}\n";
     Files.writeString(folder.resolve("0.log"), line, APPEND);
   }
 

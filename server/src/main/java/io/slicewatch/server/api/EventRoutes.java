@@ -33,13 +33,6 @@ import org.jspecify.annotations.Nullable;
  * become a gap.
  */
 final class EventRoutes {
-  /**
-   * A post is one log entry and one batch, and a node holds a dozen copies of it at once. So the
-   * heap of a node with under 1 GiB takes only smaller ones.
-   */
-  private static final int MAX_BODY_BYTES =
-      Runtime.getRuntime().maxMemory() < 256 << 20 ? 1 << 20 : 4 << 20;
-
   record Refusal(long line, String reason) {}
 
   /**
@@ -89,7 +82,7 @@ final class EventRoutes {
   }
 
   List<Route> routes() {
-    return List.of(new Route("POST", "/v1/events", Role.EMIT, MAX_BODY_BYTES, this::post));
+    return List.of(new Route("POST", "/v1/events", Role.EMIT, BodyLimit.MOST_BYTES, this::post));
   }
 
   private Answer post(Call call) {
@@ -114,6 +107,7 @@ final class EventRoutes {
     try {
       options = PostOptions.of(call);
       call.requireWhole();
+      BodyLimit.POST.check(call.body(), cluster.map());
       events = read(call.body(), options, rules);
     } catch (HttpFailure refusal) {
       RefusedBody body = refusedBody(call, options, rules);
@@ -149,11 +143,11 @@ final class EventRoutes {
     return events;
   }
 
-  private static RefusedBody refusedBody(Call call, PostOptions options, Readings rules) {
+  private RefusedBody refusedBody(Call call, PostOptions options, Readings rules) {
     RefusedBody body = new RefusedBody(rules.posted, options.source());
     List<String> types = options.types();
     String encoding = call.headers().get("Content-Encoding", "identity");
-    return call.hasBody() && encoding.equalsIgnoreCase("identity")
+    return call.hasBody() && BodyLimit.POST.allows(call.body(), cluster.map()) && encoding.equalsIgnoreCase("identity")
         ? body.read(call.body())
         : body.unread(
             rules.present.values().stream()

@@ -50,6 +50,7 @@ final class RelayRoutes {
   }
 
   private Answer relay(Call call) {
+    BodyLimit.RELAYED.check(call.body(), cluster.map());
     RelayBatch batch = batchIn(call.body());
     return events.byNewestRules((rules, again) -> relay(batch, rules, again));
   }
