@@ -59,10 +59,12 @@ public interface LaneMessage extends Message {
    *
    * @param logged for all gaps, a frontier that every lane has committed. It is null for this
    *     lane's
+   * @param expiresNs after this time it is ignored, since its caller may have gone on without it,
+   *     and has not seen the gaps that have opened since
    */
-  record Dismiss(long gapId, @Nullable LaneFrontier logged) implements LaneMessage {
+  record Dismiss(long gapId, @Nullable LaneFrontier logged, long expiresNs) implements LaneMessage {
     public Dismiss(long gapId) {
-      this(gapId, null);
+      this(gapId, null, Long.MAX_VALUE);
     }
   }
 

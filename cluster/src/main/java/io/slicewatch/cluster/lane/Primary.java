@@ -154,6 +154,7 @@ final class Primary implements ClientListener {
         LaneMessage.Retired retired = registry.retire(retire);
         afterCommit(() -> context.send(from, retired));
       }
+      case LaneMessage.Dismiss stale when stale.expiresNs() < clock.nowNs() -> {}
       case LaneMessage.Dismiss dismiss -> {
         gaps.dismiss(
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));

@@ -147,7 +147,7 @@ class ClientRelayTest implements Nodes {
     long from = batch.header().from();
     if (killsAgent.test(batch)) {
       throw new CancellationException();
-    } else if (batch.records().stream().mapToInt(each -> each.json().length).sum() > mostBytes) {
+    } else if (batch.records().stream().mapToInt(each -> each.value().length).sum() > mostBytes) {
       throw new TooLarge("too large");
     } else if (from >= 0 && (position < 0 || position == from)) {
       taken.add(batch);

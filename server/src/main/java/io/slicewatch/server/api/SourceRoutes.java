@@ -23,6 +23,9 @@ final class SourceRoutes {
   private static final int LOOKS_AT_LANES = 15;
   private static final long NS_BETWEEN_LOOKS = 150_000_000;
 
+  /** A command turns to another node after 25 s, of which 10 may have passed before the route. */
+  private static final long DISMISSAL_LASTS_NS = 12_000_000_000L;
+
   private final ClusterAccess cluster;
   private final GapList gaps;
 
@@ -91,14 +94,16 @@ final class SourceRoutes {
 
   /** It covers what rules can have judged, so it gives them a moment to get as far as the call. */
   private Answer dismissAll() {
+    long startedNanos = System.nanoTime();
     List<LaneStatus> lanes = askLanes();
     long calledNs = lanes.stream().mapToLong(LaneStatus::nowNs).max().orElseThrow();
+    long expiresNs = calledNs - (System.nanoTime() - startedNanos) + DISMISSAL_LASTS_NS;
     for (int i = 0; i < LOOKS_AT_LANES && loggedBy(lanes).leastNs() < calledNs; i++) {
       LockSupport.parkNanos(NS_BETWEEN_LOOKS);
       lanes = askLanes();
     }
     LaneFrontier logged = loggedBy(lanes);
-    cluster.askLanes(new LaneMessage.Dismiss(Gap.ALL, logged), LaneMessage.Dismissed.class);
+    cluster.askLanes(new LaneMessage.Dismiss(Gap.ALL, logged, expiresNs), LaneMessage.Dismissed.class);
     String waiting =
         " Some rules are waiting for a source, and may keep the gaps that they have yet to reach.";
     return Answer.json(

@@ -278,6 +278,18 @@ class OwnTimesTest {
   }
 
   @Test
+  void aDismissalThatHasExpiredDoesNothing() {
+    promise(rig.nowNs(), false);
+    long expiresNs = rig.nowNs();
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+
+    rig.tell(new LaneMessage.Dismiss(Gap.ALL, rig.frontier, expiresNs));
+    rig.run(500);
+
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
+  }
+
+  @Test
   void aFailoverDoesNotStartTheWaitForASilentSourceAgain() {
     promise(rig.nowNs(), false);
     rig.run(26_000);
