@@ -138,7 +138,8 @@ final class ClientRelay {
       taken++;
     }
     if (mostLines == 0 && !read.lines().isEmpty()) {
-      LOG.warn("{} has an event that is too large for the nodes' memory, and is a gap", header.source());
+      LOG.warn(
+          "{} has an event that is too large for the nodes' memory, and is a gap", header.source());
       draft.addAsLost(read.lines().get(taken++));
     }
     boolean tookAll = taken == read.lines().size();

@@ -187,7 +187,8 @@ class ClientRelayTest implements Nodes {
 
   private void emit(String note) throws IOException {
     long momentNs = System.nanoTime();
-    String line = momentNs + " " + (momentNs + offsetNs) + " {\"@event\":\"hold\",\"n\":\"" + note + "\"}\n";
+    String line =
+        momentNs + " " + (momentNs + offsetNs) + " {\"@event\":\"hold\",\"n\":\"" + note + "\"}\n";
     Files.writeString(folder.resolve("0.log"), line, APPEND);
   }
 

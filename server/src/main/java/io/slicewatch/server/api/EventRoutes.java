@@ -147,7 +147,9 @@ final class EventRoutes {
     RefusedBody body = new RefusedBody(rules.posted, options.source());
     List<String> types = options.types();
     String encoding = call.headers().get("Content-Encoding", "identity");
-    return call.hasBody() && BodyLimit.POST.allows(call.body(), cluster.map()) && encoding.equalsIgnoreCase("identity")
+    return call.hasBody()
+            && BodyLimit.POST.allows(call.body(), cluster.map())
+            && encoding.equalsIgnoreCase("identity")
         ? body.read(call.body())
         : body.unread(
             rules.present.values().stream()

@@ -103,7 +103,8 @@ final class SourceRoutes {
       lanes = askLanes();
     }
     LaneFrontier logged = loggedBy(lanes);
-    cluster.askLanes(new LaneMessage.Dismiss(Gap.ALL, logged, expiresNs), LaneMessage.Dismissed.class);
+    cluster.askLanes(
+        new LaneMessage.Dismiss(Gap.ALL, logged, expiresNs), LaneMessage.Dismissed.class);
     String waiting =
         " Some rules are waiting for a source, and may keep the gaps that they have yet to reach.";
     return Answer.json(
