@@ -33,7 +33,7 @@ without the new fault, which had changed their draws.
 **Left.**
 
 - In seed 64000117 a failure under a `delayed` gap is neither a violation nor a suspect. It was not traced.
-- Seed 63000155 has a suspect where the oracle demands a violation, among holds that race with a close. It was not traced.
+- Seed 63000155 has a suspect where the oracle demands a violation. That is [N130](N130-proofs-through-readers.md).
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The sixth: the reference interpreter shares `Handover` with the product, so the property tests of edits compare that decision with itself. N60 was in that class.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).

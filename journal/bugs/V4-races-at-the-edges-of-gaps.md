@@ -2,25 +2,46 @@
 
 State: partly fixed
 
-**Found by** models, with the simulator's seeds and by trying the documented limits.
+**Found by** models, with the simulator's seeds and by trying the documented limits. A model then searched small random machines, with up to
+ten stamped events and two gaps or drops, against sampled fillings and true times. That found 20 false violations in 35,000 cases.
 
 **How it showed.** False violations. An `open` at 5.0 s ± 0.4 was a violation though a gap that could hold `unlock` began at 5.1 s. So was one
-that raced with a dropped `unlock` stamped just after it, or with the `lock` that ended a gap's doubt.
+that raced with a dropped `unlock` stamped just after it, or with the `lock` that ended a gap's doubt. So were failures that neither a gap nor
+another order spared alone.
 
 **Cause.** Doubt took each step at its stamp, and the search for races followed only the rows. Neither knew of the other.
 
-**Fix.**
+**Fix, at the failing step.**
 
-- A failing step looks ahead in the ledger for gaps that start within its bound (`Edges`). They hold it back, so it follows if they prove empty.
-- The replay of a failure widens each gap by the worst bound that the row remembers (`Timeline.widened`).
-- A failing event that has a racer is held back by any gap that still bears on its binding.
+- It looks ahead in the ledger for gaps that start within its bound (`Edges`). They hold it back, so it follows if they prove empty.
+- Its replay widens each gap by the worst bound that the row remembers (`Timeline.widened`).
+- If it has a racer, or meets another instance in some order, any gap that bears on its binding holds it back.
 - A case that dropped events have made stray from the rows is kept until nothing can race with its last such step (`Straying`).
 - A merge of shards that were cut inside a key keeps both sides' lists of the held-back failures that race. One list replaced the other, so a gap that proved empty released false violations. A tester found this by reading.
-- An observer is tried before a deadline by the race judge of V2.
+- An observer is tried before a deadline by the race judge of V2, and in every order with a dropped event that another writer may follow.
 
-**Tests.** `GapsInRacesTest`, and `GapsInRacesPropertyTest`, which loses events from stamped traces. `alsoIfThatRaceWasBeforeTheFailure` is the known bug.
+**Fix, at earlier steps.** The two are not multiplied out. Where they meet, the binding gets a case in which it may be anything, and its later
+steps narrow that as they do after a late event. The worlds rest on the gap, so a violation still follows if that proves empty.
 
-**Cost.** More suspects where a failure lies within a bound of a gap. A stored case has an optional field at its end, so old snapshots are read.
+| They meet where | What happens |
+|---|---|
+| Two writers race while a gap or a drop bears on the binding | Anything, after each of them (`Edges.inAnyOrder`) |
+| A gap comes while orders disagree about the instance. This was the commonest | The replay tells when they are about to agree again. Anything, from then (`Edges.settle`) |
+| An event is within the bounds of a deadline that only a gap or a drop started | The timer fires on both sides of it (`Case.meet`) |
 
-**Left.** A gap and a race between two earlier steps are still weighed alone. A stored case does not try a gap's events before an earlier step
-that did not fail. Both are in `docs/semantics.md`.
+**Tests.** `GapsInRacesTest`, `GapsAndOtherOrdersTest`, and `GapsInRacesPropertyTest`, which loses events from stamped traces. The search now
+finds one false violation in 85,000 cases, of the kind that is left.
+
+**Cost.** In that search, where nearly every case has both a race and a gap, 3% of the violations became suspects. Under a gap a binding that
+races has a case, and a rule with races in a stretch shows all its timers to the reasoning about gaps. A stored case has optional fields at
+its end, so old snapshots are read.
+
+**What failed.**
+
+- Leaving out writers that commute in some state missed most races: two events that a state ignores commute there. They must commute in all.
+- A replay may run past its stretch, and kept what it had come to. A settlement out there was lost in one twin, and their digests differed (seed 81000201).
+- A drop's uncertain worlds made a suspect silent, since the binding had been reported once. It is now news again.
+- Rejected on paper: putting the gap's worlds into the search for races. Its suspects are final, so a gap that proved empty would have released nothing.
+
+**Left.** A gap that starts within the bound of an earlier step which leaves no row, such as the timer that ends a lease, is not tried before
+that step. It matters only if the gap's events cannot start an instance themselves. `aGapThatStartsJustAfterALeaseEndedMayHaveRenewedIt` is the known bug.

@@ -12,7 +12,6 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +62,6 @@ class BridgesTest {
   }
 
   @Test
-  @KnownBug("V5")
   void aTagProvesNothingAboutASourceThatWasLiftedToTheSameTime() {
     assertThat(verdictsAfterLifts(0)).singleElement().matches(Verdict::suspect);
   }

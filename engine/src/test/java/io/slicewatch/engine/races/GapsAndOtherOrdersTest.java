@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -195,6 +196,25 @@ final class GapsAndOtherOrdersTest extends StampedScenarios {
                     }
                     """))
         .containsExactly("suspect 3000");
+  }
+
+  @Test
+  @KnownBug("V4")
+  void aGapThatStartsJustAfterALeaseEndedMayHaveRenewedIt() {
+    emit(0, 50, "one", "a");
+    gap("h", 4020, 4100);
+    emit(7000, 2, "one", "use");
+
+    assertThat(
+            failures(
+                EVENTS
+                    + """
+                    rule r per k {
+                      state start  { on a -> leased  on use fail "no lease" }
+                      state leased { on h -> leased  after 4s -> done }
+                    }
+                    """))
+        .containsExactly("suspect 7000");
   }
 
   @Test
