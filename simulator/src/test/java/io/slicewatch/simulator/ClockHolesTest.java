@@ -1,6 +1,7 @@
 package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.Request;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -146,19 +148,41 @@ class ClockHolesTest {
     assertNoFalseViolation();
   }
 
-  /** Cluster time loses 5 s, so a wait that is truly over still runs. */
+  /** If cluster time loses 5 s, a wait that is truly over still runs. */
   @Test
   void aNodeIsSuspendedWhileEveryOtherRestarts() {
-    suspendWhileEveryOtherRestarts(Duration.ZERO);
+    suspendWhileEveryOtherRestarts(_ -> {}, cluster::boot);
+  }
+
+  /** The others come back one by one, or together, so either may lead. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "-5000, 0", "0, 1500", "-5000, 1500"})
+  void aVirtualMachineIsPausedWhileEveryOtherNodeRestarts(int wallErrorMs, int betweenMs) {
+    suspendWhileEveryOtherRestarts(
+        sleeper -> {
+          sleeper.loseUptime(Duration.ofSeconds(5));
+          sleeper.setWallError(Duration.ofMillis(wallErrorMs));
+        },
+        host -> {
+          run(betweenMs);
+          cluster.boot(host);
+        });
+    assertThat(connect("lock").clusterTimeNs()).isCloseTo(world.trueTimeNs(), within(30 * MS));
   }
 
   @Test
-  @KnownBug(value = "V12", always = false)
-  void aVirtualMachineIsPausedWhileEveryOtherNodeRestarts() {
-    suspendWhileEveryOtherRestarts(Duration.ofSeconds(5));
+  @KnownBug("V12")
+  void aVirtualMachineIsPausedWhileEveryOtherMachineRestarts() {
+    suspendWhileEveryOtherRestarts(
+        sleeper -> {
+          sleeper.loseUptime(Duration.ofSeconds(5));
+          sleeper.setWallError(Duration.ofSeconds(-5));
+          cluster.hosts().stream().filter(host -> !host.equals(sleeper)).forEach(Host::losePower);
+        },
+        cluster::boot);
   }
 
-  private void suspendWhileEveryOtherRestarts(Duration lostUptime) {
+  private void suspendWhileEveryOtherRestarts(Consumer<Host> beforeWaking, Consumer<Host> boot) {
     applyRule("rule waits per id { expect no ping after order for 60s }");
     Application before = connect("order");
     long dueNs = order(before);
@@ -169,9 +193,9 @@ class ClockHolesTest {
     sleeper.suspend();
     cluster.hosts().stream().filter(host -> !host.equals(sleeper)).forEach(Host::kill);
     run(5000);
-    sleeper.loseUptime(lostUptime);
+    beforeWaking.accept(sleeper);
     sleeper.resume();
-    cluster.hosts().forEach(cluster::boot);
+    cluster.hosts().forEach(boot);
     run(15_000);
     Application after = connect("ping", "settle");
     after.emit("settle", Map.of("id", "k"));

@@ -53,10 +53,41 @@ class ClockJumpsTest {
     assertOnlyTheUnsettledOneIsReported();
   }
 
+  /** The leader's own clocks do not show it, and the others may as well have stopped together. */
+  @ParameterizedTest
+  @CsvSource({"60", "90"})
+  void aShortJumpOfTheLeadersEveryClockIsAGap(int jumpMs) {
+    long dueNs = orderAndLeave();
+    jump(node(0), jumpMs, true);
+    settleOneJustInTime(dueNs);
+    assertOnlyAClockGapIsReported();
+  }
+
   @Test
   @KnownBug("N1")
-  void norDoesAShortJumpOfItsEveryClock() {
-    aLeadersJumpShortensNoTimerAndMakesNoGap(90, true);
+  void andSoItIsWhileOnlyTwoNodesRun() {
+    long dueNs = orderAndLeave();
+    node(2).kill();
+    run(25_000);
+    jump(node(0), 90, true);
+    settleOneJustInTime(dueNs);
+    assertOnlyAClockGapIsReported();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 90, true", "1, 5000, true", "2, 90, false", "2, 70000, false"})
+  void followersThatStopMakeNoGap(int followers, int forMs, boolean everyClock) {
+    long dueNs = orderAndLeave();
+    List<Host> stopped = IntStream.rangeClosed(1, followers).mapToObj(this::node).toList();
+    stopped.forEach(Host::suspend);
+    run(forMs);
+    for (Host host : stopped) {
+      host.loseUptime(Duration.ofMillis(everyClock ? forMs : 0));
+      host.setWallError(Duration.ofMillis(everyClock ? -forMs : 0));
+      host.resume();
+    }
+    settleOneJustInTime(dueNs);
+    assertOnlyTheUnsettledOneIsReported();
   }
 
   @ParameterizedTest
@@ -78,6 +109,10 @@ class ClockJumpsTest {
     run(25_000);
     jump(node(afterLeader), 800, true);
     settleOneJustInTime(dueNs);
+    assertOnlyAClockGapIsReported();
+  }
+
+  private void assertOnlyAClockGapIsReported() {
     assertThat(subscriber.violations()).isEmpty();
     assertThat(subscriber.verdicts())
         .flatExtracting(Verdict::gaps)

@@ -8,19 +8,23 @@ import java.time.Duration;
  * and the node keeps the intersection of them all, so a slow one does no harm.
  *
  * <p>A clock that stops only ever falls behind. So a leader that is ahead is believed at once: it
- * does not answer while it may have jumped. One that is behind is given time to catch up, which
+ * does not answer while it may have jumped far, and is told of a lesser push. One that is behind is given time to catch up, which
  * this node's probes make it do.
  */
 public final class ClockFollower {
   private static final long TIGHT_NS = Duration.ofMillis(1).toNanos();
   private static final long BELIEVED_AT_ONCE_NS = Duration.ofMillis(2).toNanos();
   private static final long PATIENCE_NS = Duration.ofSeconds(3).toNanos();
+  private static final long LEAST_PUSH_NS = Duration.ofMillis(5).toNanos();
+  private static final long PUSH_TOLD_NS = Duration.ofMillis(1500).toNanos();
 
   private final SlewedClock clock;
   private final long bootId;
   private long taken;
   private boolean disputes;
   private long disputesSinceNs;
+  private long pushedNs;
+  private long pushedAtNs;
 
   public ClockFollower(SlewedClock clock, long bootId) {
     this.clock = clock;
@@ -29,7 +33,8 @@ public final class ClockFollower {
 
   public ClockMessage.Probe probe(long nowNs) {
     return new ClockMessage.Probe(
-        bootId, nowNs, clock.isSet() ? nowNs + clock.lowOffsetNs() : 0, clock.leapNs());
+        bootId, nowNs, clock.isSet() ? nowNs + clock.lowOffsetNs() : 0, clock.leapNs(),
+ nowNs - pushedAtNs < PUSH_TOLD_NS ? pushedNs : 0);
   }
 
   /** Takes the leader's answer, which has just arrived. */
@@ -53,6 +58,9 @@ public final class ClockFollower {
       } else if (lowNs <= ownHighNs && highNs >= ownLowNs) {
         lowNs = Math.max(lowNs, ownLowNs);
         highNs = Math.min(highNs, ownHighNs);
+      } else if (clock.isSet() && lowNs - ownHighNs > Math.max(LEAST_PUSH_NS, 2 * clock.wallGainNs())) {
+        pushedNs = lowNs - ownHighNs;
+        pushedAtNs = nowNs;
       }
     }
     steer(lowNs, highNs, tripNs / 2);

@@ -34,6 +34,9 @@ public final class ClockKeeper {
    */
   private static final long SURELY_LEADING_NS = Duration.ofSeconds(5).toNanos();
 
+  /** For this long after the leader has stepped on purpose, others may tell of being pushed. */
+  private static final long OWN_STEP_NS = Duration.ofSeconds(5).toNanos();
+
   private static final int PROBES_THAT_A_CLAIM_LASTS = 5;
 
   /** How long an election over a slow network stays open to correction. */
@@ -48,6 +51,8 @@ public final class ClockKeeper {
   private final Map<Integer, Claim> claims = new TreeMap<>();
   private final ClockRates rates = new ClockRates();
   private final LeapTrial trial;
+  private final Objections pushed = new Objections();
+  private final Objections heldBack = new Objections();
   private int upsets;
 
   /** What cluster time gains on this node's clock, as a share of the time that passes. */
@@ -100,10 +105,47 @@ public final class ClockKeeper {
     } else if (uncheckedShiftNs > 0 && node != self) {
       reviewElection(vote, (nowNs - notBeforeNs) / 2, nowNs);
     }
+    if (clock.isSet()) {
+      hearRestarted(node, vote, nowNs);
+    }
     if (clock.isSet()
         && Math.abs(vote.nowNs() - vote.wallNs() - clock.calendarSkewNs())
             > Protocol.MAX_ERROR_NS) {
       measureSkew(nowNs);
+    }
+  }
+
+  /**
+   * If the only running clock was paused with its whole machine, only nodes that restarted meanwhile
+   * can know, from their witnesses. They have used the wrong time by now, so that is a guess. One of
+   * them alone may have jumped instead, and does not move the time.
+   */
+  private void hearRestarted(int node, ClockVote vote, long nowNs) {
+    heldBack.hear(node, vote.isBehindWitness() ? vote.witnessedNs() - nowNs : null, nowNs);
+    if (!vote.isBehindWitness() || !heldBack.areHalf()) {
+      return;
+    }
+    long offsetNs = heldBack.figures().getFirst();
+    boolean steps = heldBack.areMost() && offsetNs - clock.targetOffsetNs() > SlewedClock.AGREEING_NS;
+    if (steps) {
+      clock.aimAt(offsetNs);
+      errorNs = Math.max(errorNs, ClockMemory.ERROR_NS);
+      keep(nowNs, 0);
+    }
+    if (heldBack.heed() || steps) {
+      clock.noteGuess(clock.nowNs());
+    }
+  }
+
+  /**
+   * A jump of the leader's every clock that is too short for a leap pushes all the others ahead. So
+   * would their all having stopped, and nothing can say which it was.
+   */
+  private void hearPushed(int node, ClockMessage.Probe probe, long nowNs) {
+    boolean objects = probe.pushedNs() > 0 && clock.steppedSinceNs(nowNs - OWN_STEP_NS) == 0;
+    pushed.hear(node, objects ? probe.pushedNs() : null, nowNs);
+    if (objects && pushed.areMost() && pushed.heed()) {
+      clock.noteGuess(clock.nowNs());
     }
   }
 
@@ -159,6 +201,7 @@ public final class ClockKeeper {
         return null;
       }
     }
+    hearPushed(node, probe, nowNs);
     followMedianRate(nowNs);
     long periodNs = ClockMessage.probePeriodNs(members);
     if (probe.earliestNs() != 0) {

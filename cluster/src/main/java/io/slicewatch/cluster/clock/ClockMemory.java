@@ -48,6 +48,8 @@ public final class ClockMemory {
   // The last vote before the clock was set, if witnesses stood behind it, and when it was cast.
   private long witnessedNs;
   private long witnessedAtNs;
+  private long witnessedErrorNs;
+  private int witnessedUpsets;
 
   public ClockMemory(Context context, SlewedClock clock, EmitterWitnesses emitters) {
     this.context = context;
@@ -111,19 +113,28 @@ public final class ClockMemory {
     if (clock.isSet()) {
       long nowNs = clock.nowNs();
       long sinceNs = context.monotonicNs() - witnessedAtNs;
-      boolean isRecent = witnessedNs != 0 && sinceNs < ClockKeeper.LONGEST_REVIEW_NS;
+      boolean isRecent =
+          witnessedNs != 0
+              && sinceNs < ClockKeeper.LONGEST_REVIEW_NS
+              && witnessedUpsets == clock.upsets();
+      long errorNs = clock.errorNs();
+      long leastNs = witnessedNs + sinceNs - witnessedErrorNs - Protocol.driftNs(sinceNs);
       return new ClockVote(
           Basis.RUNNING,
           nowNs,
-          clock.errorNs(),
+          errorNs,
           nowNs,
           context.wallNs(),
           clock.guessedAtNs(),
-          isRecent ? witnessedNs + sinceNs : 0);
+          isRecent ? witnessedNs + sinceNs : 0,
+          isRecent && leastNs - nowNs - errorNs > SlewedClock.AGREEING_NS);
     }
     ClockVote vote = voteFromMemory();
     witnessedAtNs = context.monotonicNs();
     witnessedNs = vote.basis().compareTo(Basis.CORRECTED) >= 0 ? vote.nowNs() : 0;
+    long downNs = vote.floorNs() == 0 ? 0 : vote.nowNs() - vote.floorNs();
+    witnessedErrorNs = vote.errorNs() + Protocol.driftNs(Math.max(0, downNs));
+    witnessedUpsets = clock.upsets();
     return vote;
   }
 

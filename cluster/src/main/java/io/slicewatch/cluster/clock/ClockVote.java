@@ -9,6 +9,7 @@ package io.slicewatch.cluster.clock;
  * @param guessedAtNs as {@link ClusterClock#guessedAtNs} gives it
  * @param witnessedNs for a clock that was set only lately, the time now by the witnessed vote that
  *     the node cast before that. Otherwise 0
+ * @param isBehindWitness whether the time that the node was given is provably earlier than that
  */
 public record ClockVote(
     Basis basis,
@@ -17,10 +18,11 @@ public record ClockVote(
     long floorNs,
     long wallNs,
     long guessedAtNs,
-    long witnessedNs) {
+    long witnessedNs,
+    boolean isBehindWitness) {
   /** Makes the vote of a node whose clock is not set. */
   ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, long guessedAtNs) {
-    this(basis, nowNs, errorNs, floorNs, wallNs, guessedAtNs, 0);
+    this(basis, nowNs, errorNs, floorNs, wallNs, guessedAtNs, 0, false);
   }
 
   /**

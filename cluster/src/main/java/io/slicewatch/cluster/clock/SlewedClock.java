@@ -241,15 +241,19 @@ public final class SlewedClock implements ClusterClock {
     mayHaveStopped = false;
   }
 
+  /** What the wall clock has gained on this one since they were last compared. */
+  synchronized long wallGainNs() {
+    long wallNowNs = wallNs.getAsLong();
+    return wallNowNs - look() - targetOffsetNs - wallAheadNs;
+  }
+
   /** How long this clock may have stood still, by the wall clock. */
   synchronized long stoppedNs() {
-    long wallNowNs = wallNs.getAsLong();
-    long atNs = look();
-    long gainedNs = wallNowNs - atNs - targetOffsetNs - wallAheadNs;
+    long gainedNs = wallGainNs();
     if (!set || gainedNs < SHORTEST_STOP_NS || gainedNs > LONGEST_STOP_NS) {
       return 0;
     }
-    stopNoticedNs = mayHaveStopped ? stopNoticedNs : atNs;
+    stopNoticedNs = mayHaveStopped ? stopNoticedNs : lookedNs;
     mayHaveStopped = true;
     return gainedNs;
   }

@@ -115,10 +115,11 @@ public sealed interface ControlMessage extends Message {
   /**
    * The map has a new version, the controller has a new leader, or that leader misses the receiver.
    *
+   * @param wallNs the leader's wall clock, by which its ancestry is dated
    * @param relayTo the nodes to which the receiver passes this on
    */
   record Push(
-      Leadership leadership, Ancestry ancestry, @Nullable MapDelta delta, List<Integer> relayTo)
+      Leadership leadership, Ancestry ancestry, long wallNs, @Nullable MapDelta delta, List<Integer> relayTo)
       implements ControlMessage {}
 
   /** A request that an agent passes to the leader, perhaps more than once. */

@@ -70,7 +70,7 @@ final class MapFeed {
     for (List<Integer> group : groups.values()) {
       int relays = Math.min(RELAYS, group.size());
       List<Integer> rest = List.copyOf(group.subList(relays, group.size()));
-      Push push = new Push(leadership, ancestry(), delta, rest);
+      Push push = new Push(leadership, ancestry(), context.wallNs(), delta, rest);
       group.subList(0, relays).forEach(relay -> context.send(Address.agent(relay), push));
     }
   }
@@ -83,7 +83,7 @@ final class MapFeed {
   }
 
   void call(int node, Leadership leadership) {
-    context.send(Address.agent(node), new Push(leadership, ancestry(), null, List.of()));
+    context.send(Address.agent(node), new Push(leadership, ancestry(), context.wallNs(), null, List.of()));
   }
 
   /** Owns up to a lapse that is in no map yet, or those who overrode it would stand down. */

@@ -258,7 +258,7 @@ public final class NodeAgent implements Actor {
   }
 
   private void takePush(Push push) {
-    Push relayed = new Push(push.leadership(), push.ancestry(), push.delta(), List.of());
+    Push relayed = new Push(push.leadership(), push.ancestry(), push.wallNs(), push.delta(), List.of());
     push.relayTo().forEach(node -> context.send(Address.agent(node), relayed));
     if (filesToLoad > 0) {
       return;
@@ -275,7 +275,7 @@ public final class NodeAgent implements Actor {
   }
 
   private void hearRival(Push push) {
-    rivalry.heard(push.leadership(), push.ancestry(), peers.ancestry());
+    rivalry.heard(push.leadership(), push.ancestry(), push.wallNs(), peers.ancestry());
     if (rivalry.hasStoodDown()) {
       LOG.error("{}", whyNotReady());
       supervisor.standDown();

@@ -17,6 +17,12 @@ final class Rivalry {
   /** A leader that wakes from a pause calls too, until it finds that it has no majority. */
   private static final long PROVEN_AFTER_NS = Duration.ofSeconds(2).toNanos();
 
+  /**
+   * Voters that were paused with all their clocks believe that they have run all along. Their wall
+   * clocks are then behind by at least this much, until they are set, which they take for a lapse.
+   */
+  private static final long SHORTEST_OVERRIDE_NS = Duration.ofSeconds(2).toNanos();
+
   private static final long FORGOTTEN_AFTER_NS = Duration.ofSeconds(5).toNanos();
 
   private final Context context;
@@ -30,14 +36,15 @@ final class Rivalry {
   }
 
   /** Takes a call from such a leader. */
-  void heard(Leadership leader, Ancestry theirs, Ancestry own) {
+  void heard(Leadership leader, Ancestry theirs, long theirWallNs, Ancestry own) {
     long nowNs = context.monotonicNs();
     if (!leader.equals(rival)) {
       rival = leader;
       firstHeardNs = nowNs;
     }
     lastHeardNs = nowNs;
-    stoodDown |= nowNs - firstHeardNs >= PROVEN_AFTER_NS && own.yieldsTo(theirs);
+    boolean mayHaveSlept = context.wallNs() - theirWallNs > SHORTEST_OVERRIDE_NS;
+    stoodDown |= nowNs - firstHeardNs >= PROVEN_AFTER_NS && !mayHaveSlept && own.yieldsTo(theirs);
   }
 
   /** Whether this process takes no further part in anything. */

@@ -9,8 +9,11 @@ import io.slicewatch.cluster.control.consensus.RaftWire;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Network;
 import java.util.List;
+import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 /** Nodes that come back with a map that the cluster has left behind, or that never was its own. */
 class PartedHistoriesTest {
@@ -143,16 +146,23 @@ class PartedHistoriesTest {
     }
   }
 
-  @Test
-  void votersThatWereSuspendedDuringAnOverrideDoNotMakeItsSideStandDown() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void votersThatWereSuspendedDuringAnOverrideDoNotMakeItsSideStandDown(boolean everyClockStops) {
     try (ControlRig rig = ControlRig.started(1, 4, 4)) {
       rig.run(5);
+      long suspendedNs = rig.world.trueTimeNs();
       List.of(0, 1).forEach(node -> rig.host(node).suspend());
       rig.world.network().setFilter((from, to, _) -> from.node() < 2 != to.node() < 2);
       rig.run(5);
       override(rig, 2, 0, 1);
       rig.run(1);
-      List.of(0, 1).forEach(node -> rig.host(node).resume());
+      Duration lost = Duration.ofNanos(everyClockStops ? rig.world.trueTimeNs() - suspendedNs : 0);
+      for (int node : List.of(0, 1)) {
+        rig.host(node).loseUptime(lost);
+        rig.host(node).setWallError(lost.negated());
+        rig.host(node).resume();
+      }
       rig.set(0, "on the stale side");
 
       rig.world.network().setFilter((_, _, _) -> false);
