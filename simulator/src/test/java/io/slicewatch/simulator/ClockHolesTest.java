@@ -154,6 +154,17 @@ class ClockHolesTest {
     suspendWhileEveryOtherRestarts(_ -> {}, cluster::boot);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-5000, 60_000})
+  void itsUptimeShowsThatThoughItsWallClockWasSet(int wallErrorMs) {
+    suspendWhileEveryOtherRestarts(
+        sleeper -> {
+          sleeper.setWallError(Duration.ofMillis(wallErrorMs));
+          cluster.hosts().stream().filter(host -> !host.equals(sleeper)).forEach(Host::losePower);
+        },
+        cluster::boot);
+  }
+
   /** The others come back one by one, or together, so either may lead. */
   @ParameterizedTest
   @CsvSource({"0, 0", "-5000, 0", "0, 1500", "-5000, 1500"})

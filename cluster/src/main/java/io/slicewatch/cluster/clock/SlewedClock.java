@@ -193,13 +193,17 @@ public final class SlewedClock implements ClusterClock {
     return wallAheadWhenSetNs;
   }
 
-  /** Steps over a suspension, unless other nodes have already put the clock right. */
-  synchronized void skipTo(long offsetNs) {
+  /**
+   * Steps over a suspension, unless other nodes have already put the clock right.
+   *
+   * @param moreNs how much longer the suspension may have been
+   */
+  synchronized void skipTo(long offsetNs, long moreNs) {
     long behindNs = offsetNs - targetOffsetNs();
     if (behindNs > JUMP_NS) {
       // The low end waits, so that the error covers a time that another thread has just read.
       skippedNs += behindNs - JUMP_NS;
-      highOffsetNs = Math.max(highOffsetNs, offsetNs + JUMP_NS);
+      highOffsetNs = Math.max(highOffsetNs, offsetNs + moreNs + JUMP_NS);
       aimAt(offsetNs);
     }
   }

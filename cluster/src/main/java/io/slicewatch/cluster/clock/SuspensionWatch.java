@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.clock;
 
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.Uptime;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * other running clock to do so.
  *
  * <p>A step forward cannot be undone, and a wall clock may simply have been set. So it takes the
- * wall clock and the machine's uptime to have gained the same on the monotonic clock. If the wall
- * clock alone has, it was set, and the node soon stops counting that gain in its error.
+ * machine's uptime to have gained on the monotonic clock. The wall clock, which is more exact, says
+ * by how much, unless it disagrees. If it alone has gained, it was set, and the node soon stops
+ * counting that gain in its error.
  */
 public final class SuspensionWatch {
   private final Context context;
@@ -38,10 +40,12 @@ public final class SuspensionWatch {
       long gainedNs = now.wallNs() - before.wallNs();
       long toleranceNs = now.toleranceSinceNs(before);
       long uptimeGainedNs = now.uptimeNs() - before.uptimeNs();
+      long wallAheadNs = Objects.requireNonNullElseGet(wallAheadBeforeNs, clock::wallAheadWhenSetNs);
       if (now.agreedGainNs(before) > 0) {
-        clock.skipTo(
-            now.wallNs()
-                - Objects.requireNonNullElseGet(wallAheadBeforeNs, clock::wallAheadWhenSetNs));
+        clock.skipTo(now.wallNs() - wallAheadNs, 0);
+      } else if (uptimeGainedNs > 2 * toleranceNs && wallAheadBeforeNs != null) {
+        long leastNs = uptimeGainedNs - Uptime.GRAIN_NS;
+        clock.skipTo(before.wallNs() - wallAheadNs + leastNs, 2 * Uptime.GRAIN_NS);
       }
       // A paused virtual machine can look the same, so the other nodes get one round to show it.
       if (wallWasSet && uptimeGainedNs <= toleranceNs) {

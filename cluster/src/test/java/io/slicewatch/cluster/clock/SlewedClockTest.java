@@ -28,7 +28,7 @@ class SlewedClockTest {
   void aLeaderThatIsBehindDoesNotUndoASkipOverASuspension() {
     ClockFollower follower = new ClockFollower(clock, 1);
     follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0), 0);
-    clock.skipTo(2000 * MS);
+    clock.skipTo(2000 * MS, 0);
     clock.settleSkip();
     follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0), 0);
     assertThat(clock.targetOffsetNs()).isEqualTo(2000 * MS);
