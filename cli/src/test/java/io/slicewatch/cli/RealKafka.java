@@ -12,22 +12,39 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** One Kafka broker on loopback, in a process of its own. */
+/** Kafka on loopback. Each broker is a process of its own, and the first is also the controller. */
 final class RealKafka {
+  private final Children children;
+  private final Path folder;
+  private final int controllerPort;
+  private final String id = "--cluster-id=" + Uuid.randomUuid();
   private final String address;
 
-  /** Starts it on two ports. Its clients wait until it is up. */
+  /** Starts one broker on two ports. Its clients wait until it is up. */
   RealKafka(Children children, Path folder, int port) throws IOException {
-    address = "127.0.0.1:" + port;
-    Path file = folder.resolve("broker.properties");
+    this.children = children;
+    this.folder = folder;
+    this.controllerPort = port + 1;
+    this.address = "127.0.0.1:" + port;
+    String controller = ",CONTROLLER://127.0.0.1:" + controllerPort;
+    var _ = start("broker", 0, "broker,controller", address + controller);
+  }
+
+  /** Starts broker 1, or starts it again. */
+  Process startSecond(int port) throws IOException {
+    return start("second", 1, "broker", "127.0.0.1:" + port);
+  }
+
+  private Process start(String name, int node, String roles, String listeners) throws IOException {
+    Path file = folder.resolve(name + ".properties");
     String settings =
         """
-        process.roles=broker,controller
-        node.id=0
-        controller.quorum.voters=0@127.0.0.1:%2$d
-        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+        process.roles=%s
+        node.id=%d
+        controller.quorum.voters=0@127.0.0.1:%d
+        listeners=PLAINTEXT://%s
         controller.listener.names=CONTROLLER
-        log.dirs=%3$s
+        log.dirs=%s
         group.initial.rebalance.delay.ms=0
         offsets.topic.num.partitions=1
         offsets.topic.replication.factor=1
@@ -35,12 +52,13 @@ final class RealKafka {
         transaction.state.log.replication.factor=1
         transaction.state.log.min.isr=1
         """
-            .formatted(port, port + 1, folder.resolve("broker"));
-    Files.writeString(file, settings);
-    String id = "--cluster-id=" + Uuid.randomUuid();
-    Processes.run(java("kafka.tools.StorageTool", "format", id, "-c", file.toString()), "")
-        .outIfOk();
-    children.start(java("kafka.Kafka", file.toString()));
+            .formatted(roles, node, controllerPort, listeners, folder.resolve(name));
+    if (Files.notExists(file)) {
+      Files.writeString(file, settings);
+      Processes.run(java("kafka.tools.StorageTool", "format", id, "-c", file.toString()), "")
+          .outIfOk();
+    }
+    return children.start(java("kafka.Kafka", file.toString()));
   }
 
   private static ProcessBuilder java(String... words) throws IOException {

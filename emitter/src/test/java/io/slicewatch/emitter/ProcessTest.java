@@ -85,6 +85,13 @@ class ProcessTest {
   }
 
   @Test
+  void anAdopterClosesThatSourceWithNoGap() throws Exception {
+    assertThat(start("halt").waitFor()).isZero();
+    adoptOne();
+    assertThat(node.lane.only().ending).isEqualTo(Ending.ADOPTED);
+  }
+
+  @Test
   void aStrayEventOfAnInterruptedThreadIsAGap() throws Exception {
     assertThat(start("interrupted").waitFor()).isZero();
     assertThat(node.lane.sources())

@@ -200,6 +200,7 @@ final class ClientRelay {
   /** Returns whether the cluster is at the batch's end. */
   private boolean send(RelayBatch batch) throws IOException {
     position = relay.send(batch, index -> "number " + (index + 1));
+    newcomers.served(System.nanoTime());
     folder.trim(position);
     return position == batch.header().next();
   }

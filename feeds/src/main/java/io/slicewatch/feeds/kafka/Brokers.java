@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -22,7 +23,9 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -40,23 +43,71 @@ final class Brokers implements AutoCloseable {
    * A topic at some moment.
    *
    * @param id new when it is deleted and made again
-   * @param isReplicated whether a leader may have to wait for followers
+   * @param copies by partition
    */
-  record Topic(String name, Uuid id, int partitions, boolean isReplicated) {
+  record Topic(String name, Uuid id, List<Copies> copies) {
+    int partitions() {
+      return copies.size();
+    }
+
+    /** A broker that lags may not know a partition yet, which then seems to have none in sync. */
+    Copies copiesOf(TopicPartition partition) {
+      return partition.partition() < copies.size()
+          ? copies.get(partition.partition())
+          : new Copies(Integer.MAX_VALUE, List.of());
+    }
+
+    /** Whether a leader may have to wait for followers. */
+    boolean isReplicated() {
+      return copies.stream().anyMatch(each -> each.count > 1);
+    }
+
     List<TopicPartition> all() {
-      return IntStream.range(0, partitions).mapToObj(i -> new TopicPartition(name, i)).toList();
+      return IntStream.range(0, partitions()).mapToObj(i -> new TopicPartition(name, i)).toList();
+    }
+  }
+
+  /**
+   * A partition's replicas.
+   *
+   * @param followers the brokers that its leader waits for, before it shows a record
+   */
+  record Copies(int count, List<Integer> followers) {
+    static Copies of(TopicPartitionInfo partition) {
+      return new Copies(
+          partition.replicas().size(),
+          partition.isr().stream()
+              .filter(node -> !node.equals(partition.leader()))
+              .map(Node::id)
+              .toList());
+    }
+  }
+
+  /**
+   * A topic's settings.
+   *
+   * @param leastInSync a partition with fewer replicas in sync turns producers away
+   */
+  record Policy(boolean isCompacted, int leastInSync) {
+    static final Policy DEFAULT = new Policy(false, 1);
+
+    boolean takesWrites(Copies copies) {
+      return 1 + copies.followers.size() >= Math.min(leastInSync, copies.count);
     }
   }
 
   /**
    * Where a partition ends, with its open transactions.
    *
-   * @param isWhole false if its leader has further records, which it shows once they are replicated
+   * @param isWhole false if its leader may have further records, which it shows once they are replicated
    * @param epoch its leader's, or -1
    */
   record End(long offset, boolean isWhole, int epoch) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
+
+  /** Under the second that {@link Progress} takes for an outage. */
+  private static final int PING_MS = 700;
 
   private final Admin admin;
 
@@ -72,26 +123,36 @@ final class Brokers implements AutoCloseable {
     return of(admin.describeTopics(List.of(topic)).allTopicNames())
         .thenApply(all -> {
           TopicDescription found = all.values().iterator().next();
-          boolean isReplicated =
-              found.partitions().stream().anyMatch(each -> each.replicas().size() > 1);
-          return new Topic(topic, found.topicId(), found.partitions().size(), isReplicated);
+          return new Topic(
+              topic, found.topicId(), found.partitions().stream().map(Copies::of).toList());
         });
   }
 
-  boolean isCompacted(String topic) {
+  /** Whether a broker answers promptly. That takes no rights, and every version can be asked. */
+  CompletableFuture<Boolean> answers(int broker) {
+    DescribeFeaturesOptions options =
+        new DescribeFeaturesOptions().nodeId(broker).timeoutMs(PING_MS);
+    return of(admin.describeFeatures(options).featureMetadata())
+        .handle((_, failure) -> failure == null);
+  }
+
+  Policy policy(String topic) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try {
       Config config =
           of(admin.describeConfigs(List.of(resource)).all()).join().values().iterator().next();
-      ConfigEntry policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
-      return policy != null
-          && String.valueOf(policy.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+      ConfigEntry cleanup = config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+      ConfigEntry least = config.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+      return new Policy(
+          cleanup != null
+              && String.valueOf(cleanup.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT),
+          least == null || least.value() == null ? 1 : Integer.parseInt(least.value()));
     } catch (CompletionException e) {
       if (!(e.getCause() instanceof AuthorizationException)) {
         throw e;
       }
-      LOG.warn("may not read the settings of {}, and takes it not to be compacted", topic);
-      return false;
+      LOG.warn("may not read the settings of {}, and takes them to be Kafka's defaults", topic);
+      return Policy.DEFAULT;
     }
   }
 

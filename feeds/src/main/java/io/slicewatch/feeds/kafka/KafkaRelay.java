@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -264,7 +265,8 @@ public final class KafkaRelay {
           open(id);
           return;
         }
-        partition.looked(look.end.join(), look.fetched, look.askedNs, nowNs());
+        Brokers.Copies copies = look.topic.join().copiesOf(id);
+        partition.looked(look.end.join(), copies, look.fetched, look.askedNs, nowNs());
       } catch (CompletionException e) {
         trouble.warn("cannot find the end of " + id + ": " + e.getMessage());
       }
@@ -309,15 +311,30 @@ public final class KafkaRelay {
     }
     long askedNs = nowNs();
     Map<String, CompletableFuture<Brokers.Topic>> topics = new HashMap<>();
+    Map<Integer, CompletableFuture<Boolean>> pings = new ConcurrentHashMap<>();
     brokers
         .ends(due, due.stream().filter(id -> opened(id).topic().isReplicated()).toList())
-        .forEach((id, end) ->
-            entryOf(id).look =
-                new Look(
-                    askedNs,
-                    opened(id).fetchedUntil(),
-                    end,
-                    topics.computeIfAbsent(id.topic(), this::lookAt)));
+        .forEach((id, end) -> {
+          CompletableFuture<Brokers.Topic> topic = topics.computeIfAbsent(id.topic(), this::lookAt);
+          CompletableFuture<Brokers.End> checked =
+              topic.thenCompose(found -> withFollowers(end, found.copiesOf(id), pings));
+          entryOf(id).look = new Look(askedNs, opened(id).fetchedUntil(), checked, topic);
+        });
+  }
+
+  /** A leader that waits for a follower which has gone may hide records, and show no sign of it. */
+  private CompletableFuture<Brokers.End> withFollowers(
+      CompletableFuture<Brokers.End> asked,
+      Brokers.Copies copies,
+      Map<Integer, CompletableFuture<Boolean>> pings) {
+    CompletableFuture<Brokers.End> checked = asked;
+    for (int follower : copies.followers()) {
+      checked =
+          checked.thenCombine(
+              pings.computeIfAbsent(follower, brokers::answers),
+              (end, answers) -> new Brokers.End(end.offset(), end.isWhole() && answers, end.epoch()));
+    }
+    return checked;
   }
 
   /** No partition may promise while its topic has another that the cluster does not wait for. */

@@ -44,7 +44,7 @@ final class Partition {
       CompletableFuture<Long> position) {}
 
   private final Brokers.Topic topic;
-  private final boolean isCompacted;
+  private final Brokers.Policy policy;
   private final RelayedLog log;
   private final long errorNs;
   private final Relay relay;
@@ -67,13 +67,13 @@ final class Partition {
 
   Partition(
       Brokers.Topic topic,
-      boolean isCompacted,
+      Brokers.Policy policy,
       RelayedLog log,
       long errorNs,
       Relay relay,
       Place start) {
     this.topic = topic;
-    this.isCompacted = isCompacted;
+    this.policy = policy;
     this.log = log;
     this.errorNs = errorNs;
     this.relay = relay;
@@ -119,7 +119,7 @@ final class Partition {
       }
     }
     boolean hasHoles = next.offset() - fetchedUntil.offset > records.size();
-    if (isCompacted && hasHoles && progress.isBehind(nowNs)) {
+    if (policy.isCompacted() && hasHoles && progress.isBehind(nowNs)) {
       // They may be transactions' markers, or records that were compacted away unread.
       losses.clear();
       losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
@@ -136,13 +136,15 @@ final class Partition {
   }
 
   /**
-   * Takes a look that found the topic unchanged.
+   * Takes a look that found the topic unchanged. While producers are turned away, its end says nothing.
    *
    * @param fetchedBefore how far it had been fetched when the look was asked for
    */
-  void looked(Brokers.End end, Place fetchedBefore, long askedNs, long nowNs) {
+  void looked(Brokers.End end, Brokers.Copies copies, Place fetchedBefore, long askedNs, long nowNs) {
     checkedUntil = fetchedBefore;
-    progress.ended(end, askedNs, nowNs);
+    if (policy.takesWrites(copies)) {
+ progress.ended(end, askedNs, nowNs);
+}
   }
 
   /**

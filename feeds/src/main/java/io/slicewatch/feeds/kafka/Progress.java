@@ -20,7 +20,10 @@ final class Progress {
   /**
    * A producer waits 30 s by default for a leader that has vanished, and only then asks who leads.
    */
-  private static final long GRACE_AFTER_LOST_LEADER_NS = Duration.ofSeconds(35).toNanos();
+  private static final long WAIT_FOR_LOST_LEADER_NS = Duration.ofSeconds(35).toNanos();
+
+  /** One that was idle starts that wait with its next record, until its metadata is this old. */
+  private static final long METADATA_AGE_NS = Duration.ofMinutes(5).toNanos();
 
   /**
    * A leader gives up on a follower after 30 s by default. What stays hidden longer is no record.
@@ -38,7 +41,8 @@ final class Progress {
   private long answeredNs;
   private long graceUntilNs;
   private long lastEnd = -1;
-  private long endMovedNs;
+  private long shownNs;
+  private long lostLeaderNs;
   private int epoch;
 
   /** The records from this offset on were written while looks were answered without a break. */
@@ -63,8 +67,8 @@ final class Progress {
   void ended(Brokers.End end, long askedNs, long nowNs) {
     boolean hasMoved = end.offset() != lastEnd;
     lastEnd = end.offset();
-    endMovedNs = hasMoved ? nowNs : endMovedNs;
-    boolean isWhole = end.isWhole() || nowNs - endMovedNs > LONGEST_HIDDEN_NS;
+    shownNs = hasMoved || end.isWhole() ? nowNs : shownNs;
+    boolean isWhole = end.isWhole() || nowNs - shownNs > LONGEST_HIDDEN_NS;
     if (!isWhole && !hasMoved) {
       return;
     }
@@ -74,13 +78,14 @@ final class Progress {
     if (askedNs < graceUntilNs) {
       return;
     }
-    latestNs = askedNs;
+    // The cluster gives up on a promise that stands still. A look takes far longer than this 1 ns.
+    latestNs = Math.max(askedNs - heldForNs(askedNs), latestNs + 1);
     watchedFrom = Math.min(watchedFrom, end.offset());
     if (isWhole) {
       if (unreached.size() == MOST_LOOKS) {
         unreached.removeLast();
       }
-      unreached.add(new Look(askedNs, end.offset()));
+      unreached.add(new Look(latestNs, end.offset()));
     }
   }
 
@@ -91,10 +96,14 @@ final class Progress {
     } else if (silenceNs > OUTAGE_NS) {
       watchedFrom = Long.MAX_VALUE;
       graceUntilNs = Math.max(graceUntilNs, nowNs + Math.min(silenceNs, LONGEST_GRACE_NS));
-      if (hasNewLeader && isReplicated) {
-        graceUntilNs = Math.max(graceUntilNs, answeredNs + GRACE_AFTER_LOST_LEADER_NS);
-      }
+      lostLeaderNs = hasNewLeader && isReplicated ? nowNs : lostLeaderNs;
     }
+  }
+
+  /** How long a producer may now have been holding a record for a leader that is gone. */
+  private long heldForNs(long nowNs) {
+    boolean isRecent = nowNs - lostLeaderNs < METADATA_AGE_NS + WAIT_FOR_LOST_LEADER_NS;
+    return lostLeaderNs != 0 && isRecent ? WAIT_FOR_LOST_LEADER_NS : 0;
   }
 
   /** The time by which every record that had arrived is before an offset, or 0. */
@@ -112,7 +121,7 @@ final class Progress {
 
   /** Whether records may have lain unread for longer than a look takes. */
   boolean isBehind(long nowNs) {
-    return nowNs - reachedNs > 2 * OUTAGE_NS;
+    return nowNs - heldForNs(nowNs) - reachedNs > 2 * OUTAGE_NS;
   }
 
   /**

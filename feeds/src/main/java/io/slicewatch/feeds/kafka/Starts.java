@@ -194,7 +194,7 @@ final class Starts {
     Partition.Place start =
         new Partition.Place(
             kept.position(), kept.bookmark() == null ? -1 : kept.bookmark().intValue());
-    return new Partition(topic, brokers.isCompacted(id.topic()), log, errorNs, relay, start);
+    return new Partition(topic, brokers.policy(id.topic()), log, errorNs, relay, start);
   }
 
   /**

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class PartitionTest implements Nodes {
   private static final long NOW_NS = 1_000_000_000_000L;
+  private static final Brokers.Copies ALONE = new Brokers.Copies(1, List.of());
 
   private final List<RelayBatch> taken = new CopyOnWriteArrayList<>();
 
@@ -66,9 +67,9 @@ class PartitionTest implements Nodes {
   }
 
   private Partition partition(boolean isCompacted) {
-    Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, 1, false);
+    Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, List.of(ALONE));
     RelayedLog log = new RelayedLog("pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null);
-    return new Partition(topic, isCompacted, log, 0, new Relay(this), new Partition.Place(0, -1));
+    return new Partition(topic, new Brokers.Policy(isCompacted, 2), log, 0, new Relay(this), new Partition.Place(0, -1));
   }
 
   private static void fetch(Partition partition, long next, int... sizes) {
@@ -81,7 +82,7 @@ class PartitionTest implements Nodes {
 
   private static void look(Partition partition) {
     Partition.Place fetched = partition.fetchedUntil();
-    partition.looked(new Brokers.End(fetched.offset(), true, 7), fetched, NOW_NS, NOW_NS);
+    partition.looked(new Brokers.End(fetched.offset(), true, 7), ALONE, fetched, NOW_NS, NOW_NS);
   }
 
   private static void advanceUntil(Partition partition, BooleanSupplier done)

@@ -48,9 +48,33 @@ class ProgressTest {
     nowNs += 9000 * MS;
     look(24_000, 5, true, 1);
 
-    assertThat(progress.readUntilNs(5)).isEqualTo(lostNs);
+    assertThat(progress.readUntilNs(5))
+        .as("it moves, so that the cluster goes on waiting")
+        .isStrictlyBetween(lostNs, lostNs + 1000);
     look(3000, 5, true, 1);
+    assertThat(progress.readUntilNs(5)).isEqualTo(nowNs - 35_000 * MS);
+  }
+
+  @Test
+  void soDoesOneThatWasIdleUntilItHasAskedWhoLeads() {
+    look(1000, 5, true, 0);
+    nowNs += 9000 * MS;
+    look(300_000, 5, true, 1);
+
+    assertThat(progress.readUntilNs(5)).isEqualTo(nowNs - 35_000 * MS);
+    assertThat(progress.writableNs(5)).isEqualTo(nowNs - 35_000 * MS);
+    assertThat(progress.isBehind(nowNs)).isFalse();
+    look(36_000, 5, true, 1);
     assertThat(progress.readUntilNs(5)).isEqualTo(nowNs);
+  }
+
+  @Test
+  void aPartitionThatHasLongBeenIdleWaitsForAFollowerToo() {
+    look(60_000, 5, true, 0);
+    long crashedNs = nowNs;
+    look(9000, 5, false, 0);
+
+    assertThat(progress.readUntilNs(5)).isEqualTo(crashedNs);
   }
 
   @Test
