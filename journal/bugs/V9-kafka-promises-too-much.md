@@ -1,13 +1,17 @@
 # V9: Kafka partitions promised too much
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, in a review of the feeds that it then reproduced on real brokers. Each gave false violations.
 
 | When | Cause | Fix |
 |---|---|---|
 | A follower crashed | The end that Kafka tells stood still for 9 s, and looked idle | The look also asks for the record with the greatest timestamp. A leader declines to name one that is not replicated, and such a look promises nothing |
-| A leader's host vanished | Producers wait 30 s for it, and got 5 s | They get until 35 s after the last answer, if the epoch has changed |
+| The same, while an older record had the greatest timestamp, even a deleted one | The leader names that record, and so looks idle | Each look also asks every follower in sync for its features, which takes no rights and works on any version. Without an answer in 0.7 s it promises nothing |
+| The same, on a partition that had been idle for 45 s | The limit on how long records can be hidden counted from the last record | It counts from the last look that hid nothing |
+| Too few replicas were in sync | Producers were turned away, and the partition looked idle | The look compares the replicas in sync with `min.insync.replicas` |
+| A leader's host vanished | Producers wait 30 s for it, and got 5 s. One that was idle starts that wait with its next record, for up to 5 minutes | If the epoch has changed, promises lag by 35 s for that long |
+| The same, on a quiet partition | The promise stood still for longer than the source wait, so the records that it waited for were late | It moves by 1 ns a look |
 | A partition was added | The others promised on for 5 s | No look counts until all partitions are registered |
 | Ignored records had a `time` to come | It was taken as a promise | A record promises no more than its Kafka timestamp |
 | Cluster time was off the wall clocks | The bound lacked that | The node adds it |
@@ -18,14 +22,12 @@ Registering an added partition was not enough: one false violation stayed. Its f
 
 The admin client cannot ask for a leader's true end without rights on the whole Kafka cluster. The greatest timestamp needs only those on the topic. The consumer also waited 30 s for a vanished leader, and now waits 5 s.
 
-**Tests.** `ProgressTest`, `RelayedEventsTest`. The reviewer's cases pass on real brokers. Those with two brokers are too slow for CI, so no test there covers `Brokers.ends`.
+**Tests.** `ProgressTest`, `RelayedEventsTest`, and two cases of `KafkaFaultsTest` with two real brokers, which take 45 s each. Both gave a false violation without their fixes. The reviewer's cases pass on real brokers.
 
-**Cost.** A look at a replicated partition is three requests. After a leader's crash, alerts wait 35 s, and the partition may become a gap. An added partition that is written to at once is a short gap.
+**Cost.** A look at a replicated partition is three requests, and one for each broker that follows. After a leader's crash, alerts are 35 s late for five and a half minutes. A partition with too few replicas promises nothing, even if its
+producers do not ask for all. An added partition that is written to at once is a short gap.
 
-**Left.** These are from reading, and have no test:
+**Limits.** A record that is held up where no broker shows it breaks `--max-delay`. It is late, and withdraws what it averted. That goes for a producer that is cut off, or has longer timeouts than Kafka's defaults, and for a follower that answers the command
+but not its leader, while an older record has the greatest timestamp. `min.insync.replicas` is read when a command takes a partition, if it has `DescribeConfigs`.
 
-- A missing follower goes unseen on brokers before 3.0, and while an older record has the greatest timestamp.
-- A producer that was idle when its leader vanished waits its 30 s from its next record, however late that is.
-- Producers that are turned away for too few replicas are not seen at all.
-
-In each case the records break `--max-delay`, are late, and withdraw what they averted. No look at a broker shows these cases, so a test needs several brokers with faults, and none was written.
+A compacted topic with transactions still gets a gap after a stop of over 2 s. A consumer sees the same hole for a marker as for a record that was compacted away.
