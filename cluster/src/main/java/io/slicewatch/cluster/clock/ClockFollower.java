@@ -8,8 +8,8 @@ import java.time.Duration;
  * and the node keeps the intersection of them all, so a slow one does no harm.
  *
  * <p>A clock that stops only ever falls behind. So a leader that is ahead is believed at once: it
- * does not answer while it may have jumped far, and is told of a lesser push. One that is behind is given time to catch up, which
- * this node's probes make it do.
+ * does not answer while it may have jumped far, and is told of a lesser push. One that is behind is
+ * given time to catch up, which this node's probes make it do.
  */
 public final class ClockFollower {
   private static final long TIGHT_NS = Duration.ofMillis(1).toNanos();
@@ -33,8 +33,11 @@ public final class ClockFollower {
 
   public ClockMessage.Probe probe(long nowNs) {
     return new ClockMessage.Probe(
-        bootId, nowNs, clock.isSet() ? nowNs + clock.lowOffsetNs() : 0, clock.leapNs(),
- nowNs - pushedAtNs < PUSH_TOLD_NS ? pushedNs : 0);
+        bootId,
+        nowNs,
+        clock.isSet() ? nowNs + clock.lowOffsetNs() : 0,
+        clock.leapNs(),
+        nowNs - pushedAtNs < PUSH_TOLD_NS ? pushedNs : 0);
   }
 
   /** Takes the leader's answer, which has just arrived. */
@@ -58,7 +61,8 @@ public final class ClockFollower {
       } else if (lowNs <= ownHighNs && highNs >= ownLowNs) {
         lowNs = Math.max(lowNs, ownLowNs);
         highNs = Math.min(highNs, ownHighNs);
-      } else if (clock.isSet() && lowNs - ownHighNs > Math.max(LEAST_PUSH_NS, 2 * clock.wallGainNs())) {
+      } else if (clock.isSet()
+          && lowNs - ownHighNs > Math.max(LEAST_PUSH_NS, 2 * clock.wallGainNs())) {
         pushedNs = lowNs - ownHighNs;
         pushedAtNs = nowNs;
       }

@@ -116,9 +116,9 @@ public final class ClockKeeper {
   }
 
   /**
-   * If the only running clock was paused with its whole machine, only nodes that restarted meanwhile
-   * can know, from their witnesses. They have used the wrong time by now, so that is a guess. One of
-   * them alone may have jumped instead, and does not move the time.
+   * If the only running clock was paused with its whole machine, only nodes that restarted
+   * meanwhile can know, from their witnesses. They have used the wrong time by now, so that is a
+   * guess. One of them alone may have jumped instead, and does not move the time.
    */
   private void hearRestarted(int node, ClockVote vote, long nowNs) {
     heldBack.hear(node, vote.isBehindWitness() ? vote.witnessedNs() - nowNs : null, nowNs);
@@ -126,7 +126,8 @@ public final class ClockKeeper {
       return;
     }
     long offsetNs = heldBack.figures().getFirst();
-    boolean steps = heldBack.areMost() && offsetNs - clock.targetOffsetNs() > SlewedClock.AGREEING_NS;
+    boolean steps =
+        heldBack.areMost() && offsetNs - clock.targetOffsetNs() > SlewedClock.AGREEING_NS;
     if (steps) {
       clock.aimAt(offsetNs);
       errorNs = Math.max(errorNs, ClockMemory.ERROR_NS);

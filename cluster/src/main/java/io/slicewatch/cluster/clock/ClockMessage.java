@@ -18,7 +18,8 @@ public sealed interface ClockMessage extends Message {
    * @param leapNs how much of that rests on a leap of its clock that nobody has borne out
    * @param pushedNs how far a reading has just moved its clock ahead, though that had shown no stop
    */
-  record Probe(long bootId, long sentNs, long earliestNs, long leapNs, long pushedNs) implements ClockMessage {}
+  record Probe(long bootId, long sentNs, long earliestNs, long leapNs, long pushedNs)
+      implements ClockMessage {}
 
   /**
    * Answers a probe, whose first two fields it repeats.

@@ -40,7 +40,8 @@ public final class SuspensionWatch {
       long gainedNs = now.wallNs() - before.wallNs();
       long toleranceNs = now.toleranceSinceNs(before);
       long uptimeGainedNs = now.uptimeNs() - before.uptimeNs();
-      long wallAheadNs = Objects.requireNonNullElseGet(wallAheadBeforeNs, clock::wallAheadWhenSetNs);
+      long wallAheadNs =
+          Objects.requireNonNullElseGet(wallAheadBeforeNs, clock::wallAheadWhenSetNs);
       if (now.agreedGainNs(before) > 0) {
         clock.skipTo(now.wallNs() - wallAheadNs, 0);
       } else if (uptimeGainedNs > 2 * toleranceNs && wallAheadBeforeNs != null) {

@@ -119,7 +119,11 @@ public sealed interface ControlMessage extends Message {
    * @param relayTo the nodes to which the receiver passes this on
    */
   record Push(
-      Leadership leadership, Ancestry ancestry, long wallNs, @Nullable MapDelta delta, List<Integer> relayTo)
+      Leadership leadership,
+      Ancestry ancestry,
+      long wallNs,
+      @Nullable MapDelta delta,
+      List<Integer> relayTo)
       implements ControlMessage {}
 
   /** A request that an agent passes to the leader, perhaps more than once. */

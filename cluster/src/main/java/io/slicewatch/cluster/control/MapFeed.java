@@ -83,7 +83,8 @@ final class MapFeed {
   }
 
   void call(int node, Leadership leadership) {
-    context.send(Address.agent(node), new Push(leadership, ancestry(), context.wallNs(), null, List.of()));
+    context.send(
+        Address.agent(node), new Push(leadership, ancestry(), context.wallNs(), null, List.of()));
   }
 
   /** Owns up to a lapse that is in no map yet, or those who overrode it would stand down. */

@@ -258,7 +258,8 @@ public final class NodeAgent implements Actor {
   }
 
   private void takePush(Push push) {
-    Push relayed = new Push(push.leadership(), push.ancestry(), push.wallNs(), push.delta(), List.of());
+    Push relayed =
+        new Push(push.leadership(), push.ancestry(), push.wallNs(), push.delta(), List.of());
     push.relayTo().forEach(node -> context.send(Address.agent(node), relayed));
     if (filesToLoad > 0) {
       return;

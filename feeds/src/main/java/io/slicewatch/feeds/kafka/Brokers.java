@@ -99,7 +99,8 @@ final class Brokers implements AutoCloseable {
   /**
    * Where a partition ends, with its open transactions.
    *
-   * @param isWhole false if its leader may have further records, which it shows once they are replicated
+   * @param isWhole false if its leader may have further records, which it shows once they are
+   *     replicated
    * @param epoch its leader's, or -1
    */
   record End(long offset, boolean isWhole, int epoch) {}

@@ -332,7 +332,8 @@ public final class KafkaRelay {
       checked =
           checked.thenCombine(
               pings.computeIfAbsent(follower, brokers::answers),
-              (end, answers) -> new Brokers.End(end.offset(), end.isWhole() && answers, end.epoch()));
+              (end, answers) ->
+                  new Brokers.End(end.offset(), end.isWhole() && answers, end.epoch()));
     }
     return checked;
   }

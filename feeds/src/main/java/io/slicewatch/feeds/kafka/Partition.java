@@ -136,15 +136,17 @@ final class Partition {
   }
 
   /**
-   * Takes a look that found the topic unchanged. While producers are turned away, its end says nothing.
+   * Takes a look that found the topic unchanged. While producers are turned away, its end says
+   * nothing.
    *
    * @param fetchedBefore how far it had been fetched when the look was asked for
    */
-  void looked(Brokers.End end, Brokers.Copies copies, Place fetchedBefore, long askedNs, long nowNs) {
+  void looked(
+      Brokers.End end, Brokers.Copies copies, Place fetchedBefore, long askedNs, long nowNs) {
     checkedUntil = fetchedBefore;
     if (policy.takesWrites(copies)) {
- progress.ended(end, askedNs, nowNs);
-}
+      progress.ended(end, askedNs, nowNs);
+    }
   }
 
   /**

@@ -69,7 +69,13 @@ class PartitionTest implements Nodes {
   private Partition partition(boolean isCompacted) {
     Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, List.of(ALONE));
     RelayedLog log = new RelayedLog("pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null);
-    return new Partition(topic, new Brokers.Policy(isCompacted, 2), log, 0, new Relay(this), new Partition.Place(0, -1));
+    return new Partition(
+        topic,
+        new Brokers.Policy(isCompacted, 2),
+        log,
+        0,
+        new Relay(this),
+        new Partition.Place(0, -1));
   }
 
   private static void fetch(Partition partition, long next, int... sizes) {

@@ -8,12 +8,12 @@ import io.slicewatch.cluster.control.Request;
 import io.slicewatch.cluster.control.consensus.RaftWire;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Network;
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that come back with a map that the cluster has left behind, or that never was its own. */
 class PartedHistoriesTest {
