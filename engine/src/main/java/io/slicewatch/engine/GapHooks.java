@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Rehearsal;
@@ -94,8 +95,8 @@ public interface GapHooks {
   /** Takes in the result of {@link #snapshot}, once for each snapshot that is being merged. */
   void restore(byte[] saved);
 
-  /** Whether a rule's doubt rests on a gap that a twin may lack, so that digests may differ. */
-  boolean hasLocalGap(int rule);
+  /** Returns the gaps with unknown keys that a rule's doubt may rest on. */
+  List<Gap> gapsThatCount(int rule);
 
   /** Returns a hash of what is held for a rule, or 0 if nothing is. */
   long digest(int rule);

@@ -16,7 +16,6 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.World;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +94,6 @@ class VouchesTest {
   }
 
   @Test
-  @KnownBug("N43")
   void shardsGoOnFromACopyThatIsOlderThanTheLastTrim() {
     Host survivor = laneHolderBesideNodeOne();
     FakeDisk.Image old = survivor.disk().image();

@@ -48,7 +48,9 @@ final class Checkpoints {
           .forEach(twin -> missed.merge(twin.id(), 1, Integer::sum));
     }
     pins.remove(copy.id());
-    return report.caughtUp() && !copy.live() ? map.with(copy.withState(true, copy.leaving())) : map;
+    return report.caughtUp() && (!copy.live() || copy.restored())
+        ? map.with(copy.withState(true, copy.leaving()).withRestored(false))
+        : map;
   }
 
   /** A node has restarted, perhaps with an old disk. */

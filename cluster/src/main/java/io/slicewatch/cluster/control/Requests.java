@@ -187,6 +187,11 @@ final class Requests {
         map = map.with(new LogCommand.Vouch(log.id(), log.open().epoch(), voucher).applyTo(log));
       }
     }
+    for (ShardCopy copy : before.shards()) {
+      if (vouch.restored() && copy.node() == node) {
+        map = map.with(copy.withRestored(true));
+      }
+    }
     draft.set(map);
     return new Reply.Done(
         "whatever waited for a missing node now trusts the disk of node "

@@ -314,6 +314,7 @@ public final class Feed {
             span.entryBytes(),
             span.frontier(),
             reliefNs.getAsLong(),
+            log.doubtfulEnd(),
             shares));
   }
 

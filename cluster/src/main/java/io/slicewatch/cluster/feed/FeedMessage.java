@@ -46,6 +46,7 @@ public interface FeedMessage extends Message {
    * @param frontier that of the last entry, or null if there is none
    * @param reliefNs the place of the lane's latest notice that may end doubt, or 0. It is told here
    *     because a copy that is out of memory takes no entries
+   * @param doubtfulEnd see {@link io.slicewatch.cluster.map.Segment}
    */
   record Delivery(
       int lane,
@@ -55,12 +56,13 @@ public interface FeedMessage extends Message {
       long entryBytes,
       @Nullable LaneFrontier frontier,
       long reliefNs,
+      long doubtfulEnd,
       List<Share> shares)
       implements FeedMessage {
     /** The same delivery for one copy. */
     public Delivery only(Share share) {
       return new Delivery(
-          lane, fromOffset, toOffset, endOffset, entryBytes, frontier, reliefNs, List.of(share));
+          lane, fromOffset, toOffset, endOffset, entryBytes, frontier, reliefNs, doubtfulEnd, List.of(share));
     }
   }
 

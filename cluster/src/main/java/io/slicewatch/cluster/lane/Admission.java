@@ -53,6 +53,7 @@ final class Admission {
   private long updatedNs;
   private boolean hasStalled;
   private boolean isCutOff;
+  private boolean mayBeSkipped;
   private boolean shardsHaveCaughtUp;
 
   /** The shards' progress is not known until they subscribe, so it starts at the old frontier. */
@@ -84,10 +85,15 @@ final class Admission {
     isCutOff = cutOff;
   }
 
+  /** See {@link Rollback#maySkip}. Nothing is admitted meanwhile. */
+  void setMayBeSkipped(boolean skipped) {
+    mayBeSkipped = skipped;
+  }
+
   /** The latest time that is admitted. */
   long horizonNs() {
     hasStalled |= log.uncommittedBytes() > tailBytes;
-    return hasStalled ? 0 : horizonNs;
+    return hasStalled || mayBeSkipped ? 0 : horizonNs;
   }
 
   /** What emitters are told. A lane that is well ahead of the clock needs to tell them nothing. */
@@ -97,7 +103,7 @@ final class Admission {
   }
 
   LaneStatus.Pressure pressure() {
-    return pressure;
+    return mayBeSkipped ? LaneStatus.Pressure.SHARDS : pressure;
   }
 
   /** Takes stock, given how many bytes the lane has written in this term. */

@@ -69,6 +69,18 @@ public interface LaneMessage extends Message {
   /** The dismissal is committed. */
   record Dismissed() implements LaneMessage {}
 
+  /** Asks for {@link OpenGaps}, on behalf of a copy that will read nothing before an offset. */
+  record AskGaps(long fromOffset) implements LaneMessage {}
+
+  /**
+   * All that still counts of the entries before that offset, if all time until then is a gap.
+   *
+   * @param untilNs no event in those entries is later
+   * @param doubtfulEnd see {@link io.slicewatch.cluster.map.Segment}
+   */
+  record OpenGaps(int lane, long untilNs, long doubtfulEnd, List<Gap> gaps)
+      implements LaneMessage {}
+
   /** Answered with {@link Past}. */
   record AskPast() implements LaneMessage {}
 

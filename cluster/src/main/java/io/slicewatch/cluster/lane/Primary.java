@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -57,6 +58,7 @@ final class Primary implements ClientListener {
   private final Registry registry;
   private final Intake intake;
   private final Newcomers newcomers;
+  private final Log log;
   private final Rollback rollback;
   private final TimeDoubts timeDoubts;
   private final PostWatch postWatch;
@@ -93,6 +95,7 @@ final class Primary implements ClientListener {
     this.map = map;
     this.nodes = Directory.endpoints(map);
     this.lane = lane;
+    this.log = log;
     this.committed = committed;
     this.reportedEvents = committed.accepted();
     boolean newLane = log.committedEnd() == 0;
@@ -129,6 +132,7 @@ final class Primary implements ClientListener {
         new Admission(
             log, feed::takenFrontierNs, newLane ? clock.nowNs() : committed.frontier().commonNs());
     admission.follow(map, lane);
+    admission.setMayBeSkipped(rollback.maySkip(0));
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     advancedAtNs = context.monotonicNs() - QUIET_TICKS * TICK_NS;
     stopListening = context.listen(lane, this);
@@ -160,6 +164,7 @@ final class Primary implements ClientListener {
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
       case LaneMessage.AskPast _ ->
           context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
+      case LaneMessage.AskGaps ask -> tellOpenGaps(from, ask.fromOffset());
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward -> {
         int change = ChangeMarks.lastOfRules(map, draft.state().frontier());
@@ -188,6 +193,16 @@ final class Primary implements ClientListener {
         follow(update.map());
       }
       default -> feed.receive(from, message);
+    }
+  }
+
+  private void tellOpenGaps(Address copy, long fromOffset) {
+    rollback.subscribed(fromOffset);
+    if (!rollback.isFilling()) {
+      long untilNs = Math.max(clock.nowNs() + Protocol.MAX_AHEAD_NS, draft.state().greatestNs());
+      LaneMessage answer =
+          new LaneMessage.OpenGaps(lane, untilNs, log.doubtfulEnd(), gaps.openGaps());
+      afterCommit(() -> context.send(copy, answer));
     }
   }
 
@@ -328,6 +343,7 @@ final class Primary implements ClientListener {
     rollback.tick(map);
     timeDoubts.log(map, lane);
     shedder.advise(this::move);
+    admission.setMayBeSkipped(rollback.maySkip(feed.takenFrontierNs()));
     admission.setCutOff(clock.nowNs() - majority.heardNs() > Watch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 

@@ -26,6 +26,8 @@ final class Rollback {
   /** The offset that the log must reach, or 0 if no shard is past its end. */
   private long shardsOffset;
 
+  private boolean awaitsShards;
+
   Rollback(NodeServices services, Draft draft, SourceGaps gaps) {
     this.services = services;
     this.draft = draft;
@@ -44,6 +46,20 @@ final class Rollback {
     }
   }
 
+  boolean isFilling() {
+    return shardsOffset != 0;
+  }
+
+  /**
+   * Whether an entry that is written now might be skipped by every copy of some position.
+   *
+   * @param takenNs 0 until every position has a subscriber
+   */
+  boolean maySkip(long takenNs) {
+    awaitsShards &= takenNs == 0;
+    return awaitsShards || isFilling();
+  }
+
   void tick(ClusterMap map) {
     if (shardsOffset == 0) {
       return;
@@ -59,6 +75,7 @@ final class Rollback {
 
   /** Call this before the first entry of a log that goes on from a restored disk. */
   void coverLostEntries(ClusterMap map) {
+    awaitsShards = true;
     List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
     long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;
     gaps.stretch(Gap.SEVERAL_SOURCES, types, termStartNs + 1, untilNs, Gap.Reason.VANISHED);

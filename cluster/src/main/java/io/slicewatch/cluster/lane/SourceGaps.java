@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.TreeMap;
+import java.util.ArrayList;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -249,6 +251,22 @@ final class SourceGaps {
             new Note.Standing(source.ref(), Note.Phase.DISMISSED, source.gapId, source.sinceNs));
       }
     }
+  }
+
+  /** The gaps that are open and not dismissed, in order of ID. */
+  List<Gap> openGaps() {
+    List<Gap> gaps = new ArrayList<>();
+    new TreeMap<>(sourcesByOpenGap).forEach((id, sources) -> {
+      if (sources.stream().anyMatch(source -> source.phase != Note.Phase.DISMISSED)) {
+        Set<String> types = new TreeSet<>();
+        sources.forEach(source -> types.addAll(source.declarations.names));
+        long fromNs = sources.stream().mapToLong(source -> source.sinceNs).min().orElseThrow();
+        String name =
+            sources.size() == 1 ? sources.iterator().next().info.name() : Gap.SEVERAL_SOURCES;
+        gaps.add(new Gap(id, name, List.copyOf(types), fromNs, Gap.Reason.SILENT));
+      }
+    });
+    return gaps;
   }
 
   /** The place of the latest notice of this term that may end doubt, or 0. */

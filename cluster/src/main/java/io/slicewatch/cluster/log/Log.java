@@ -30,6 +30,11 @@ public interface Log {
     return false;
   }
 
+  /** That of the open {@link io.slicewatch.cluster.map.Segment}. */
+  default long doubtfulEnd() {
+    return 0;
+  }
+
   /** The offset after the last committed entry. */
   long committedEnd();
 

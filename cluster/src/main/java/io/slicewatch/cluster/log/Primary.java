@@ -110,7 +110,12 @@ final class Primary extends Replica implements Log {
 
   @Override
   public boolean mayHaveLostEntries() {
-    return tail.committed() < copy.segment().doubtfulEnd();
+    return tail.committed() < doubtfulEnd();
+  }
+
+  @Override
+  public long doubtfulEnd() {
+    return copy.segment().doubtfulEnd();
   }
 
   @Override

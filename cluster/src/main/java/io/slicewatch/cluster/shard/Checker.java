@@ -50,6 +50,7 @@ final class Checker {
   private final Scouting scouting;
   private final Pace pace;
   private final StormTurns stormTurns;
+  private final Restores restores;
   private final Runnable reload;
   private Context.@Nullable Timer turn;
   private boolean hasWorkLeft;
@@ -67,6 +68,7 @@ final class Checker {
     this.pace = new Pace(home);
     this.parts = new Parts(home, state.stream().map(Part::engine).toList());
     this.stormTurns = new StormTurns(home, parts, scouting, digests);
+    this.restores = new Restores(home, state);
     Map<Integer, Long> offsets = new TreeMap<>(state.getFirst().offsets());
     for (Part part : state) {
       offsets.replaceAll((lane, offset) -> Math.min(offset, part.offsets().getOrDefault(lane, 0L)));
@@ -80,12 +82,19 @@ final class Checker {
           if (scouting.isOut()) {
             home.mishaps.scoutAtWork();
           }
-          deliveries.forEach(intake::take);
+          deliveries.forEach(this::take);
         };
     if (home.mishaps.finishes(taking)) {
       turnAfter(0);
     } else {
       reload.run();
+    }
+  }
+
+  private void take(Delivery delivery) {
+    if (intake.take(delivery) && restores.isNews(delivery)) {
+      scouting.close();
+      restores.allowFor(delivery, parts);
     }
   }
 
@@ -307,7 +316,8 @@ final class Checker {
             intake.offsets(),
             leastCutNs,
             verdicts.size(),
-            intake.busyBytes());
+            intake.busyBytes(),
+            restores.known());
     return new StateWriter(header, verdicts, parts.whole().snapshot(range));
   }
 

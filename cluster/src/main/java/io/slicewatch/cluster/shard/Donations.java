@@ -59,7 +59,7 @@ final class Donations {
           || !checker.parts().isWhole()
           || !home.range.contains(range)
           || !checker.makeWayForSave()) {
-        return new StateRefused(request.transfer());
+        return new StateRefused(request.transfer(), false);
       }
       donation = new Donation(checker.save(range));
       byTransfer.put(request.transfer(), donation);

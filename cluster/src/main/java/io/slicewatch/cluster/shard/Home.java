@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.rules.program.EventType;
 import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -83,6 +84,11 @@ final class Home implements VerdictSink {
 
   Program program() {
     return program;
+  }
+
+  /** The names of all the event types that any rule has had. */
+  List<String> typeNames() {
+    return program.types().stream().map(EventType::name).distinct().toList();
   }
 
   /** The other copies of exactly this range. */

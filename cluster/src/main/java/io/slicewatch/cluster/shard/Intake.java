@@ -99,10 +99,11 @@ final class Intake {
     openLanes(Map.of());
   }
 
-  void take(Delivery delivery) {
+  /** Tells whether the delivery was the next of its lane. */
+  boolean take(Delivery delivery) {
     LaneInput lane = lanes.get(delivery.lane());
     if (lane == null) {
-      return;
+      return false;
     }
     reliefNs = Math.max(reliefNs, delivery.reliefNs());
     long before = inbox.memoryBytes();
@@ -112,6 +113,7 @@ final class Intake {
       events += taken;
       entryBytes += delivery.entryBytes();
     }
+    return taken >= 0;
   }
 
   /** See {@link Delivery#reliefNs}. */

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
@@ -58,6 +59,19 @@ final class Parts {
     for (Engine engine : engines) {
       if (engine.cutNs(rule) != Engine.ABANDONED) {
         engine.abandon(rule, engine.cutNs(rule));
+      }
+    }
+  }
+
+  /** Gives a rule a gap that no lane has placed, right after its cut in each part. */
+  void doubt(int rule, Gap gap, long untilNs) {
+    stopPouring();
+    BitSet only = new BitSet();
+    only.set(rule);
+    for (Engine engine : engines) {
+      if (engine.cutNs(rule) != Engine.ABANDONED) {
+        long atNs = Math.max(engine.cutNs(rule) + 1, gap.fromNs());
+        engine.apply(new GapNotice.Stretch(atNs, gap, untilNs), only);
       }
     }
   }

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.lane.LaneMessage;
+import java.util.HashSet;
+import java.util.Set;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
@@ -28,10 +31,12 @@ import org.jspecify.annotations.Nullable;
  *   <li>its own newest checkpoint that is whole and that the lanes still reach back to, unless it
  *       is so old that a running twin's state is cheaper than the replay;
  *   <li>snapshots of running copies that cover its range, a part from each;
- *   <li>nothing at all, while no lane has been trimmed.
+ *   <li>nothing at all, while no lane has been trimmed;
+ *   <li>an {@link EmptyStart}, if an operator has said that its disk was restored.
  * </ol>
  *
- * If none does, it keeps asking. It never starts from a state that could be missing events.
+ * If none does, it keeps asking. It never starts from a state that could be missing events
+ * without a gap that says so.
  */
 final class Recovery {
   private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -65,15 +70,18 @@ final class Recovery {
   private final Consumer<List<Part>> done;
   private final List<Part> parts = new ArrayList<>();
   private final Map<Long, Integer> failuresByDonor = new HashMap<>();
+  private final Set<Long> emptyDonors = new HashSet<>();
   private final long startedNs;
   private int failures;
   private boolean triedTwin;
+  private boolean hasNoCheckpoint;
 
   /** The checkpoints to go back to if the twin does not come through. */
   private List<Long> fallback = List.of();
 
   private @Nullable StateReader loading;
   private @Nullable Transfer transfer;
+  private @Nullable EmptyStart emptyStart;
   private Context.@Nullable Timer timer;
   private String phase = "starting";
 
@@ -86,6 +94,18 @@ final class Recovery {
 
   void start() {
     load(CheckpointFile.list(home));
+  }
+
+  /** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
+  void startFrom(ShardCopy twin) {
+    triedTwin = true;
+    fallback = CheckpointFile.list(home);
+    fetch(twin, home.range);
+  }
+
+  /** Whether it has tried all that is on its own disk. */
+  boolean hasNoCheckpoint() {
+    return hasNoCheckpoint;
   }
 
   /** What it is doing, for an operator. */
@@ -166,14 +186,21 @@ final class Recovery {
   }
 
   private void fetch() {
+    hasNoCheckpoint = true;
     long position =
         parts.isEmpty() ? home.range.first() : parts.getLast().engine().range().last() + 1;
     ShardCopy donor = donorOf(position);
-    boolean replay = home.copy.founding() || donor == null || failures >= FAILURES_BEFORE_REPLAY;
+    PositionRange lost = lostFrom(position);
+    boolean replay =
+        home.copy.founding() || donor == null || lost != null || failures >= FAILURES_BEFORE_REPLAY;
     if (replay && home.canReadFrom(Map.of())) {
       Engine empty = home.newEngine(new PositionRange(position, home.range.last()));
-      parts.add(new Part(empty, Map.of()));
+      parts.add(new Part(empty, Map.of(), Map.of()));
       finish();
+    } else if (lost != null) {
+      phase = "waiting for every lane, to start again without its lost state";
+      emptyStart = new EmptyStart(home, lost);
+      askLanes(emptyStart);
     } else if (donor == null) {
       phase = "waiting for a running copy of its positions";
       after(RETRY_NS, this::fetch);
@@ -182,6 +209,32 @@ final class Recovery {
           home.range.contains(donor.lastPosition()) ? donor.lastPosition() : home.range.last();
       fetch(donor, new PositionRange(position, last));
     }
+  }
+
+  /** The positions from one on that this copy may start empty, if that one is among them. */
+  private @Nullable PositionRange lostFrom(long position) {
+    ShardCopy self = home.map().shard(home.copy.id());
+    if (self == null || !self.restored()) {
+      return null;
+    }
+    PositionRange lost = new PositionRange(position, home.range.last());
+    for (ShardCopy other : home.map().shards()) {
+      // Of several that may start empty, the first does, and the others take its state.
+      boolean mayGive =
+          !emptyDonors.contains(other.id()) || (other.restored() && other.id() < self.id());
+      if (other.id() != self.id() && isUp(other) && mayGive && Home.rangeOf(other).overlaps(lost)) {
+        if (Home.rangeOf(other).contains(position)) {
+          return null;
+        }
+        lost = new PositionRange(position, other.firstPosition() - 1);
+      }
+    }
+    return lost;
+  }
+
+  private void askLanes(EmptyStart start) {
+    start.ask();
+    after(RETRY_NS, () -> askLanes(start));
   }
 
   private void fetch(ShardCopy donor, PositionRange range) {
@@ -241,11 +294,24 @@ final class Recovery {
   }
 
   void receive(Message message) {
+    if (emptyStart != null && message instanceof LaneMessage.OpenGaps answer) {
+      Part part = emptyStart.take(answer);
+      if (part != null) {
+        emptyStart = null;
+        parts.add(part);
+        goOn();
+      }
+    }
     Transfer current = transfer;
     if (current == null) {
       return;
     }
     if (message instanceof StateRefused refused && refused.transfer() == current.id) {
+      if (refused.hasNone()) {
+        emptyDonors.add(current.donor.id());
+      } else {
+        emptyDonors.remove(current.donor.id());
+      }
       fail(current, "it has none to give");
     } else if (message instanceof StatePage page
         && page.transfer() == current.id
@@ -274,7 +340,11 @@ final class Recovery {
     if (!fallback.isEmpty()) {
       Shard.LOG.info("{} took its twin's state in place of its own checkpoint", home);
     }
-    if (current.range.last() == home.range.last()) {
+    goOn();
+  }
+
+  private void goOn() {
+    if (parts.getLast().engine().range().last() == home.range.last()) {
       finish();
     } else {
       after(0, this::fetch);

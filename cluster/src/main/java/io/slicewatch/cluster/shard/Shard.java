@@ -82,7 +82,7 @@ public final class Shard implements Actor {
 
   private void receiveWithoutState(Address from, Message message) {
     switch (message) {
-      case FetchState request -> home.context.send(from, new StateRefused(request.transfer()));
+      case FetchState request -> home.context.send(from, new StateRefused(request.transfer(), recovery.hasNoCheckpoint()));
       case ShardStatus.Query _ -> home.context.send(from, Reports.waiting(home, recovery.phase()));
       case Inspection.Query _ -> home.context.send(from, Inspection.NOT_RUNNING);
       default -> recovery.receive(message);
@@ -130,14 +130,24 @@ public final class Shard implements Actor {
   }
 
   private void recover() {
+    dropState();
+    recovery.start();
+  }
+
+  private void dropState() {
     stop();
     running = null;
     home.renewSources();
     recovery = new Recovery(home, this::run);
-    recovery.start();
   }
 
   private void report() {
+    ShardCopy twin = digests.takeBetterTwin();
+    if (running != null && twin != null && home.map().isUp(twin.node())) {
+      LOG.info("{} lacks other events than copy {} does, and takes its state", home, twin.id());
+      dropState();
+      recovery.startFrom(twin);
+    }
     if (running != null) {
       running.donations.expire();
       running.checkpoints.report();

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.runtime.Message;
@@ -33,8 +34,12 @@ public interface ShardMessage extends Message {
   record StatePage(long transfer, int page, List<byte[]> chunks, boolean last)
       implements ShardMessage {}
 
-  /** The copy has no state to give now, or has forgotten this transfer. */
-  record StateRefused(long transfer) implements ShardMessage {}
+  /**
+   * The copy has no state to give now, or has forgotten this transfer.
+   *
+   * @param hasNone whether it has none on its disk either
+   */
+  record StateRefused(long transfer, boolean hasNone) implements ShardMessage {}
 
   /**
    * How a copy is getting on with a stall, for its twin. See {@link ScoutDuty}.
@@ -54,6 +59,14 @@ public interface ShardMessage extends Message {
    */
   record Standing(long reachedNs, boolean asks) implements ShardMessage {}
 
-  /** The digest of a range's state with every rule's cut at one time. */
-  record Digest(long cutNs, long digest) implements ShardMessage {}
+  /**
+   * The digest of a range's state with every rule's cut at one time.
+   *
+   * @param lossNs if the state is in doubt because the cluster lost events or a state, since when
+   */
+  record Digest(long cutNs, long digest, @Nullable Long lossNs) implements ShardMessage {
+    public Digest(long cutNs, long digest) {
+      this(cutNs, digest, null);
+    }
+  }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateReader {
   /** An engine, and the offsets from which the lanes must be read to go on with it. */
-  record Part(Engine engine, Map<Integer, Long> offsets) {}
+  record Part(Engine engine, Map<Integer, Long> offsets, Map<Integer, Long> doubtfulEnds) {}
 
   /** The state is from a change that this node has not heard of, so it may be of use later. */
   static final class TooNewException extends IllegalArgumentException {
@@ -88,7 +88,7 @@ final class StateReader {
       throw new IllegalArgumentException("it is empty");
     }
     restore.finish();
-    return new Part(engine, header.offsets());
+    return new Part(engine, header.offsets(), header.doubtfulEnds());
   }
 
   /** Gives up before {@link #finish} has returned. */

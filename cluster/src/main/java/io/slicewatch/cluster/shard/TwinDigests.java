@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.shard;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.engine.gaps.Gap;
+import java.util.Objects;
+import java.util.List;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Digest;
@@ -17,24 +21,30 @@ import java.util.concurrent.TimeUnit;
  * Compares a copy's state with its twin's. Every rule stops for an instant at each multiple of a
  * period of event time, where equal input must have given equal state. A difference is a bug in
  * Slicewatch or bad hardware, and nothing can tell which twin is right, so both say so and go on.
+ *
+ * <p>Only after the cluster has lost events or a state may twins have had different input. Both are
+ * right, as each has a gap for what it lacks, and the one that knows less takes the other's state.
  */
 final class TwinDigests {
   static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(5);
   private static final int KEPT = 64;
+  private static final long NO_LOSS = Long.MAX_VALUE;
 
   /** The digests of the rules that have stopped at one time so far. */
   private static final class Sum {
     final BitSet rules = new BitSet();
     long digest;
     boolean mayDiffer;
+    long lossNs = NO_LOSS;
   }
 
   private record Heard(long copy, Digest digest) {}
 
   private final Home home;
   private final TreeMap<Long, Sum> partial = new TreeMap<>();
-  private final TreeMap<Long, Long> own = new TreeMap<>();
+  private final TreeMap<Long, Digest> own = new TreeMap<>();
   private final Deque<Heard> early = new ArrayDeque<>();
+  private @Nullable ShardCopy betterTwin;
   private long compared;
   private long mismatches;
 
@@ -64,7 +74,9 @@ final class TwinDigests {
           sum.mayDiffer |= cutNs < rule.untilNs();
         } else if (rules.get(rule.index()) && !sum.rules.get(rule.index())) {
           sum.rules.set(rule.index());
-          sum.mayDiffer |= engine.gaps().hasLocalGap(rule.index());
+          List<Gap> gaps = engine.gaps().gapsThatCount(rule.index());
+          sum.mayDiffer |= gaps.stream().anyMatch(Gap::isLocal);
+          sum.lossNs = Math.min(sum.lossNs, lossNs(gaps));
           sum.digest += engine.digest(rule.index()) * (2L * rule.index() + 1);
         }
       }
@@ -72,14 +84,25 @@ final class TwinDigests {
     if (running > 0 && sum.rules.cardinality() == running) {
       partial.headMap(cutNs, true).clear();
       if (!sum.mayDiffer) {
-        completed(new Digest(cutNs, sum.digest));
+        completed(new Digest(cutNs, sum.digest, sum.lossNs == NO_LOSS ? null : sum.lossNs));
       }
     }
     trim(partial);
   }
 
+  /** The lanes' own gaps start earliest and are the same in both twins, so the latest tells. */
+  private static long lossNs(List<Gap> gaps) {
+    return gaps.stream().anyMatch(gap -> gap.reason() == Gap.Reason.FORGOTTEN)
+        ? 0
+        : gaps.stream()
+            .filter(gap -> gap.reason() == Gap.Reason.VANISHED)
+            .mapToLong(Gap::fromNs)
+            .max()
+            .orElse(NO_LOSS);
+  }
+
   private void completed(Digest digest) {
-    own.put(digest.cutNs(), digest.digest());
+    own.put(digest.cutNs(), digest);
     trim(own);
     for (ShardCopy twin : home.twins()) {
       home.context.send(Address.shard(twin.node(), twin.id()), digest);
@@ -99,12 +122,19 @@ final class TwinDigests {
 
   /** Returns whether this copy has a digest for the same time. */
   private boolean compare(Heard heard) {
-    Long digest = own.get(heard.digest.cutNs());
+    Digest digest = own.get(heard.digest.cutNs());
     if (digest == null) {
       return false;
     }
     compared++;
-    if (digest != heard.digest.digest()) {
+    if (digest.digest() == heard.digest.digest()) {
+      return true;
+    }
+    long ownNs = Objects.requireNonNullElse(digest.lossNs(), NO_LOSS);
+    long twinNs = Objects.requireNonNullElse(heard.digest.lossNs(), NO_LOSS);
+    if (ownNs < twinNs || (ownNs == twinNs && ownNs != NO_LOSS && heard.copy < home.copy.id())) {
+      betterTwin = home.map().shard(heard.copy);
+    } else if (twinNs == NO_LOSS) {
       mismatches++;
       Shard.LOG.error(
           "{} and its twin, copy {}, differ at {}. Verdicts of this shard may be wrong."
@@ -114,6 +144,18 @@ final class TwinDigests {
           Instant.EPOCH.plusNanos(heard.digest.cutNs()));
     }
     return true;
+  }
+
+  /** The twin whose state this copy should take, if any. The copy's digests are then forgotten. */
+  @Nullable ShardCopy takeBetterTwin() {
+    ShardCopy twin = betterTwin;
+    if (twin != null) {
+      betterTwin = null;
+      partial.clear();
+      own.clear();
+      early.clear();
+    }
+    return twin;
   }
 
   private static void trim(NavigableMap<Long, ?> byTime) {

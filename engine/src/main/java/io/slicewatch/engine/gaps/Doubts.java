@@ -207,7 +207,7 @@ public final class Doubts implements GapHooks {
       tell(rule, Map.of(), LateNews.widened(stretch, 0, 0));
     }
     if (tracker.open(stretch, rule.fromNs())
-        && (engine.range().contains(0) || stretch.gap().isLocal())
+        && (engine.range().contains(0) || gap.isLocal() || gap.reason() == Gap.Reason.FORGOTTEN)
         && !hasHandedOver(rule, news)) {
       tracker.judge.gap(stretch, stretch.atNs());
     }
@@ -460,11 +460,11 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public boolean hasLocalGap(int rule) {
+  public List<Gap> gapsThatCount(int rule) {
     Tracker tracker = find(rule);
-    return tracker != null
-        && !holdsNothing(rule)
-        && gapsOf(tracker).stream().anyMatch(stretch -> stretch.gap().isLocal());
+    return tracker == null || holdsNothing(rule)
+        ? List.of()
+        : gapsOf(tracker).stream().map(Stretch::gap).toList();
   }
 
   private static List<Stretch> gapsOf(Tracker tracker) {

@@ -53,6 +53,10 @@ final class Explanations {
       return "this version of the rule took effect at %s, and has not seen any %s before that"
           .formatted(time(stretch.untilNs() + 1), types);
     }
+    if (gap.reason() == Gap.Reason.FORGOTTEN) {
+      return "both copies of a shard were lost, and with them its instances from before %s"
+          .formatted(time(stretch.untilNs()));
+    }
     if (gap.reason() == Gap.Reason.ABANDONED) {
       return ("a shard has not checked this version of the rule since %s, and has forgotten its"
               + " instances: it met an error in Slicewatch, or was removed while the memory was full")

@@ -49,7 +49,9 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     ABANDONED("sent events that a shard no longer checks against this rule"),
 
     /** No rule sees this one: see {@link Skews}. */
-    SKEW("was far from the nodes' wall clocks");
+    SKEW("was far from the nodes' wall clocks"),
+    /** Of one range, which started again with no state. It lasts from the beginning of time. */
+    FORGOTTEN("sent events that a shard has forgotten");
 
     private final String phrase;
 

@@ -76,6 +76,11 @@ public sealed interface GapNotice {
       return new Stretch(atNs, gap, untilNs, lostEvents, List.copyOf(others));
     }
 
+    /** Its place, unless it was put in front of input that had been logged before it was known. */
+    long knownNs() {
+      return gap.reason() == Gap.Reason.FORGOTTEN ? untilNs : atNs;
+    }
+
     public boolean isMassLoss() {
       return lostEvents > 0;
     }
@@ -121,7 +126,7 @@ public sealed interface GapNotice {
           types.stream()
               .mapToLong(type -> lagging.getOrDefault(type, loggedNs))
               .reduce(loggedNs, Math::min);
-      return gap -> gapId == Gap.ALL ? gap.atNs() <= throughNs : gap.gapId() == gapId;
+      return gap -> gapId == Gap.ALL ? gap.knownNs() <= throughNs : gap.gapId() == gapId;
     }
   }
 }

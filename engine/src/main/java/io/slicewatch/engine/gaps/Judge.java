@@ -242,7 +242,12 @@ final class Judge implements Case.TimerListener {
 
   /** Reports a gap for the rule as a whole. Every engine that does so gives the same verdict. */
   void gap(Stretch stretch, long decidedNs) {
-    long timeNs = Math.max(stretch.gap().fromNs(), rule().fromNs());
+    boolean isForgotten = stretch.gap().reason() == Gap.Reason.FORGOTTEN;
+    long timeNs =
+        Math.max(isForgotten ? stretch.untilNs() : stretch.gap().fromNs(), rule().fromNs());
+    if (timeNs > rule().untilNs()) {
+      return;
+    }
     VerdictId id = Verdicts.id(Binding.EMPTY, rule(), timeNs, stretch.gapId());
     List<Stretch> gaps = List.of(stretch);
     sink.accept(
@@ -252,7 +257,7 @@ final class Judge implements Case.TimerListener {
             about(timeNs),
             Map.of(),
             timeNs,
-            decidedNs,
+            Math.max(timeNs, decidedNs),
             stretch.isMassLoss()
                 ? "mass loss of " + stretch.lostEvents() + " events"
                 : "events may be missing",
@@ -375,7 +380,10 @@ final class Judge implements Case.TimerListener {
   /** Dismissing such a gap says that it is over, not that nothing happened in it. */
   private static boolean heldEvents(Stretch stretch) {
     Gap.Reason reason = stretch.gap().reason();
-    return reason == Gap.Reason.PAST || reason == Gap.Reason.OVERFLOW || stretch.isMassLoss();
+    return reason == Gap.Reason.PAST
+        || reason == Gap.Reason.FORGOTTEN
+        || reason == Gap.Reason.OVERFLOW
+        || stretch.isMassLoss();
   }
 
   private boolean owns(Binding binding) {

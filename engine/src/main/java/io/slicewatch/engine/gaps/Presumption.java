@@ -242,11 +242,18 @@ final class Presumption {
     out.writeLong(endNs);
   }
 
-  /** Takes in what {@link #write} wrote, which is the same in every engine with one cut. */
+  /** Takes in what {@link #write} wrote. Of engines that are merged, the most doubt counts. */
   void read(ByteReader in) {
-    sinceNs = in.readLong();
-    blurredNs = in.readLong();
-    endNs = in.readLong();
+    long savedSinceNs = in.readLong();
+    long savedBlurredNs = in.readLong();
+    long savedEndNs = in.readLong();
+    if (savedSinceNs != NOT_YET) {
+      endNs = isExact() ? savedEndNs : Math.max(endNs, savedEndNs);
+      doubtFrom(savedSinceNs);
+    }
+    if (savedBlurredNs != NOT_YET) {
+      blurAt(savedBlurredNs);
+    }
     forgetReach();
   }
 }

@@ -95,15 +95,18 @@ final class Timeline {
     }
   }
 
-  /** Mass loss is merged only with mass loss, since the suspects of other gaps are all listed. */
+  /**
+   * Mass loss is merged only with mass loss, since the suspects of other gaps are all listed. A
+   * forgotten state keeps apart too, since dismissing it releases nothing.
+   */
   private void mergeOldest() {
-    Map<Boolean, Entry> oldestByKind = new HashMap<>();
+    Map<List<Boolean>, Entry> oldestByKind = new HashMap<>();
     for (int i = 0; ; i++) {
       Entry entry = closed.get(i);
+      Gap.Reason reason = entry.stretch.gap().reason();
+      List<Boolean> kind = List.of(entry.stretch.isMassLoss(), reason == Gap.Reason.FORGOTTEN);
       Entry older =
-          i == 0 && entry.stretch.gap().reason() == Gap.Reason.PAST
-              ? null
-              : oldestByKind.putIfAbsent(entry.stretch.isMassLoss(), entry);
+          i == 0 && reason == Gap.Reason.PAST ? null : oldestByKind.putIfAbsent(kind, entry);
       if (older != null) {
         closed.set(i, merge(older, entry));
         narrowings.merged(older.id(), entry.id(), closed.get(i).id());

@@ -168,9 +168,9 @@ final class Waits {
           .filter(other -> overlap(copy, other))
           .allMatch(other -> lacksState(survey, other))) {
         String lost =
-            "no running node has the state of shard %d. Unless one that is down returns with it, the cluster must be founded anew"
+            "no running node has the state of shard %d. Unless one that is down returns with it, vouch with --restored, which starts it again with a gap"
                 .formatted(copy.id());
-        waits.add(Wait.onNodes(lost, List.of(copy.node()), ""));
+        waits.add(Wait.onNodes(lost, List.of(copy.node()), "slicewatch node vouch " + copy.node() + " --restored"));
       }
     }
   }

@@ -284,6 +284,17 @@ class LaneTest {
   }
 
   @Test
+  void noEventIsTakenAtAnOffsetThatShardsHavePassed() {
+    rig.tell(new LaneMessage.AskGaps(100_000));
+    rig.run(200);
+    payments.send(0, "skipped", rig.nowNs());
+    rig.run(200);
+
+    assertThat(rig.committedEnd()).isLessThan(100_000);
+    assertThat(rig.transcript).doesNotContain("skipped");
+  }
+
+  @Test
   void aSourceThatHasGoneOnInAnotherLanePartsWithNoGap() {
     payments.send(0, "a", rig.nowNs());
     rig.run(300);

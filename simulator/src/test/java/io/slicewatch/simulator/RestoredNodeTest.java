@@ -1,0 +1,197 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One holder of a lane is lost, and the other goes on from an old snapshot of its disk. */
+class RestoredNodeTest extends ClusterScenario {
+  private static final String RULES =
+      """
+      event open(case: key)
+      event shut(case: key)
+      event hold(case: key)
+      event capture(case: key)
+      event bad(case: key)
+      rule opened per case { expect shut only after open within 1h }
+      rule settled per case {
+        state start { on hold -> held }
+        state held { on capture -> done
+                     after 10s fail "not captured" -> done }
+      }
+      rule good per case { state start { on bad fail "bad" } }
+      """;
+  private static final int CASES = 60;
+
+  private final Operator operator = new Operator(cluster);
+  private final Application source;
+  private final Host restored;
+  private final Host lost;
+
+  RestoredNodeTest() {
+    super(new Shape(3, 3, 2, 6, 1L << 30, Duration.ofSeconds(30)), RULES);
+    run(10_000);
+    source = connect("source", "open", "shut", "hold", "capture", "bad");
+    List<Integer> holders = cluster.map().log(0).open().holders();
+    restored = world.host(holders.getFirst());
+    lost = world.host(holders.getLast());
+  }
+
+  @BeforeEach
+  void emitTheFirstEvents() {
+    emit("open", "early");
+  }
+
+  @Test
+  void aShardThatLostBothCopiesGoesOnWithAGap() {
+    loseAndRestore(() -> {});
+    vouch();
+
+    emit("shut", "early");
+    emit("shut", "between");
+    emit("bad", "new");
+    emit("hold", "new");
+    run(20_000);
+
+    assertThat(violations()).containsExactlyInAnyOrderElementsOf(each("good new", "settled new"));
+    assertThat(subscriber.verdicts()).anyMatch(v -> v.binding().isEmpty() && isForgotten(v));
+    assertThat(subscriber.verdicts()).anyMatch(v -> v.suspect() && isForgotten(v));
+    assertTwinsRunAndAgree();
+  }
+
+  @Test
+  void deadlinesThatPassedInTheOutageAreNoViolations() {
+    loseAndRestore(() -> emit("hold", "last"));
+    emit("capture", "last");
+    run(15_000);
+    vouch();
+
+    assertThat(violations()).isEmpty();
+  }
+
+  @Test
+  void aGapThatWasOpenStillCounts() {
+    connect("silent", "capture").losePower(true);
+    run(40_000);
+    loseAndRestore(() -> {});
+    vouch();
+
+    emit("hold", "new");
+    run(20_000);
+
+    assertThat(violations()).isEmpty();
+    assertThat(subscriber.verdicts())
+        .filteredOn(v -> v.suspect() && v.rule().name().equals("settled"))
+        .hasSize(CASES);
+  }
+
+  @Test
+  void mergedShardsKeepTheGapAndALaterDismissalEndsIt() {
+    loseAndRestore(() -> {});
+    vouch();
+    for (int i = 0; i < 8; i++) {
+      operator.await(new Request.Shuffle(Request.Shuffle.Move.MERGE_SHARDS, i));
+      run(10_000);
+    }
+    emit("shut", "early");
+    run(5_000);
+    assertThat(violations()).isEmpty();
+
+    dismissAll();
+    emit("shut", "never");
+    run(20_000);
+
+    assertThat(violations()).containsAll(each("opened never")).noneMatch(v -> v.contains("early"));
+    assertTwinsRunAndAgree();
+  }
+
+  @Test
+  void twinsThatHadDifferentEventsComeToAgree() {
+    loseAndRestore(() -> {
+      // Copies hold these events unapplied while it is overdue, so no snapshot of theirs has them.
+      connect("overdue", "shut").losePower(true);
+      emit("open", "last");
+    });
+    vouch();
+
+    assertTwinsRunAndAgree();
+  }
+
+  private void loseAndRestore(Runnable last) {
+    FakeDisk.Image old = restored.disk().image();
+    emit("open", "between");
+    run(300_000);
+    last.run();
+    lost.losePower();
+    restored.losePower();
+    restored.disk().restore(old);
+    cluster.boot(restored);
+    run(5_000);
+  }
+
+  private void vouch() {
+    for (int i = 0; i < 2; i++) {
+      operator.await(new Request.Vouch(restored.id(), true));
+      run(25_000);
+    }
+    run(30_000);
+  }
+
+  private void dismissAll() {
+    Address primary = cluster.map().log(0).primary();
+    operator.await(primary, new LaneMessage.Dismiss(Gap.ALL), Duration.ofSeconds(5)).orElseThrow();
+    run(1_000);
+  }
+
+  private void emit(String type, String prefix) {
+    IntStream.range(0, CASES).forEach(i -> source.emit(type, Map.of("case", prefix + i)));
+    run(1_000);
+  }
+
+  private static List<String> each(String... prefixes) {
+    return IntStream.range(0, CASES * prefixes.length)
+        .mapToObj(i -> prefixes[i / CASES] + i % CASES)
+        .toList();
+  }
+
+  private List<String> violations() {
+    return subscriber.violations().stream()
+        .map(v -> v.rule().name() + " " + v.binding().get("case"))
+        .toList();
+  }
+
+  private static boolean isForgotten(Verdict verdict) {
+    return verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("forgotten"));
+  }
+
+  private void assertTwinsRunAndAgree() {
+    dismissAll();
+    run(30_000);
+    for (ShardCopy copy : cluster.map().shards()) {
+      Address address = Address.shard(copy.node(), copy.id());
+      ShardStatus status =
+          (ShardStatus)
+              operator.await(address, new ShardStatus.Query(), Duration.ofSeconds(1)).orElseThrow();
+      assertThat(status.phase()).isEqualTo("running");
+      assertThat(status.digestsCompared()).isPositive();
+      assertThat(status.digestMismatches()).isZero();
+    }
+  }
+}
