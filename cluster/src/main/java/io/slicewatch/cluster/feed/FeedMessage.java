@@ -62,7 +62,15 @@ public interface FeedMessage extends Message {
     /** The same delivery for one copy. */
     public Delivery only(Share share) {
       return new Delivery(
-          lane, fromOffset, toOffset, endOffset, entryBytes, frontier, reliefNs, doubtfulEnd, List.of(share));
+          lane,
+          fromOffset,
+          toOffset,
+          endOffset,
+          entryBytes,
+          frontier,
+          reliefNs,
+          doubtfulEnd,
+          List.of(share));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -17,6 +16,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import java.util.List;
 import java.util.Map;

@@ -1,18 +1,18 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.TreeMap;
-import java.util.ArrayList;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.KeyHashes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -256,16 +256,17 @@ final class SourceGaps {
   /** The gaps that are open and not dismissed, in order of ID. */
   List<Gap> openGaps() {
     List<Gap> gaps = new ArrayList<>();
-    new TreeMap<>(sourcesByOpenGap).forEach((id, sources) -> {
-      if (sources.stream().anyMatch(source -> source.phase != Note.Phase.DISMISSED)) {
-        Set<String> types = new TreeSet<>();
-        sources.forEach(source -> types.addAll(source.declarations.names));
-        long fromNs = sources.stream().mapToLong(source -> source.sinceNs).min().orElseThrow();
-        String name =
-            sources.size() == 1 ? sources.iterator().next().info.name() : Gap.SEVERAL_SOURCES;
-        gaps.add(new Gap(id, name, List.copyOf(types), fromNs, Gap.Reason.SILENT));
-      }
-    });
+    new TreeMap<>(sourcesByOpenGap)
+        .forEach((id, sources) -> {
+          if (sources.stream().anyMatch(source -> source.phase != Note.Phase.DISMISSED)) {
+            Set<String> types = new TreeSet<>();
+            sources.forEach(source -> types.addAll(source.declarations.names));
+            long fromNs = sources.stream().mapToLong(source -> source.sinceNs).min().orElseThrow();
+            String name =
+                sources.size() == 1 ? sources.iterator().next().info.name() : Gap.SEVERAL_SOURCES;
+            gaps.add(new Gap(id, name, List.copyOf(types), fromNs, Gap.Reason.SILENT));
+          }
+        });
     return gaps;
   }
 

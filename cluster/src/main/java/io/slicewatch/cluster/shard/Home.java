@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -15,6 +14,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.order.InputSources;
+import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;

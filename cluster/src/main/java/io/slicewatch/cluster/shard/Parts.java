@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.rules.program.Program;

@@ -1,8 +1,6 @@
 package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.lane.LaneMessage;
-import java.util.HashSet;
-import java.util.Set;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
@@ -17,8 +15,10 @@ import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>an {@link EmptyStart}, if an operator has said that its disk was restored.
  * </ol>
  *
- * If none does, it keeps asking. It never starts from a state that could be missing events
- * without a gap that says so.
+ * If none does, it keeps asking. It never starts from a state that could be missing events without
+ * a gap that says so.
  */
 final class Recovery {
   private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);

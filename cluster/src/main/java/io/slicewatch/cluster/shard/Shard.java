@@ -82,7 +82,8 @@ public final class Shard implements Actor {
 
   private void receiveWithoutState(Address from, Message message) {
     switch (message) {
-      case FetchState request -> home.context.send(from, new StateRefused(request.transfer(), recovery.hasNoCheckpoint()));
+      case FetchState request ->
+          home.context.send(from, new StateRefused(request.transfer(), recovery.hasNoCheckpoint()));
       case ShardStatus.Query _ -> home.context.send(from, Reports.waiting(home, recovery.phase()));
       case Inspection.Query _ -> home.context.send(from, Inspection.NOT_RUNNING);
       default -> recovery.receive(message);

@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What copies say to each other and to their node's dispatcher. */
 public interface ShardMessage extends Message {

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The first chunk of a copy's saved state. Batches of unpublished verdicts follow it, and then an

@@ -1,21 +1,21 @@
 package io.slicewatch.cluster.shard;
 
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.engine.gaps.Gap;
-import java.util.Objects;
-import java.util.List;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Digest;
 import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.program.RuleVersion;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a copy's state with its twin's. Every rule stops for an instant at each multiple of a

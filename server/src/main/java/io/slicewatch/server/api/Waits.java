@@ -170,7 +170,11 @@ final class Waits {
         String lost =
             "no running node has the state of shard %d. Unless one that is down returns with it, vouch with --restored, which starts it again with a gap"
                 .formatted(copy.id());
-        waits.add(Wait.onNodes(lost, List.of(copy.node()), "slicewatch node vouch " + copy.node() + " --restored"));
+        waits.add(
+            Wait.onNodes(
+                lost,
+                List.of(copy.node()),
+                "slicewatch node vouch " + copy.node() + " --restored"));
       }
     }
   }
