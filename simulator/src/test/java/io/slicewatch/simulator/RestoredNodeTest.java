@@ -156,7 +156,8 @@ class RestoredNodeTest extends ClusterScenario {
 
   private void dismissAll() {
     Address primary = cluster.map().log(0).primary();
-    assertThat(operator.await(primary, new LaneMessage.Dismiss(Gap.ALL), Duration.ofSeconds(5))).isPresent();
+    assertThat(operator.await(primary, new LaneMessage.Dismiss(Gap.ALL), Duration.ofSeconds(5)))
+        .isPresent();
     run(1_000);
   }
 
