@@ -11,7 +11,7 @@ State: partly fixed
 | After any fault of a node's clock, a lost event's gap could lie anywhere earlier, and its slice could have false violations | Both exemptions are gone |
 | A wrong clock excused a gap from the start of the run | It reaches back by that clock's error |
 | One ID could have two meanings in a rule that reads dates | Gone, with the fix of [V14](V14-rules-that-read-dates.md) |
-| A step could be both the scout's violation and a suspect | It breaks `SCOUT_AGREES`. That is checked last, and `SeedsTest` reports it as the open bug V23 |
+| A step could be both the scout's violation and a suspect | It breaks `SCOUT_AGREES`, which [V23](V23-violation-or-suspect-by-chance.md) has fixed |
 | Nothing compared cluster time with the truth | `KEEPS_TRUE_TIME`. In its first 800 seeds it found five faults in the new fixes of [N1](N1-leaders-clock-jumps-ahead.md), V12 and V13, which no verdict showed |
 | Failing seeds were not kept | Over 100 were added. One whose bug is open names the invariant that it may break. It may also pass, since every change to the product gives it another history |
 
@@ -23,6 +23,7 @@ Some checks failed right runs, and were replaced:
 | `ClockLimits` | Clocks counted as settled 8 s after a fault, even if the cluster had no leader until its operator acted | The trouble lasts until then |
 | No gap for a fault of the cluster | The cluster now reports an outage that it could not measure | Allowed only in a run that did guess, after a loss of power with a cut, a delay or a pause, or after two that left no node with the time |
 | An accepted event is never late | One whose bound reaches into judged time is now logged as late too | No violation is demanded after it, if its loss was excused anyway and its binding names that gap |
+| Posts of one client with one stamp are in the order of their sending | In seed 64000117 a failure under a `delayed` gap seemed to have no verdict. A client had given up on a `hold` in a paused node, and then sent the `capture` there. Both got one stamp, and their random incarnations put the `capture` first, so no step failed. Only a post that follows a 200 is promised an order. The guess that V21's fix had lost the verdict was wrong | A binding's verdicts must match the trace with such ties in one order or the other. The same history passes with that change alone |
 
 A model that had written none of this then read every changed test. It found 35 changes sound, and six that were looser than they need be. Five were tightened: a guess is excused only if
 no node had the time, a wait for a vouch only while no leader gave it, and a late gap only for the events that it overlaps. Two marks of fixed bugs went. The old seeds also run
@@ -32,7 +33,6 @@ without the new fault, which had changed their draws.
 
 **Left.**
 
-- In seed 64000117 a failure under a `delayed` gap is neither a violation nor a suspect. It was not traced.
 - Seed 63000155 has a suspect where the oracle demands a violation, among holds that race with a close. It was not traced.
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The sixth: the reference interpreter shares `Handover` with the product, so the property tests of edits compare that decision with itself. N60 was in that class.

@@ -67,6 +67,11 @@ public final class Verdicts {
     return derivedId(violation, SUSPECT_OF);
   }
 
+  /** Returns the ID that a violation's step has while gaps leave it in doubt. */
+  public static VerdictId gapSuspectId(Verdict violation, Binding binding, RuleVersion rule) {
+    return id(binding, rule, violation.timeNs(), violation.id().low());
+  }
+
   /**
    * Makes the verdict that takes back a reported violation. Its ID follows from the violation's
    * alone, so a violation has one withdrawal however many late events could have averted it.

@@ -190,7 +190,6 @@ public final class Simulation {
       cluster.map().lanes().forEach(lane -> trimTo.put(lane.id(), lane.open().firstOffset() + 1));
     }
     await(Invariant.BOUNDED, () -> recovery.leftovers(trimTo));
-    sameVerdicts.checkDeferred();
   }
 
   /**

@@ -2,12 +2,20 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.testing.KnownBug;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A step that the scout has called a violation must not be called inconclusive afterwards. */
 class ScoutAndClockGapTest extends ClusterScenario {
@@ -16,14 +24,21 @@ class ScoutAndClockGapTest extends ClusterScenario {
       event lock(id: key)
       event open(id: key)
       rule locked per id { expect no open after lock }
+
+      event arm(id: key)
+      event enter(id: key)
+      rule armed per id {
+        state start   { on arm -> leaving }
+        state leaving { after 3s -> armed }
+        state armed   { on enter fail "intruder" }
+      }
       """;
 
   ScoutAndClockGapTest() {
-    super(Shape.PLAIN, RULES);
+    super(new Shape(8, 8, 1, 1, 1L << 30, Duration.ofSeconds(30)), RULES);
   }
 
   @Test
-  @KnownBug("V23")
   void aStepHasOneVerdictThoughTheOverdueSourceWasSuspended() {
     Application till = connect("till", "lock", "open");
     Application sleeper = connect("sleeper", "open");
@@ -40,6 +55,49 @@ class ScoutAndClockGapTest extends ClusterScenario {
     assertThat(subscriber.verdicts())
         .filteredOn(verdict -> verdict.binding().equals(Map.of("id", "a")))
         .extracting(Verdict::kind)
-        .hasSize(1);
+        .containsExactly(Verdict.Kind.VIOLATION);
+  }
+
+  /** The lane learns only after the scout has spoken that the post may have been a retry. */
+  @ParameterizedTest
+  @CsvSource({"2900, 1", "4000, 0"})
+  void aPostThatMayHaveComeBeforeADeadlineIsWithdrawn(int troubleAfterMs, int withdrawals) {
+    Application panel = connect("panel", "arm");
+    postEnter("first");
+    run(20_000);
+    panel.emit("arm", Map.of("id", "a"));
+    run(troubleAfterMs);
+    Host idle = idleNode();
+    idle.pause();
+    run(200);
+    postEnter("a");
+    run(1_300);
+    assertThat(subscriber.violations()).as("the scout's").hasSize(1);
+    postEnter("b");
+    idle.resume();
+    run(30_000);
+
+    assertThat(subscriber.verdicts())
+        .filteredOn(verdict -> verdict.binding().equals(Map.of("id", "a")))
+        .hasSize(1 + withdrawals)
+        .filteredOn(verdict -> verdict.withdraws() != null)
+        .hasSize(withdrawals);
+  }
+
+  private Host idleNode() {
+    ClusterMap map = cluster.map();
+    return cluster.hosts().stream()
+        .filter(host -> map.logs().stream().noneMatch(log -> log.open().holders().contains(host.id())))
+        .filter(host -> map.shards().stream().noneMatch(copy -> copy.node() == host.id()))
+        .toList()
+        .getLast();
+  }
+
+  private void postEnter(String id) {
+    Post post = new Posted(RuleSet.compile(RULES)).event("client", "enter", id).unnumbered();
+    int node = cluster.map().log(0).primary().node();
+    long nowNs = world.host(node).monotonicNs();
+    PostDesk.Submit submit = new PostDesk.Submit(post, false, false, nowNs, nowNs);
+    new Operator(cluster).ask(PostDesk.address(node), submit, _ -> {});
   }
 }

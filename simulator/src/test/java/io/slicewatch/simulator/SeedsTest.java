@@ -7,7 +7,6 @@ import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -21,9 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The quick set of whole-cluster runs. {@code simulator/run} does thousands. */
 class SeedsTest {
   private static final Set<Fault> ALL = EnumSet.allOf(Fault.class);
-
-  /** Open bugs that any seed may show. A run checks these last, so it has passed all else. */
-  private static final Map<Invariant, String> OPEN_BUGS = Map.of(Invariant.SCOUT_AGREES, "V23");
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})
@@ -58,7 +54,7 @@ class SeedsTest {
       return null;
     }
     boolean isListed = row.size() > 2 && broken == row.get(2, Invariant.class);
-    return isListed ? row.getString(3) : OPEN_BUGS.get(broken);
+    return isListed ? row.getString(3) : null;
   }
 
   private static Outcome run(long seed, Set<Fault> faults) {

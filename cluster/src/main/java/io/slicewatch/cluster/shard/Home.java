@@ -11,6 +11,7 @@ import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.order.InputSources;
@@ -18,6 +19,7 @@ import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What all the parts of one copy share: who it is, where it runs, and the newest map. */
 final class Home implements VerdictSink {
@@ -127,8 +129,13 @@ final class Home implements VerdictSink {
 
   @Override
   public void accept(Verdict verdict) {
+    accept(verdict, null);
+  }
+
+  /** Takes a verdict that may also stand for a later one, which has another ID. */
+  void accept(Verdict verdict, @Nullable VerdictId claimed) {
     storms.raised(verdict.rule().name());
-    publisher.publish(CalendarSkew.judge(verdict, program, skews));
+    publisher.publish(CalendarSkew.judge(verdict, program, skews), claimed);
   }
 
   /** Whether so much waits for the verdict log that the copy must take no more input. */

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictModel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,18 @@ public final class BatchBuilder {
   private int nextFree;
 
   public void add(Verdict verdict) {
+    add(verdict, null);
+  }
+
+  /** Adds a verdict, which may claim another ID besides its own. */
+  void add(Verdict verdict, @Nullable VerdictId claimed) {
     if (isEmpty()) {
       batch.writeByte(VerdictBatch.FORMAT);
+    }
+    VerdictId id = verdict.id();
+    long timeNs = verdict.timeNs();
+    if (claimed != null) {
+      VerdictBatch.write(claimed, timeNs, VerdictBatch.CLAIM, 0, blanks.array(), 0, batch);
     }
     for (int tried = 0; tried < models.length; tried++) {
       int place = (lastUsed + tried) % VerdictBatch.PLACES;
@@ -29,14 +40,14 @@ public final class BatchBuilder {
       blanks.clear();
       if (model != null && model.writeBlanks(verdict, blanks)) {
         VerdictBatch.write(
-            verdict, VerdictBatch.BLANKS, place, blanks.array(), blanks.size(), batch);
+            id, timeNs, VerdictBatch.BLANKS, place, blanks.array(), blanks.size(), batch);
         savedBytes += modelBytes[place];
         lastUsed = place;
         return;
       }
     }
     byte[] whole = verdict.toBytes();
-    VerdictBatch.write(verdict, 0, nextFree, whole, whole.length, batch);
+    VerdictBatch.write(id, timeNs, 0, nextFree, whole, whole.length, batch);
     models[nextFree] = whole.length <= MAX_MODEL_BYTES ? new VerdictModel(verdict) : null;
     modelBytes[nextFree] = whole.length;
     lastUsed = nextFree;

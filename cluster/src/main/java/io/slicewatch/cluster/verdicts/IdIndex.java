@@ -5,6 +5,7 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.cluster.verdicts.IdTable.IdKey;
+import io.slicewatch.engine.VerdictId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -111,6 +112,11 @@ final class IdIndex {
     Lookup lookup = new Lookup();
     for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
       add(lookup, lookup.verdicts++, IdKey.of(verdict));
+      VerdictId claimed = verdict.claimed();
+      if (claimed != null) {
+        // Nobody asks whether a claim is new.
+        add(new Lookup(), 0, IdKey.of(verdict.timeNs(), claimed.high(), claimed.low()));
+      }
     }
     readWanted();
     return lookup;

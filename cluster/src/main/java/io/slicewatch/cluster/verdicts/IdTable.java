@@ -21,8 +21,12 @@ final class IdTable {
     static final IdKey LEAST = new IdKey(Long.MIN_VALUE, Long.MIN_VALUE);
 
     static IdKey of(VerdictBatch verdict) {
-      long hash = verdict.idHigh() * 0x9E3779B97F4A7C15L + verdict.idLow();
-      return new IdKey(verdict.timeNs(), hash == 0 ? 1 : hash ^ (hash >>> 32));
+      return of(verdict.timeNs(), verdict.idHigh(), verdict.idLow());
+    }
+
+    static IdKey of(long timeNs, long idHigh, long idLow) {
+      long hash = idHigh * 0x9E3779B97F4A7C15L + idLow;
+      return new IdKey(timeNs, hash == 0 ? 1 : hash ^ (hash >>> 32));
     }
 
     @Override

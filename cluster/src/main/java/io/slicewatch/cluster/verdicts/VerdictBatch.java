@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * flags and length (4), and a body. So the log removes repeats without decoding any. The body is a
  * whole verdict, which becomes the {@link VerdictModel} in one of the batch's places, or the blanks
  * to fill into the model that is in a place. Format 1 is the same with no flags.
+ *
+ * <p>A record with no body is a <em>claim</em> of the verdict after it. It takes an ID, so that the
+ * log treats a verdict with that ID as a repeat. Every reader of this format passes over it.
  */
 public final class VerdictBatch {
   static final byte FORMAT = 3;
@@ -30,6 +33,8 @@ public final class VerdictBatch {
 
   /** The verdict was a repeat, and is here only as the model of others. */
   private static final int ONLY_MODEL = 1 << 29;
+
+  static final int CLAIM = BLANKS | ONLY_MODEL;
 
   private static final byte FORMAT_WITHOUT_MODELS = 1;
   private static final int SMALL_BYTES = 4 << 10;
@@ -46,6 +51,9 @@ public final class VerdictBatch {
   private int start;
   private int end = 1;
   private int word;
+
+  /** Where the present verdict's claim starts, or 0. */
+  private int claim;
 
   public VerdictBatch(byte[] bytes) {
     if (!isBatch(bytes)) {
@@ -99,9 +107,11 @@ public final class VerdictBatch {
 
   /** Moves to the next verdict, or returns false if there is none. */
   public boolean next() {
+    claim = 0;
     while (end < bytes.length) {
       start = end;
       word = wordAt(start);
+      claim = (word & CLAIM) == CLAIM ? start : claim;
       end = start + HEADER_BYTES + lengthIn(word);
       if (isWhole()) {
         modelStarts[place()] = start;
@@ -124,6 +134,13 @@ public final class VerdictBatch {
 
   public long timeNs() {
     return (long) LONG.get(bytes, start + 16);
+  }
+
+  /** The other ID that the verdict takes, if any. */
+  @Nullable VerdictId claimed() {
+    return claim == 0
+        ? null
+        : new VerdictId((long) LONG.get(bytes, claim), (long) LONG.get(bytes, claim + 8));
   }
 
   public Verdict verdict() {
@@ -150,6 +167,9 @@ public final class VerdictBatch {
           verdict.copy(model, ONLY_MODEL, kept);
         }
         copiedModels[verdict.place()] = model;
+        if (verdict.claim != 0) {
+          verdict.copy(verdict.claim, 0, kept);
+        }
         verdict.copy(verdict.start, 0, kept);
       }
     }
@@ -157,14 +177,15 @@ public final class VerdictBatch {
   }
 
   /** Adds a record to a batch. */
-  static void write(Verdict verdict, int flags, int place, byte[] body, int length, ByteWriter to) {
+  static void write(
+      VerdictId id, long timeNs, int flags, int place, byte[] body, int length, ByteWriter to) {
     if (length != lengthIn(length)) {
       throw new IllegalArgumentException("a verdict takes " + length + " bytes");
     }
     int at = to.skip(HEADER_BYTES);
-    LONG.set(to.array(), at, verdict.id().high());
-    LONG.set(to.array(), at + 8, verdict.id().low());
-    LONG.set(to.array(), at + 16, verdict.timeNs());
+    LONG.set(to.array(), at, id.high());
+    LONG.set(to.array(), at + 8, id.low());
+    LONG.set(to.array(), at + 16, timeNs);
     INT.set(to.array(), at + WORD_OFFSET, flags | (place << PLACE_SHIFT) | length);
     to.writeRaw(body, 0, length);
   }

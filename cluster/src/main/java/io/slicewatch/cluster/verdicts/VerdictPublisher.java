@@ -5,10 +5,12 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Published;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Relay;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a shard that puts its verdicts in batches, hands those to the node's {@link
@@ -45,9 +47,14 @@ public final class VerdictPublisher {
    * input while {@link #isFull}. Verdicts with one ID must have one time.
    */
   public void publish(Verdict verdict) {
+    publish(verdict, null);
+  }
+
+  /** Does the same, and has the log take a later verdict with another ID for a repeat of it. */
+  public void publish(Verdict verdict, @Nullable VerdictId claimed) {
     BatchBuilder open = openByRule.computeIfAbsent(verdict.rule().name(), _ -> new BatchBuilder());
     openBytes -= open.sizeBytes();
-    open.add(verdict);
+    open.add(verdict, claimed);
     openBytes += open.sizeBytes();
     if (open.sizeBytes() >= BATCH_BYTES || open.wholeBytes() >= BATCH_WHOLE_BYTES) {
       openByRule.remove(verdict.rule().name());

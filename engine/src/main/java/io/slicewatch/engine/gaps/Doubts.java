@@ -205,6 +205,9 @@ public final class Doubts implements GapHooks {
     tracker.reach(stretch.atNs());
     if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch)) {
       tell(rule, Map.of(), LateNews.widened(stretch, 0, 0));
+    } else if (gap.reason() == Gap.Reason.DELAYED) {
+      // It is in time for the engine, but the scout may have trusted the stamps of its posts.
+      lateNews.accept(new LateNews(rule.name(), Map.of(), stretch));
     }
     if (tracker.open(stretch, rule.fromNs())
         && (engine.range().contains(0) || stretch.gap().isLocal())

@@ -304,7 +304,7 @@ final class Judge implements Case.TimerListener {
 
   /** Takes a violation from the engine that an overflow may well have prevented. */
   void saved(Binding binding, Verdict violation, boolean owned, Cause cause) {
-    VerdictId id = Verdicts.id(binding, rule(), violation.timeNs(), violation.id().low());
+    VerdictId id = Verdicts.gapSuspectId(violation, binding, rule());
     if (owned && isListed(id, violation.timeNs(), cause)) {
       Stretch overflow = Objects.requireNonNull(cases.timeline.overflowAllowing(cause));
       Wording wording = wording(new Topic(overflow.gapId(), Step.TIMER), () -> overflow);
@@ -352,7 +352,7 @@ final class Judge implements Case.TimerListener {
       sink.accept(violation);
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();
-      VerdictId id = Verdicts.id(binding, rule(), draft.timeNs(), draft.id().low());
+      VerdictId id = Verdicts.gapSuspectId(draft, binding, rule());
       if (cause != null && !isListed(id, draft.timeNs(), cause)) {
         return;
       }

@@ -38,7 +38,7 @@ public enum Invariant {
   PROGRESS,
   /** No actor throws. */
   NO_CRASH,
-  /** No step that the scout calls a violation is a suspect too, for a gap that was told late. */
+  /** No violation that the scout reports is followed in the log by a suspect of its step. */
   SCOUT_AGREES;
 
   /** A run has broken an invariant. */

@@ -14,25 +14,27 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.Subscriber;
 import io.slicewatch.simulator.world.Network;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Compares what every copy publishes under an ID with what the first did. A scout's disagreement is
- * thrown only at the end of a run, so that it hides no other fault.
+ * Compares what every copy publishes under an ID with what the first did. After news that was told
+ * late, an engine may doubt what a scout has reported, and then the log must leave that suspect out.
  */
 public final class SameVerdictEverywhere implements Network.Observer {
   private static final Set<String> TOLD_LATE = Set.of("clock", "late", "delayed");
 
   private final Map<VerdictId, Verdict> published = new LinkedHashMap<>();
-  private final Set<VerdictId> contradictions = new HashSet<>();
+
+  /** For the IDs that a step would have as inconclusive, the violation that it was at once. */
+  private final Map<VerdictId, Verdict> contradictions = new HashMap<>();
+
   private final Programs programs = new Programs();
   private final SimulatedCluster cluster;
-  private @Nullable String scoutsDisagreement;
 
   public SameVerdictEverywhere(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -65,26 +67,26 @@ public final class SameVerdictEverywhere implements Network.Observer {
       for (RuleVersion rule : programs.latest(cluster.map()).rulesNamed(verdict.rule().name())) {
         if (rule.key() == verdict.rule().version()) {
           Binding binding = Binding.of(rule, verdict.binding());
-          doubts.add(Verdicts.id(binding, rule, verdict.timeNs(), verdict.id().low()));
-          contradictions.add(doubts.getLast());
+          doubts.add(Verdicts.gapSuspectId(verdict, binding, rule));
+          contradictions.merge(doubts.getLast(), verdict, SameVerdictEverywhere::decidedLater);
         }
       }
       doubts.add(Verdicts.suspectId(verdict.id()));
-      contradictions.add(doubts.getLast());
+      contradictions.merge(doubts.getLast(), verdict, SameVerdictEverywhere::decidedLater);
     }
     for (VerdictId doubt : doubts) {
       Verdict other = published.get(doubt);
-      if (other != null && contradictions.contains(doubt)) {
-        String detail = "a step is both a violation and inconclusive: " + other.toJson();
-        Invariant.SAME_VERDICT_EVERYWHERE.require(hangsOnLateNews(other), () -> detail);
-        scoutsDisagreement = detail;
+      Verdict violation = contradictions.get(doubt);
+      if (other != null && violation != null) {
+        Invariant.SAME_VERDICT_EVERYWHERE.require(
+            violation.decidedNs() < violation.timeNs() && hangsOnLateNews(other),
+            () -> "a step is both a violation and inconclusive: " + other.toJson());
       }
     }
   }
 
-  public void checkDeferred() {
-    Invariant.SCOUT_AGREES.require(
-        scoutsDisagreement == null, () -> String.valueOf(scoutsDisagreement));
+  private static Verdict decidedLater(Verdict one, Verdict other) {
+    return one.decidedNs() >= other.decidedNs() ? one : other;
   }
 
   private static boolean hangsOnLateNews(Verdict verdict) {
@@ -97,6 +99,10 @@ public final class SameVerdictEverywhere implements Network.Observer {
     for (Verdict verdict : stored) {
       Invariant.SAME_VERDICT_EVERYWHERE.require(
           ids.add(verdict.id()), () -> "stored twice: " + verdict.toJson());
+      Verdict violation = contradictions.get(verdict.id());
+      Invariant.SCOUT_AGREES.require(
+          violation == null || !ids.contains(violation.id()),
+          () -> "a suspect follows its step's violation: " + verdict.toJson());
     }
   }
 

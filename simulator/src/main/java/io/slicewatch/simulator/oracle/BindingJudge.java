@@ -85,8 +85,22 @@ final class BindingJudge {
    * While the slice has lost no event, each failure of the accepted events in the order of their
    * effective times is a violation or a suspect, to the nanosecond. While no gap can have touched
    * it, nothing else is reported.
+   *
+   * @param turned the same failures if posts that have one client and one stamp came the other way
+   *     round
    */
-  void checkAgainstAccepted(List<Finding> expected) {
+  void checkAgainstAccepted(List<Finding> expected, List<Finding> turned) {
+    try {
+      checkAgainstAccepted(expected);
+    } catch (Invariant.Broken broken) {
+      if (turned.equals(expected)) {
+        throw broken;
+      }
+      checkAgainstAccepted(turned);
+    }
+  }
+
+  private void checkAgainstAccepted(List<Finding> expected) {
     long completeUntilNs = noLaterThan(Math.min(lossNs, gaps.massLossFromNs()));
     List<Verdict> left = new ArrayList<>(verdicts);
     for (Finding finding : expected) {

@@ -75,17 +75,12 @@ final class RuleJudge {
   Tally judge() {
     BindingJudge.Gaps gaps = gaps();
     checkGapReports(gaps);
-    List<TraceEvent> accepted =
-        events.stream()
-            .filter(TrueEvent::isAccepted)
-            .sorted(
-                Comparator.comparingLong(TrueEvent::stampNs)
-                    .thenComparing(event -> event.emission().source()))
-            .map(event -> event.at(event.stampNs()))
-            .toList();
+    List<TrueEvent> accepted = accepted(Comparator.naturalOrder());
+    List<TrueEvent> tiesTurned = accepted(Comparator.reverseOrder());
     List<TraceEvent> happened = events.stream().map(event -> event.at(event.timeNs())).toList();
-    Map<Map<String, String>, List<Finding>> stamped =
-        byBinding(history.interpret(accepted, untilNs, false));
+    Map<Map<String, String>, List<Finding>> stamped = atTheirStamps(accepted);
+    Map<Map<String, String>, List<Finding>> turned =
+        tiesTurned.equals(accepted) ? stamped : atTheirStamps(tiesTurned);
     Map<Map<String, String>, List<Finding>> truth =
         byBinding(history.interpret(happened, scale.toTrueTime(untilNs) + RUN_ON_NS, true));
     Map<Map<String, String>, List<Verdict>> reported =
@@ -102,7 +97,8 @@ final class RuleJudge {
       Slice slice = sliceOf(binding);
       List<Verdict> own = reported.getOrDefault(binding, List.of());
       BindingJudge judge = new BindingJudge(binding, slice, scale, gaps, own);
-      judge.checkAgainstAccepted(stamped.getOrDefault(binding, List.of()));
+      judge.checkAgainstAccepted(
+          stamped.getOrDefault(binding, List.of()), turned.getOrDefault(binding, List.of()));
       judge.checkViolationsAreTrue(
           truth.getOrDefault(binding, List.of()), overflows(truth, binding));
       judge.checkWithdrawals();
@@ -110,6 +106,29 @@ final class RuleJudge {
       tally = tally.plus(judge.tally());
     }
     return tally;
+  }
+
+  /**
+   * The accepted events in the order of their stamps. Posts of one client that overlap can get the
+   * same stamp, and are then sorted by incarnations that the cluster draws and does not show.
+   */
+  private List<TrueEvent> accepted(Comparator<String> tiedPosts) {
+    return events.stream()
+        .filter(TrueEvent::isAccepted)
+        .sorted(
+            Comparator.comparingLong(TrueEvent::stampNs)
+                .thenComparing(event -> isPost(event) ? event.emission().client() + "#" : event.emission().source())
+                .thenComparing(event -> event.emission().source(), tiedPosts))
+        .toList();
+  }
+
+  private static boolean isPost(TrueEvent event) {
+    return event.emission().timing() == Emission.Timing.ARRIVAL;
+  }
+
+  private Map<Map<String, String>, List<Finding>> atTheirStamps(List<TrueEvent> accepted) {
+    List<TraceEvent> stamped = accepted.stream().map(event -> event.at(event.stampNs())).toList();
+    return byBinding(history.interpret(stamped, untilNs, false));
   }
 
   /**

@@ -109,6 +109,24 @@ class VerdictAppenderTest implements Log, Actor {
     assertThat(reads).isOne();
   }
 
+  @Test
+  void aClaimOutlivesAFailoverAndARepeatInItsBatch() {
+    publish(0, 1, _ -> 7);
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(verdict(0, 7));
+    builder.add(verdict(1, 7), verdict(2, 7).id());
+    publish(builder.take());
+    settle();
+    appender = lead(1 << 20);
+    builder.add(verdict(2, 7));
+    builder.add(verdict(3, 7));
+
+    appender.publish(Address.shard(0, 2), new Publish(0, builder.take()));
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(stored.stream()).containsExactly(0, 1, 3);
+  }
+
   private VerdictAppender lead(long memoryBytes) {
     return new VerdictAppender(context, this, runs, memoryBytes, () -> false);
   }
@@ -117,7 +135,10 @@ class VerdictAppenderTest implements Log, Actor {
     BatchBuilder builder = new BatchBuilder();
     IntStream.range(first, first + count)
         .forEach(number -> builder.add(verdict(number, timeNs.applyAsLong(number))));
-    byte[] batch = builder.take();
+    publish(builder.take());
+  }
+
+  private void publish(byte[] batch) {
     unconfirmed.put(nextNumber, batch);
     appender.publish(context.self(), new Publish(nextNumber++, batch));
   }
