@@ -185,6 +185,29 @@ class DelayedPostsTest {
   }
 
   @Test
+  void alsoIfVeryManyWere() {
+    settleOne();
+    post("hold", "untouched");
+    post("hold", "a");
+    outage();
+    post("capture", "a");
+    for (int first = 0; first < 40_000; first += 1_000) {
+      Posted many = new Posted(RuleSet.compile(RULES));
+      IntStream.range(first, first + 1_000).forEach(key -> many.event("client", "other", "k" + key));
+      int node = cluster.map().log(0).primary().node();
+      long nowNs = world.host(node).monotonicNs();
+      Post post = many.numbered(sequence + first);
+      assertThat(operator.await(PostDesk.address(node), new PostDesk.Submit(post, false, false, nowNs, nowNs), Duration.ofSeconds(1)))
+          .containsInstanceOf(Post.Taken.class);
+    }
+    run(5);
+    cluster.hosts().get(cluster.map().log(0).primary().node()).kill();
+    run(NEWCOMER_WAIT_S + 30);
+
+    assertThat(verdicts()).contains("untouched not captured").noneMatch(v -> v.startsWith("a n"));
+  }
+
+  @Test
   void aNodeThatLeavesWithoutHavingHadPostsMakesNoGap() {
     settleOne();
     operator.await(new Request.Drain(bystander().id(), false));

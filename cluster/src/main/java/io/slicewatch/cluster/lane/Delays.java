@@ -8,43 +8,58 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gaps of the present wait for retries, and the keys that were posted in it. Such a gap holds
  * no other events, so once it is over it leaves all other keys exact.
  */
 final class Delays {
+  /** So many hashes get a filter of the largest size, which can then take all that follow. */
+  private static final int MOST_LISTED = 1 << 14;
+
   private final List<Long> gapIds = new ArrayList<>();
-  private final Set<Integer> keys = new TreeSet<>();
+  private final Set<Integer> listed = new TreeSet<>();
+  private @Nullable KeyHashes earlier;
 
   void add(Note.Delay more) {
     gapIds.addAll(more.gapIds());
-    keys.addAll(more.keys());
+    listed.addAll(more.keys());
+    earlier = more.filter() == null ? earlier : KeyHashes.fromBytes(more.filter());
+    if (listed.size() >= MOST_LISTED) {
+      earlier = keys();
+      listed.clear();
+    }
   }
 
   void clear() {
     gapIds.clear();
-    keys.clear();
+    listed.clear();
+    earlier = null;
   }
 
   Note.Delay all() {
-    return new Note.Delay(List.copyOf(gapIds), List.copyOf(keys));
+    return new Note.Delay(gapIds(), List.copyOf(listed), earlier == null ? null : earlier.toBytes());
+  }
+
+  List<Long> gapIds() {
+    return List.copyOf(gapIds);
+  }
+
+  KeyHashes keys() {
+    IntStream hashes = listed.stream().mapToInt(Integer::intValue);
+    return earlier == null ? KeyHashes.of(hashes) : earlier.plus(hashes);
   }
 
   boolean isEmpty() {
-    return gapIds.isEmpty() && keys.isEmpty();
+    return gapIds.isEmpty() && listed.isEmpty() && earlier == null;
   }
 
-  boolean hasTooManyKeys() {
-    return keys.size() > KeyHashes.MOST;
-  }
-
-  /** Those of some hashes that are not here yet, up to one too many. */
+  /** Those of some hashes that are not here yet. */
   List<Integer> lacking(IntStream hashes) {
     return hashes
-        .filter(hash -> !keys.contains(hash))
+        .filter(hash -> !listed.contains(hash) && (earlier == null || !earlier.mayHave(hash)))
         .distinct()
-        .limit(Math.max(0, KeyHashes.MOST + 1 - keys.size()))
         .boxed()
         .toList();
   }

@@ -124,9 +124,9 @@ sealed interface Note {
   record Bookmarked(int ref, @Nullable Long bookmark) implements Note {}
 
   /** More gaps and keys' hashes for the {@link Delays}. */
-  record Delay(List<Long> gapIds, List<Integer> keys) implements Note {}
+  record Delay(List<Long> gapIds, List<Integer> keys, byte @Nullable [] filter) implements Note {}
 
-  /** Those have been passed on, or were too many. */
+  /** Those have been passed on. */
   record DelayOver() implements Note {}
 
   /** For how long, at least, a source that is awaited has not been heard. */

@@ -131,7 +131,7 @@ final class PostWatch {
               .lacking(recent.stream().flatMapToInt(each -> IntStream.of(each.hashes)));
       recent.clear();
       if (!keys.isEmpty()) {
-        draft.note(new Note.Delay(List.of(), keys));
+        draft.note(new Note.Delay(List.of(), keys, null));
       }
     }
   }

@@ -3,7 +3,6 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.engine.gaps.KeyHashes;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -162,17 +161,16 @@ final class SourceGaps {
     } else {
       Gap gap = new Gap(newId(), Posts.HOST, types, fromNs, Gap.Reason.DELAYED);
       draft.gap(new GapNotice.Stretch(placeOf(gap), gap, Math.max(fromNs, untilNs)));
-      draft.note(new Note.Delay(List.of(gap.id()), List.of()));
+      draft.note(new Note.Delay(List.of(gap.id()), List.of(), null));
     }
   }
 
   /** Tells the keys of those stretches, which are over. */
   void narrowDelays() {
     Delays delays = draft.state().delays();
-    if (!delays.hasTooManyKeys()) {
+    if (!delays.gapIds().isEmpty()) {
       long atNs = Math.max(clock.nowNs(), commonNs()) + 1;
-      KeyHashes keys = new KeyHashes(delays.all().keys().stream().mapToInt(Integer::intValue));
-      delays.all().gapIds().forEach(id -> draft.gap(new GapNotice.Narrowed(atNs, id, keys)));
+      draft.gap(new GapNotice.Narrowed(atNs, delays.gapIds(), delays.keys()));
     }
     draft.note(new Note.DelayOver());
   }

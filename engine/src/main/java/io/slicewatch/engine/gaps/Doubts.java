@@ -188,11 +188,21 @@ public final class Doubts implements GapHooks {
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->
           tracker.dismiss(word.covering(rule.eventNames()), word.atNs());
-      // A replaced text may read as a key what the events had as something else.
-      case GapNotice.Narrowed keys when tracker != null && keys.atNs() < rule.drainFromNs() ->
+      case GapNotice.Narrowed keys when tracker != null && hasKeysOfPosts(rule, keys.atNs()) ->
           tracker.narrow(keys);
       case Ended _, Dismissed _, GapNotice.Narrowed _ -> {}
     }
+  }
+
+  /** A replaced text may read as a key what later declarations have as something else. */
+  private boolean hasKeysOfPosts(RuleVersion rule, long timeNs) {
+    return timeNs < rule.drainFromNs()
+        || engine.program().history().stream()
+            .filter(applied -> applied.fromNs() >= rule.drainFromNs() && applied.fromNs() <= timeNs)
+            .allMatch(applied ->
+                rule.routes().stream()
+                    .map(route -> route.type().schema())
+                    .allMatch(own -> own.equals(applied.rules().events().get(own.name()))));
   }
 
   private void open(RuleVersion rule, Stretch news) {

@@ -59,7 +59,10 @@ final class GapCodec {
     if (notice instanceof Dismissed word && word.loggedNs() != Long.MAX_VALUE) {
       return encodeAsLogged(word);
     }
-    int keyBytes = notice instanceof Narrowed narrowed ? Integer.BYTES * narrowed.keys().size() : 0;
+    int keyBytes =
+        notice instanceof Narrowed narrowed
+            ? Long.BYTES * narrowed.gapIds().size() + narrowed.keys().sizeBytes()
+            : 0;
     ByteBuffer out =
         ByteBuffer.allocate(MAX_FIXED_BYTES + keyBytes + (gap == null ? 0 : maxTextBytes(gap)));
     out.put((byte) VERSION).put((byte) kind(notice)).putLong(notice.atNs());
@@ -71,8 +74,9 @@ final class GapCodec {
           out.putLong(ended.gapId()).putLong(ended.untilNs()).put((byte) (ended.known() ? 1 : 0));
       case Dismissed dismissed -> out.putLong(dismissed.gapId());
       case Narrowed narrowed -> {
-        out.putLong(narrowed.gapId()).putInt(narrowed.keys().size());
-        narrowed.keys().stream().forEach(out::putInt);
+        out.putInt(narrowed.gapIds().size());
+        narrowed.gapIds().forEach(out::putLong);
+        out.putInt(narrowed.keys().sizeBytes()).put(narrowed.keys().toBytes());
       }
     }
     return Arrays.copyOf(out.array(), out.position());
@@ -94,8 +98,9 @@ final class GapCodec {
     return Arrays.copyOf(out.array(), out.position());
   }
 
-  private static KeyHashes readKeys(ByteBuffer in) {
-    return new KeyHashes(IntStream.range(0, in.getInt()).map(_ -> in.getInt()));
+  private static Narrowed readNarrowed(long atNs, ByteBuffer in) {
+    List<Long> gapIds = IntStream.range(0, in.getInt()).mapToObj(_ -> in.getLong()).toList();
+    return new Narrowed(atNs, gapIds, KeyHashes.fromBytes(readBytes(in)));
   }
 
   private static Map<String, Long> readLagging(ByteBuffer in) {
@@ -121,7 +126,7 @@ final class GapCodec {
             new Stretch(
                 atNs, readGap(in), in.getLong(), version == FIRST_VERSION ? 0 : in.getLong());
         case ENDED -> new Ended(atNs, in.getLong(), in.getLong(), in.get() != 0);
-        case NARROWED -> new Narrowed(atNs, in.getLong(), readKeys(in));
+        case NARROWED -> readNarrowed(atNs, in);
         case DISMISSED -> new Dismissed(atNs, in.getLong());
         case DISMISSED_AS_LOGGED ->
             new Dismissed(atNs, in.getLong(), in.getLong(), readLagging(in));
@@ -163,9 +168,13 @@ final class GapCodec {
   }
 
   private static String readText(ByteBuffer in) {
+    return new String(readBytes(in), UTF_8);
+  }
+
+  private static byte[] readBytes(ByteBuffer in) {
     int length = in.getInt();
-    byte[] utf8 = new byte[Objects.checkIndex(length, in.remaining() + 1)];
-    in.get(utf8);
-    return new String(utf8, UTF_8);
+    byte[] bytes = new byte[Objects.checkIndex(length, in.remaining() + 1)];
+    in.get(bytes);
+    return bytes;
   }
 }

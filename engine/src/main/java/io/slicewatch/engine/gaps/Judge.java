@@ -7,6 +7,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
@@ -15,6 +16,7 @@ import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Keys;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -318,6 +320,14 @@ final class Judge implements Case.TimerListener {
     return lostEvents == 0 || Long.remainderUnsigned(id.high(), lostEvents) < SAMPLE_SIZE;
   }
 
+  /** Leaves out the time that bears on a step only through later gaps, which suffice for a suspect. */
+  private Cause direct(Cause cause, Binding binding, Verdict step) {
+    long openedNs = Standing.openedNs(cases.rowOf(binding), step.timeNs());
+    long reachNs = Value.later(cases.shape().quietLifetimeNs(), Protocol.MAX_ERROR_NS);
+    return new Cause(
+        cause.types(), Math.max(cause.fromNs(), Times.plus(openedNs, -reachNs)), cause.untilNs());
+  }
+
   /** Whether the engine has yet to raise a violation that has been ruled on. */
   boolean isWaiting() {
     return !awaited.isEmpty();
@@ -353,7 +363,7 @@ final class Judge implements Case.TimerListener {
     } else if (decision.kind() != Ruling.Kind.SILENT) {
       Cause cause = decision.cause();
       VerdictId id = Verdicts.gapSuspectId(draft, binding, rule());
-      if (cause != null && !isListed(id, draft.timeNs(), cause)) {
+      if (cause != null && !isListed(id, draft.timeNs(), direct(cause, binding, draft))) {
         return;
       }
       boolean isHeld = decision.kind() == Ruling.Kind.HELD_BACK;

@@ -7,17 +7,36 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The keys of some events, as hashes. It may seem to have a key that it lacks, but never the
- * reverse.
+ * The keys of some events, as a Bloom filter. It may seem to have a key that it lacks, but never
+ * the reverse. Its size is a power of two, so it can be halved, or joined to one of another size.
  */
 public final class KeyHashes {
-  /** Every shard keeps them for every rule, so each rule keeps no more than this in all. */
-  public static final int MOST = 1 << 14;
+  /** This wrongly has one key in 70 when it holds 100,000, and one in 5 at 300,000. */
+  static final int MOST_BYTES = 128 << 10;
 
-  private final int[] sorted;
+  private static final int LEAST_BYTES = 1 << 10;
+  private static final int BYTES_A_KEY = 8;
+  private static final int BITS_A_KEY = 3;
 
-  public KeyHashes(IntStream hashes) {
-    this.sorted = hashes.sorted().distinct().toArray();
+  private final byte[] bits;
+
+  private KeyHashes(byte[] bits) {
+    this.bits = bits;
+  }
+
+  /** Makes a filter of a size that suits these hashes. */
+  public static KeyHashes of(IntStream hashes) {
+    int[] all = hashes.toArray();
+    int bytes = Math.clamp((long) BYTES_A_KEY * all.length, LEAST_BYTES, MOST_BYTES);
+    return new KeyHashes(new byte[Integer.highestOneBit(2 * bytes - 1)]).plus(IntStream.of(all));
+  }
+
+  /** The inverse of {@link #toBytes}. Throws {@link IllegalArgumentException} for other bytes. */
+  public static KeyHashes fromBytes(byte[] bits) {
+    if (Integer.bitCount(bits.length) != 1) {
+      throw new IllegalArgumentException("a filter of keys has " + bits.length + " bytes");
+    }
+    return new KeyHashes(bits.clone());
   }
 
   /** Hashes a packed key. Logs hold the result, so it must never change. */
@@ -25,32 +44,75 @@ public final class KeyHashes {
     return Hashing.komihash5_0().hashBytesToInt(bytes, offset, Keys.length(bytes, offset));
   }
 
+  /** Returns a filter of the same size that has more hashes. */
+  public KeyHashes plus(IntStream hashes) {
+    byte[] more = bits.clone();
+    hashes.forEach(hash -> {
+      for (int i = 0; i < BITS_A_KEY; i++) {
+        int bit = bit(hash, i);
+        more[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
+      }
+    });
+    return new KeyHashes(more);
+  }
+
+  /** Returns a filter of the larger size that has the keys of both. */
+  KeyHashes plus(KeyHashes other) {
+    byte[] both = new byte[Math.max(bits.length, other.bits.length)];
+    for (int i = 0; i < both.length; i++) {
+      both[i] = (byte) (bits[i % bits.length] | other.bits[i % other.bits.length]);
+    }
+    return new KeyHashes(both);
+  }
+
+  KeyHashes halved() {
+    int half = bits.length / 2;
+    return new KeyHashes(Arrays.copyOf(bits, half))
+        .plus(new KeyHashes(Arrays.copyOfRange(bits, half, bits.length)));
+  }
+
+  public boolean mayHave(int hash) {
+    for (int i = 0; i < BITS_A_KEY; i++) {
+      int bit = bit(hash, i);
+      if ((bits[bit / Byte.SIZE] & (1 << (bit % Byte.SIZE))) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Logs hold filters, so this must never change either. */
+  private int bit(int hash, int number) {
+    return (int) Hashing.komihash5_0().hashLongLongToLong(hash, number)
+        & (Byte.SIZE * bits.length - 1);
+  }
+
   /** Whether any of the events may be in a binding's slice. Such an event has one of its keys. */
   boolean mayConcern(Binding binding) {
     byte[] keys = binding.keys();
     for (int at = 0; at < keys.length; at += Keys.length(keys, at)) {
-      if (Arrays.binarySearch(sorted, hash(keys, at)) >= 0) {
+      if (mayHave(hash(keys, at))) {
         return true;
       }
     }
     return keys.length == 0;
   }
 
-  int size() {
-    return sorted.length;
+  int sizeBytes() {
+    return bits.length;
   }
 
-  IntStream stream() {
-    return Arrays.stream(sorted);
+  public byte[] toBytes() {
+    return bits.clone();
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof KeyHashes same && Arrays.equals(sorted, same.sorted);
+    return other instanceof KeyHashes same && Arrays.equals(bits, same.bits);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(sorted);
+    return Arrays.hashCode(bits);
   }
 }

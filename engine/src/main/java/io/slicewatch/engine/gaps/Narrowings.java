@@ -2,50 +2,88 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.gaps.GapNotice.Narrowed;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of those of a rule's closed gaps whose keys have become known. Forgetting only adds
- * doubt.
+ * The keys of those of a rule's closed gaps whose keys have become known. To fit, the largest
+ * filters are halved, which only adds doubt.
  */
 final class Narrowings {
-  private final SequencedMap<Long, Narrowed> byGap = new LinkedHashMap<>();
+  /** Every shard keeps them for every rule. */
+  private static final int MOST_BYTES = 2 * KeyHashes.MOST_BYTES;
 
-  void add(Narrowed notice) {
-    byGap.putIfAbsent(notice.gapId(), notice);
-    while (byGap.values().stream().mapToInt(each -> each.keys().size()).sum() > KeyHashes.MOST) {
-      byGap.pollFirstEntry();
+  /** No gap is in two of them. */
+  private final List<Narrowed> all = new ArrayList<>();
+
+  /** Takes the keys of those of a notice's gaps that pass a test, and tells whether any does. */
+  boolean add(Narrowed notice, Predicate<Long> isWanted) {
+    List<Long> ids =
+        notice.gapIds().stream().filter(isWanted).filter(id -> find(id) == null).toList();
+    if (!ids.isEmpty()) {
+      add(new Narrowed(notice.atNs(), ids, notice.keys()));
+    }
+    return !ids.isEmpty();
+  }
+
+  private void add(Narrowed more) {
+    all.add(more);
+    while (all.stream().mapToInt(each -> each.keys().sizeBytes()).sum() > MOST_BYTES) {
+      Narrowed largest =
+          Collections.max(all, Comparator.comparingInt(each -> each.keys().sizeBytes()));
+      replace(largest, largest.gapIds(), largest.keys().halved());
     }
   }
 
   /** Two gaps have become one, whose keys are known only if those of both were. */
   void merged(long firstId, long secondId, long id) {
-    Narrowed first = byGap.remove(firstId);
-    Narrowed second = byGap.remove(secondId);
-    if (first != null && second != null) {
-      KeyHashes both =
-          new KeyHashes(IntStream.concat(first.keys().stream(), second.keys().stream()));
-      byGap.putFirst(id, new Narrowed(second.atNs(), id, both));
+    Narrowed first = find(firstId);
+    Narrowed second = find(secondId);
+    if (first != null && first.equals(second)) {
+      List<Long> ids = new ArrayList<>(first.gapIds());
+      ids.add(id);
+      replace(first, ids, first.keys());
+    }
+    forget(firstId);
+    forget(secondId);
+    if (first != null && second != null && !first.equals(second)) {
+      add(new Narrowed(second.atNs(), List.of(id), first.keys().plus(second.keys())));
     }
   }
 
   void forget(long gapId) {
-    byGap.remove(gapId);
+    Narrowed known = find(gapId);
+    if (known != null) {
+      replace(known, known.gapIds().stream().filter(id -> id != gapId).toList(), known.keys());
+    }
+  }
+
+  private void replace(Narrowed known, List<Long> gapIds, KeyHashes keys) {
+    if (gapIds.isEmpty()) {
+      all.remove(known);
+    } else {
+      all.set(all.indexOf(known), new Narrowed(known.atNs(), gapIds, keys));
+    }
+  }
+
+  private @Nullable Narrowed find(long gapId) {
+    return all.stream().filter(each -> each.gapIds().contains(gapId)).findFirst().orElse(null);
   }
 
   boolean isEmpty() {
-    return byGap.isEmpty();
+    return all.isEmpty();
   }
 
   boolean mayConcern(long gapId, Binding binding) {
-    Narrowed known = byGap.get(gapId);
+    Narrowed known = find(gapId);
     return known == null || known.keys().mayConcern(binding);
   }
 
-  Collection<Narrowed> all() {
-    return byGap.values();
+  List<Narrowed> all() {
+    return all;
   }
 }

@@ -241,17 +241,14 @@ final class Timeline {
         .orElse(Long.MIN_VALUE);
   }
 
-  /** Takes the keys of a gap, unless it has gone or has had another joined to it. */
+  /** Takes the keys of gaps, but for those that have gone or have had another joined to them. */
   boolean narrow(GapNotice.Narrowed notice) {
-    boolean isHere =
-        closed.stream()
-            .map(entry -> entry.stretch.gap())
-            .anyMatch(
-                gap -> gap.id() == notice.gapId() && !gap.source().equals(Gap.SEVERAL_SOURCES));
-    if (isHere) {
-      narrowings.add(notice);
-    }
-    return isHere;
+    return narrowings.add(
+        notice,
+        id ->
+            closed.stream()
+                .map(entry -> entry.stretch.gap())
+                .anyMatch(gap -> gap.id() == id && !gap.source().equals(Gap.SEVERAL_SOURCES)));
   }
 
   /**
@@ -461,7 +458,7 @@ final class Timeline {
       if (notice instanceof Stretch stretch) {
         addIfNew(stretch, shape.hiddenBy(stretch.gap()));
       } else {
-        narrowings.add((GapNotice.Narrowed) notice);
+        narrowings.add((GapNotice.Narrowed) notice, _ -> true);
       }
     }
     in.readAll(DoubtCodec::readCause).stream()

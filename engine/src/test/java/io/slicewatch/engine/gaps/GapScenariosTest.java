@@ -11,13 +11,15 @@ import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -163,10 +165,10 @@ class GapScenariosTest extends Scenarios {
   @Test
   void aDelayedGapWhoseKeysAreKnownLeavesOtherKeysExact() {
     Gap delay = new Gap(GAP, "http", List.of("hold"), at(5), Gap.Reason.DELAYED);
-    KeyHashes posted = new KeyHashes(IntStream.of(KeyHashes.hash(Keys.pack("late"), 0)));
+    KeyHashes posted = KeyHashes.of(IntStream.of(KeyHashes.hash(Keys.pack("late"), 0)));
     trace.hold(0, "a", "early").notice(new Stretch(at(5), delay, at(35)));
     trace.hold(20, "b", "late").hold(21, "c", "other");
-    trace.notice(new GapNotice.Narrowed(at(40), GAP, posted));
+    trace.notice(new GapNotice.Narrowed(at(40), List.of(GAP), posted));
 
     assertThat(verdicts(SETTLED))
         .containsExactlyInAnyOrder(
@@ -177,14 +179,66 @@ class GapScenariosTest extends Scenarios {
             "other 51 neither captured nor released");
   }
 
-  @Test
-  @KnownBug("V21")
-  void aDelayedGapWithVeryManyKeysLeavesOtherKeysExact() {
-    Gap delay = new Gap(GAP, "http", List.of("hold"), at(5), Gap.Reason.DELAYED);
-    trace.hold(0, "a", "h").notice(new Stretch(at(5), delay, at(10)));
-    trace.notice(new GapNotice.Narrowed(at(20), GAP, new KeyHashes(IntStream.range(0, 100_000))));
+  /** Five such filters do not fit, and forty gaps are too many to be kept apart. */
+  @ParameterizedTest
+  @CsvSource({"1, 100000, 1", "40, 100000, 1", "5, 20000, 5", "40, 100, 40"})
+  void delayedGapsWithVeryManyKeysLeaveNearlyAllOtherKeysExact(int gaps, int keys, int waits) {
+    for (int i = 0; i < 100; i++) {
+      trace.hold(0, "a", "other" + i).hold(0, "a", "posted" + i);
+    }
+    for (int id = 1; id <= gaps; id++) {
+      Gap delay = new Gap(id, "http", List.of("hold"), at(5), Gap.Reason.DELAYED);
+      trace.notice(new Stretch(at(id > 32 ? 25 : 5), delay, at(id > 32 ? 26 : 10)));
+    }
+    for (int wait = 0; wait < waits; wait++) {
+      IntStream hashes =
+          IntStream.range(wait * keys, (wait + 1) * keys)
+              .map(key -> KeyHashes.hash(Keys.pack("posted" + key), 0));
+      long firstId = 1 + wait * gaps / waits;
+      List<Long> ids = LongStream.range(firstId, firstId + gaps / waits).boxed().toList();
+      List<Long> early = ids.stream().filter(id -> id <= 32).toList();
+      List<Long> late = ids.stream().filter(id -> id > 32).toList();
+      KeyHashes posted = KeyHashes.of(hashes);
+      if (!early.isEmpty()) {
+        trace.notice(new GapNotice.Narrowed(at(20), early, posted));
+      }
+      if (!late.isEmpty()) {
+        trace.notice(new GapNotice.Narrowed(at(27), late, posted));
+      }
+    }
 
-    assertThat(verdicts(SETTLED)).contains("h 30 neither captured nor released");
+    assertThat(verdicts(SETTLED))
+        .filteredOn(summary -> !summary.endsWith("inconclusive"))
+        .hasSizeGreaterThan(90)
+        .allMatch(summary -> summary.startsWith("other"));
+    assertThat(Fleet.restless(program, new SplittableRandom(1)).run(trace.inputs(), at(1_000)))
+        .isEqualTo(run());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"key, true", "text, false"})
+  void soDoTheyForAReplacedTextThatHasTheSameKeys(String type, boolean isViolation) {
+    String rules =
+        """
+        event hold(account: key, hold: %s, amount: int) event capture(account: key, hold: %1$s)
+        rule settled per %s { expect hold followed by capture within %ds }
+        """;
+    String parameter = isViolation ? "hold" : "account";
+    program =
+        Program.of(
+            List.of(
+                AppliedRules.always(RuleSet.compile(rules.formatted("key", "hold", 30))),
+                new AppliedRules(
+                    RuleSet.compile(rules.formatted(type, parameter, 40)), at(2), Set.of())),
+            0);
+    Gap delay = new Gap(GAP, "http", List.of("capture"), at(5), Gap.Reason.DELAYED);
+    trace.hold(0, "a", "h").notice(new Stretch(at(5), delay, at(10)));
+    trace.notice(new GapNotice.Narrowed(at(20), List.of(GAP), KeyHashes.of(IntStream.empty())));
+
+    assertThat(run())
+        .filteredOn(verdict -> verdict.timeNs() == at(30))
+        .extracting(Verdict::isViolation)
+        .containsExactly(isViolation);
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -62,6 +64,28 @@ class MassLossTest extends Scenarios {
     }
 
     assertThat(verdicts(SETTLED)).filteredOn(summary -> summary.startsWith("h")).hasSize(100);
+  }
+
+  @Test
+  void soAreThoseOfKeysThatOnlyALaterDelayCanHaveTouched() {
+    program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event hold(account: key, hold: key, amount: int) event capture(hold: key)
+                rule r per hold { expect hold followed by capture within 13s }
+                """));
+    Gap late = new Gap(GAP, "busy", List.of("hold", "capture"), at(60), Gap.Reason.LATE);
+    Gap delay = new Gap(GAP + 1, "http", List.of("hold"), at(62), Gap.Reason.DELAYED);
+    trace.notice(new Stretch(at(60), late, at(61), 1_000_000));
+    trace.notice(new Stretch(at(62), delay, at(80)));
+    holds(55, "sampled", 30);
+    holds(78, "listed", 30);
+
+    assertThat(verdicts("r"))
+        .filteredOn(summary -> !summary.startsWith("*"))
+        .hasSize(30)
+        .allMatch(summary -> summary.startsWith("listed"));
   }
 
   @Test
