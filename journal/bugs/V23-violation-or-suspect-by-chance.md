@@ -16,7 +16,8 @@ State: fixed
 after a late event. Only the log meets both verdicts, since the scout may be a twin's, or a dead copy's. A claim is a record with no body, which both released versions pass over.
 
 **A false alert that this would have hidden.** The scout takes the failing event at its stamp. A post without times may turn out, a second later, to have been a retry. If a deadline
-had changed the instance meanwhile, the violation could be false, and nothing but the suspect said so. A `delayed` gap now withdraws such a violation, also when it is in time for the engine.
+had changed the instance meanwhile, the violation could be false, and nothing but the suspect said so. The scout now leaves such a step to the engine. The first fix had each `delayed` gap
+search the verdict log and withdraw it. Those reads kept an overloaded cluster from ever catching up, in seeds 5529 and 70001526, and it was undone.
 
 **What was dropped, on paper.** Hiding only the source's own types is not enough, since such a gap also unsettles the order of accepted events. Teaching the engine the scout's
 reasoning would still leave late events and gaps that are told late. Withdrawing every such violation would take back true alerts.
@@ -25,6 +26,6 @@ reasoning would still leave late events and gaps that are told late. Withdrawing
 `VerdictAppenderTest.aClaimOutlivesAFailoverAndARepeatInItsBatch`, which all fail without the fix. `SCOUT_AGREES` now looks at the stored verdicts and not at what copies publish, and
 `SeedsTest` no longer excuses it. The excuse for two copies that disagree is narrower: it needs a violation of the scout.
 
-**Cost.** 28 bytes for each violation of the scout. Each `delayed` gap makes every shard read the verdicts since its start.
+**Cost.** 28 bytes for each violation of the scout. While all of a rule's types are overdue, a few more alerts wait for them.
 
 **What remains by design.** Such a step is a violation if a scout got to it, and otherwise a suspect. Both are right. If the suspect is stored first, the violation follows it, as one that was held back does.

@@ -58,10 +58,10 @@ class ScoutAndClockGapTest extends ClusterScenario {
         .containsExactly(Verdict.Kind.VIOLATION);
   }
 
-  /** The lane learns only after the scout has spoken that the post may have been a retry. */
+  /** The lane learns only after the scout has set out that the post may have been a retry. */
   @ParameterizedTest
-  @CsvSource({"2900, 1", "4000, 0"})
-  void aPostThatMayHaveComeBeforeADeadlineIsWithdrawn(int troubleAfterMs, int withdrawals) {
+  @CsvSource({"2900, INCONCLUSIVE", "4000, VIOLATION"})
+  void aPostThatMayHaveComeBeforeADeadlineWaits(int troubleAfterMs, Verdict.Kind kind) {
     Application panel = connect("panel", "arm");
     postEnter("first");
     run(20_000);
@@ -72,16 +72,15 @@ class ScoutAndClockGapTest extends ClusterScenario {
     run(200);
     postEnter("a");
     run(1_300);
-    assertThat(subscriber.violations()).as("the scout's").hasSize(1);
+    assertThat(subscriber.violations()).as("the scout's").hasSize(kind == Verdict.Kind.VIOLATION ? 1 : 0);
     postEnter("b");
     idle.resume();
     run(30_000);
 
     assertThat(subscriber.verdicts())
         .filteredOn(verdict -> verdict.binding().equals(Map.of("id", "a")))
-        .hasSize(1 + withdrawals)
-        .filteredOn(verdict -> verdict.withdraws() != null)
-        .hasSize(withdrawals);
+        .extracting(Verdict::kind)
+        .containsExactly(kind);
   }
 
   private Host idleNode() {

@@ -192,6 +192,16 @@ public final class Doubts implements GapHooks {
           tracker.narrow(keys);
       case Ended _, Dismissed _, GapNotice.Narrowed _ -> {}
     }
+    if (notice instanceof Opened || notice instanceof Ended || notice instanceof Dismissed) {
+      watchOpenGaps(rule, notice.atNs());
+    }
+  }
+
+  private void watchOpenGaps(RuleVersion rule, long timeNs) {
+    Tracker tracker = find(rule.index());
+    if (tracker != null) {
+      tracker.watch(ledger.reaching(Value.later(timeNs, 1)), timeNs);
+    }
   }
 
   /** A replaced text may read as a key what later declarations have as something else. */
@@ -215,9 +225,6 @@ public final class Doubts implements GapHooks {
     tracker.reach(stretch.atNs());
     if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch)) {
       tell(rule, Map.of(), LateNews.widened(stretch, 0, 0));
-    } else if (gap.reason() == Gap.Reason.DELAYED) {
-      // It is in time for the engine, but the scout may have trusted the stamps of its posts.
-      lateNews.accept(new LateNews(rule.name(), Map.of(), stretch));
     }
     if (tracker.open(stretch, rule.fromNs())
         && (engine.range().contains(0) || stretch.gap().isLocal())
@@ -260,6 +267,7 @@ public final class Doubts implements GapHooks {
       open(rule, new Stretch(fromNs, past, fromNs - 1));
     }
     ledger.reaching(fromNs).forEach(stretch -> open(rule, stretch));
+    watchOpenGaps(rule, fromNs);
   }
 
   @Override
@@ -447,6 +455,7 @@ public final class Doubts implements GapHooks {
       int rule = in.readCount();
       Tracker tracker = savedTracker(rule);
       tracker.read(in);
+      watchOpenGaps(engine.program().rule(rule), engine.cutNs(rule));
       if (format < FORMAT) {
         tracker.readOldMaps(
             in, isIn(engine.range(), rule), format != FORMAT_WITHOUT_MARKS, engine.cutNs(rule));

@@ -132,14 +132,15 @@ final class Judge implements Case.TimerListener {
 
   /**
    * A row's failure is a violation after all, if the drops gave one that has not been reported.
-   * With variables, the row's message might show values that no filling has.
+   * With variables, the row's message might show values that no filling has. Forms show none.
    */
   private Ruling ifFailedEarlier(Ruling ruling, Case doubt, Outcome outcome, Occasion occasion) {
     long timeNs = occasion.timeNs();
-    if (rule().variables().count() > 0
+    boolean hasVariables = rule().variables().count() > 0;
+    if ((hasVariables && !rule().rule().isCountingForm())
         || (occasion instanceof Occasion.Event event && event.route().isReader())) {
       return ruling;
-    } else if (doubt.straying.owedFailures() > 0) {
+    } else if (!hasVariables && doubt.straying.owedFailures() > 0) {
       doubt.straying = doubt.straying.owing(-1);
       return Ruling.asInRow(outcome);
     }
@@ -167,11 +168,12 @@ final class Judge implements Case.TimerListener {
   }
 
   /**
-   * Reports a binding if a dropped event was named by its state, or would have created it.
+   * Reports a binding if a dropped event was named by its state, or would have created it, and tells
+   * whether it was.
    *
    * @param failure what to say if the event fails whatever its fields were, which is a suspect
    */
-  void dropped(
+  boolean dropped(
       Case doubt,
       @Nullable Instance row,
       Outcome outcome,
@@ -185,8 +187,21 @@ final class Judge implements Case.TimerListener {
     }
     shown = shown == null && matters(outcome.inRow(), trigger) ? outcome.inRow() : shown;
     if (shown == null && !cases.abandoned.has(doubt.binding)) {
-      return;
+      return false;
     }
+    concerns(doubt, row, shown, failure, event, drop);
+    return true;
+  }
+
+  /** Reports a binding for a dropped event, whose move may not be known. */
+  void concerns(
+      Case doubt,
+      @Nullable Instance row,
+      @Nullable Move shown,
+      @Nullable String failure,
+      Occasion.Event event,
+      Stretch drop) {
+    int trigger = event.route().trigger();
     doubt.reported = true;
     if (event.route().isReader() || owns(doubt.binding)) {
       List<Evidence> evidence = new ArrayList<>(row == null ? List.of() : row.evidence());

@@ -45,11 +45,6 @@ public record LateNews(String rule, Map<String, String> keys, Stretch stretch) {
     return moreNs > 0 ? widened(span, moreNs, moreNs) : span;
   }
 
-  /** Whether the engine had it in time, so that only a scout can have gone past it. */
-  boolean isOnlyForTheScout() {
-    return fromNs() >= stretch.atNs();
-  }
-
   public long fromNs() {
     return stretch.gap().fromNs();
   }

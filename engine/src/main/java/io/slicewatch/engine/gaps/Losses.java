@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class Losses {
   private final Cases cases;
   private final Judge judge;
+  private final Hindsight hindsight;
 
-  Losses(Cases cases, Judge judge) {
+  Losses(Cases cases, Judge judge, Hindsight hindsight) {
     this.cases = cases;
     this.judge = judge;
+    this.hindsight = hindsight;
   }
 
   /** Takes an event that was dropped at its place in time. */
@@ -117,10 +119,8 @@ final class Losses {
         pins,
         doubt -> {
           tellDrift(doubt, event);
-          String failure =
-              hasStoodSince(doubt.binding, eventNs)
-                  ? failure(doubt.attempt(event.step(shape)))
-                  : null;
+          boolean hasStood = hindsight.hasStoodSince(doubt.binding, eventNs);
+          String failure = hasStood ? failure(doubt.attempt(event.step(shape))) : null;
           if (shape.isWriter(trigger)) {
             noteWhetherHastening(doubt, event);
             doubt.strayThrough(event);
@@ -128,22 +128,16 @@ final class Losses {
             doubt.blame(drop);
           }
           Instance row = cases.rowOf(doubt.binding);
-          judge.dropped(doubt, row, doubt.attempt(event.step(shape)), failure, event, drop);
+          Outcome past = hasStood ? null : hindsight.failedStep(doubt.binding, event, eventNs);
+          if (past != null) {
+            judge.dropped(doubt, null, past, failure(past), event, drop);
+          } else if (!judge.dropped(doubt, row, doubt.attempt(event.step(shape)), failure, event, drop)
+              && !hasStood
+              && hindsight.mayHaveFailed(doubt.binding, event, eventNs)) {
+            judge.concerns(doubt, row, null, null, event, drop);
+          }
           keep(doubt, event);
         });
-  }
-
-  /** Whether an event at an earlier time would have met what one meets now. */
-  private boolean hasStoodSince(Binding binding, long timeNs) {
-    RuleShape shape = cases.shape();
-    for (int level = shape.levelOf(binding.mask()); level >= 0 && !shape.readsTime; level--) {
-      Instance row = cases.rowOf(binding.project(shape.levels[level]));
-      if (row != null) {
-        Instance.Story story = row.story();
-        return Math.max(story.openedNs(), Math.max(story.enteredNs(), story.changedNs())) <= timeNs;
-      }
-    }
-    return shape.writers.length == 0 && !shape.readsTime;
   }
 
   /**

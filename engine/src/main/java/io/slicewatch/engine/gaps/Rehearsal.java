@@ -69,6 +69,7 @@ public final class Rehearsal {
     Recollections recollections = new Recollections(rowsAlone, binding);
     Outcome outcome = play(known, question, path, recollections);
     if (!outcome.inRow().fails()
+        || mayHaveMetAnotherState(question, path, overdue)
         || !isBeyondDoubt(binding, row, path, timeNs, overdue, marginNs(row, question.history))) {
       return null;
     }
@@ -86,6 +87,22 @@ public final class Rehearsal {
         List.copyOf(evidence),
         "",
         List.of());
+  }
+
+  /**
+   * While posts without times may be on their way, all of a rule's types are overdue. One that has
+   * come may yet prove to be a retry, whose event happened at any time since then.
+   */
+  private boolean mayHaveMetAnotherState(Question question, Path path, Map<String, Long> overdue) {
+    long timeNs = question.timeNs;
+    Route route = question.route;
+    if (route == null
+        || shape.version.eventNames().stream()
+            .anyMatch(type -> overdue.getOrDefault(type, timeNs) >= timeNs)) {
+      return false;
+    }
+    long sinceNs = overdue.getOrDefault(route.type().name(), timeNs);
+    return shape.readsTime || (path.state != World.ABSENT && path.enteredNs > sinceNs);
   }
 
   /**

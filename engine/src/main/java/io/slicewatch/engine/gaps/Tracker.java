@@ -34,6 +34,7 @@ final class Tracker {
   private final Timeline timeline;
   private final Presumption presumption;
   private final Marker marker;
+  private final Hindsight hindsight;
 
   /**
    * By whether there are cases, marks, quiet and an overflow. Good until the gaps or the program
@@ -67,7 +68,8 @@ final class Tracker {
             engine,
             sink,
             room);
-    this.losses = new Losses(cases, judge);
+    this.hindsight = new Hindsight(cases, new BindingMap(room, engine.program(), new int[0]));
+    this.losses = new Losses(cases, judge, hindsight);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
     this.marker = cases.marker;
@@ -115,6 +117,11 @@ final class Tracker {
         untraced[trigger][state + 1] = marker.wants(state, trigger, isQuiet);
       }
     }
+    for (int trigger : shape.writers) {
+      for (int state = 0; state < timers.length && shape.isFull(trigger); state++) {
+        untraced[trigger][state + 1] |= hindsight.watches(state) && shape.mayEnd(trigger, state);
+      }
+    }
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
     for (int state = 0; state < timers.length && isNeeded; state++) {
       timers[state] = hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet);
@@ -135,6 +142,16 @@ final class Tracker {
     cases.marks.tidy(timeNs);
     cases.table.trim();
     judge.heldBack.tidy(timeNs);
+    if (hindsight.pass(timeNs)) {
+      Arrays.fill(interests, null);
+    }
+  }
+
+  /** Takes all of the rule's gaps that are going on at a time. */
+  void watch(List<Stretch> gaps, long timeNs) {
+    if (hindsight.watch(gaps, timeNs)) {
+      Arrays.fill(interests, null);
+    }
   }
 
   /** Deals with everything that is due before a time, whose earlier timers have fired. */
@@ -203,6 +220,8 @@ final class Tracker {
       reach(event.timeNs());
       if (state != World.ABSENT && !ends) {
         followIfStartedTwice(event, state);
+      } else if (state != World.ABSENT) {
+        hindsight.ending(event, state);
       }
       marker.untraced(event, state, ends);
     }
@@ -259,7 +278,9 @@ final class Tracker {
         }
         long rowErrorNs = row == null ? 0 : row.story().worstErrorNs();
         long marginNs = Math.max(rowErrorNs, event == null ? 0 : event.errorNs());
-        reckon(cases.open(binding, row, timeNs, marginNs), event);
+        if (event != null || row == null || !EarlierStarts.failAlike(cases, row)) {
+          reckon(cases.open(binding, row, timeNs, marginNs), event);
+        }
       }
     }
     Occasion step = event != null ? event : new Occasion.Deadline(cases.shape().version, timeNs);
@@ -476,7 +497,7 @@ final class Tracker {
   }
 
   private boolean holdsNoBinding() {
-    return cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting();
+    return cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting() && hindsight.isIdle();
   }
 
   /** A hash of all that bears on later verdicts, which is 0 if nothing does. */
@@ -490,7 +511,7 @@ final class Tracker {
 
   /** All that is kept by binding. The order is part of the stored format. */
   List<BindingMap> maps() {
-    return List.of(cases.table, cases.marks.map(), cases.abandoned.map(), judge.heldBack.map());
+    return List.of(cases.table, cases.marks.map(), cases.abandoned.map(), judge.heldBack.map(), hindsight.map());
   }
 
   /** Gives back the memory. */

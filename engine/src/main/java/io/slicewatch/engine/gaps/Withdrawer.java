@@ -1,11 +1,9 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
-import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -71,32 +69,11 @@ public final class Withdrawer {
     for (LateNews news : verdict.isViolation() ? earlier : List.<LateNews>of()) {
       if (verdict.decidedNs() <= news.stretch().atNs()
           && news.stretch().untilNs() >= rule.fromNs()
-          && (mayHaveComeEarlier(rule, verdict, news.stretch())
-              || (!news.isOnlyForTheScout()
-                  && isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))))) {
+          && isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))) {
         return Verdicts.withdrawal(verdict, Explanations.withdrawal(news.stretch()), List.of());
       }
     }
     return null;
-  }
-
-  /**
-   * Whether the scout's violation is of an event that may have been a delayed post, and so have met
-   * another instance. For all other events of a type that is overdue, the scout has allowed.
-   */
-  private static boolean mayHaveComeEarlier(RuleVersion rule, Verdict violation, Stretch news) {
-    List<Evidence> steps = violation.evidence();
-    if (news.gap().reason() != Gap.Reason.DELAYED
-        || violation.decidedNs() >= violation.timeNs()
-        || violation.timeNs() > news.untilNs()
-        || !(steps.getLast() instanceof Evidence.Event failing)
-        || !news.gap().types().contains(failing.event())) {
-      return false;
-    }
-    return steps.size() == 1
-        || steps.get(steps.size() - 2).timeNs() >= news.gap().fromNs()
-        || rule.levels().length > 1
-        || new RuleShape(rule).readsTime;
   }
 
   /** Returns the news of events in a verdict's slice and no later than it, oldest first. */

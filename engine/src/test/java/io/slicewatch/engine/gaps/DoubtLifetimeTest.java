@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Doubt lasts as long as what a gap hid could, and no longer. Times are in seconds. */
 class DoubtLifetimeTest {
@@ -194,6 +195,36 @@ class DoubtLifetimeTest {
                 rule r per k { expect capture only after hold until void }
                 """))
         .containsExactly("violation 6300");
+  }
+
+  /** A hidden hold that was not settled would have timed out first. */
+  @ParameterizedTest
+  @ValueSource(strings = {"within 30m", "or release within 30m, never both"})
+  void aTimeoutThatAnEarlierGapCanOnlyHaveBroughtForwardIsAViolation(String rest) {
+    Gap gap = new Gap(7, "web", List.of("hold", "capture"), at(0), Gap.Reason.DIED);
+    trace.notice(new GapNotice.Stretch(at(0), gap, at(1)));
+    event(2, "hold");
+
+    assertThat(
+            failures(
+                """
+                event hold(k: key) event capture(k: key) event release(k: key)
+                rule r per k { expect hold followed by capture %s }
+                """
+                    .formatted(rest)))
+        .containsExactly("violation 1802");
+  }
+
+  @Test
+  void twoDistinctValuesAreTooManyWhateverWasDroppedBetweenThem() {
+    trace.event(0, "pay", Map.of("k", "k1", "card", "a"));
+    trace.event(1, "pay", Map.of("k", "k1", "card", "b")).lost();
+    trace.event(2, "pay", Map.of("k", "k1", "card", "c"));
+
+    assertThat(
+            failures(
+                "event pay(k: key, card: text) rule r per k { expect pay at most 1 distinct card }"))
+        .containsExactly("violation 2");
   }
 
   private static Program addedAtZero(String text) {

@@ -300,10 +300,23 @@ class GapScenariosTest extends Scenarios {
   void holdsAreExactOnceAnUnseenOneWithTheSameKeyWouldHaveTimedOut() {
     retire(5, 50, "hold");
     trace.hold(79, "a", "soon").hold(81, "a", "later").hold(60, "b", "h").close(61, "b");
+    trace.hold(79, "c", "greedy").hold(81, "c", "greedier");
+    trace.capture(85, "greedy", 101).capture(85, "greedier", 101);
 
+    assertThat(verdicts(WITHIN))
+        .contains("greedy 85 inconclusive", "greedier 85 captured more than was held");
+    // An unseen hold would have timed out instead of the first.
     assertThat(verdicts(SETTLED))
-        .contains("soon 109 inconclusive", "later 111 neither captured nor released");
+        .contains("soon 109 neither captured nor released", "later 111 neither captured nor released");
     assertThat(verdicts(ENDS)).contains("b,h 71 still open after the account closed");
+  }
+
+  @Test
+  void aHoldThatWasSettledUnseenMayHaveIgnoredTheNext() {
+    retire(5, 50, "hold", "capture");
+    trace.hold(79, "a", "h");
+
+    assertThat(verdicts(SETTLED)).containsExactly("* 5 inconclusive", "h 109 inconclusive");
   }
 
   @Test

@@ -296,7 +296,7 @@ final class GapsInRacesTest extends StampedScenarios {
 
   @Test
   @KnownBug("V18")
-  void butIsOneForAStateThatHasEndedSince() {
+  void alsoIfNobodyKnewThatItsSourceWasSilent() {
     emit(0, 0, "guard", "lock");
     emit(5000, 0, "guard", "unlock");
     emit(7000, 0, "visitor", "open");
