@@ -1,6 +1,6 @@
 # N61: a late event was tried against the present state
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the fix of V18 on real nodes.
 
@@ -8,8 +8,7 @@ State: partly fixed
 
 **Cause.** A late event met its instance as that is when the event arrives.
 
-**Fix.** It is a suspect only if the row has not moved since the event's time, and the rule reads no time. So the innocent door gets the plain notice again.
+**Fix.** It meets the present state only if the row has not moved since the event's time, and the rule reads no time. So the innocent door gets the plain notice again.
+The guilty door is a suspect, since instances that end during a silence are noted. [V18](V18-a-dropped-event-that-fails.md) has how, and where that stops.
 
-**Tests.** `GapsInRacesTest.aLateEventIsNoSuspectForAStateThatBeganAfterIt`. `butIsOneForAStateThatHasEndedSince` is the known bug, as V18.
-
-**Left.** The guilty door, since nothing remembers an instance that has ended. Naming every key of a late event that can fail somewhere would make suspects of nearly all late events.
+**Tests.** `GapsInRacesTest.aLateEventIsNoSuspectForAStateThatBeganAfterIt`, `LateFailuresTest.aSilentSourcesEventIsASuspectIfItsInstanceHasEndedSince`.

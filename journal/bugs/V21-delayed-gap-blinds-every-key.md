@@ -1,6 +1,6 @@
 # V21: a node's restart under posts without times blinded rules for every key
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, in a review of what the docs admit, and reproduced in the simulator and on real processes.
 
@@ -15,9 +15,17 @@ keys is among them, since an event of its slice would have one. The worlds that 
 
 Logging each delayed event as a late one as well was dropped on paper: an event that only reads would still fail for certain, and every key would report `inconclusive`.
 
-**Tests.** `DelayedPostsTest`, `GapScenariosTest`.
+**Three more causes.**
 
-**Cost.** The lane hashes the keys of every post without times. A rule keeps up to 64 KiB more in each shard. There is a new kind of notice, which checkpoints hold.
+| Cause | Now |
+|---|---|
+| A rule kept 16,384 keys and then forgot them all. Each gap of one wait counted them again, so a few thousand were enough | The keys are a Bloom filter of up to 128 KiB, which all the gaps of a wait share. To fit it is halved, never forgotten |
+| A replaced text gained nothing, as it may read as a key what posts have as a text | It gains if its events are still declared alike |
+| A delay joins all that came before it in a suspect's cause. So new keys seemed to hang on a mass loss that had timed out, and were sampled: 29 of 30 true violations had no verdict | Sampling looks back only as far as an instance can have lived before the row opened |
 
-**Left.** A rule keeps 16,384 keys in all, so a client that posts over about 1,000 keys a second gains nothing. `GapScenariosTest` has that case, marked as open. Replaced texts gain nothing either, and `status` still calls the rule blind.
-That suspects of new keys were sampled after a mass loss was seen once, and was not looked into.
+**Tests.** `DelayedPostsTest`, `GapScenariosTest`, and `MassLossTest.soAreThoseOfKeysThatOnlyALaterDelayCanHaveTouched`.
+
+**Cost.** The lane hashes the keys of every post without times, and logs 4 bytes for each new one during a wait. A rule keeps up to 256 KiB more in each shard. There is a new kind of notice, which checkpoints hold.
+
+**What remains by design.** The filter wrongly has one key in 70 at 100,000 keys, and most at a million, which is 60,000 new keys a second. Those failures stay suspects. Exact keys would take memory without a
+limit, in every shard. `status` still lists the gap, which does still bear on the posted keys.

@@ -18,5 +18,18 @@ failed is owed a violation, which the next failure of the rows pays.
 
 **Wrong guesses.** Owing failures in rules with variables gave false violations in `GapsPropertyTest`, so it is kept to rules without.
 
-**Left.** These are still suspects: a hold after a gap of both its types, distinct values, a gap that only hastens in a rule with parents, a minted
-key after its instance has ended, and an order that is proved only through an observer. None was tried.
+**Two more kinds.**
+
+| Was a suspect | Now | Test in `DoubtLifetimeTest` |
+|---|---|---|
+| A timeout of an instance that opened after a gap of both its types | `EarlierStarts`: if the opening event finds or puts every possible instance in the row's state, each times out by the row's deadline | `aTimeoutThatAnEarlierGapCanOnlyHaveBroughtForwardIsAViolation` |
+| A count, or a count of distinct values, that fails after a drop which may have failed first | The drop only hastens. That was kept from rules with variables for the sake of their messages, but these forms show no value | `twoDistinctValuesAreTooManyWhateverWasDroppedBetweenThem` |
+
+`GapScenariosTest.holdsAreExactOnceAnUnseenOneWithTheSameKeyWouldHaveTimedOut` demanded a suspect of the first kind. It now demands the violation, and tests the end of the doubt on a rule that the gap can save.
+
+**Left.** These are still suspects:
+
+- A minted key after its instance has ended, which is the known bug `aKeyMintedAfterAGapStaysExactWhenItsInstanceHasEnded`. A `capture` of a key that was minted and voided must be a violation, and one of a key that
+  was never seen a suspect. Neither has a row. To tell them apart for as long as the doubt lasts, which is for ever there, takes a record of every key. It is kept for 60 s.
+- A gap that only hastens in a rule with parents. The proof follows two runs of one instance, and would have to follow a chain of them. It was not tried.
+- An order that is proved only through an observer.
