@@ -6,6 +6,7 @@ import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ public interface GapHooks {
 
   /** The rule is checked no further than this time, and nothing that is held for it is needed. */
   void abandoned(int rule, long checkedNs);
+
+  /** A step of a rule may truly have come so long after its time. Tell this even while idle. */
+  void mayBeLater(RuleVersion rule, long timeNs, long byNs);
 
   /** Sets who hears of events in a stretch that was judged without them. At first nobody does. */
   void onLateNews(Consumer<LateNews> listener);

@@ -82,6 +82,25 @@ class WithdrawalHolesTest {
     assertNoViolationStands();
   }
 
+  /** Another order is stamped late, and so has a large bound, long after the deadline. */
+  @Test
+  void suchABoundElsewhereWithdrawsNoViolationThatCameBeforeTheLateEvent() {
+    Application shop = connect("order");
+    Application store = startCutOff("ship");
+    shop.emit("order", KEY);
+    run(5400);
+    store.emit("ship", KEY);
+    run(3000);
+    shop.emit("order", KEY, world.trueTimeNs() + 900_000_000);
+    run(1500);
+
+    world.network().healAll();
+    run(30_000);
+    assertThat(store.isWatched()).isTrue();
+    assertThat(subscriber.violations()).isNotEmpty();
+    assertThat(subscriber.verdicts()).noneMatch(verdict -> verdict.withdraws() != null);
+  }
+
   private void assertNoViolationStands() {
     List<Verdict> all = subscriber.verdicts();
     assertThat(subscriber.violations())

@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Withdrawals {
   /** Starts a checkpoint's chunk of news, and no batch of verdicts. */
-  private static final byte FORMAT = 101;
+  private static final byte FORMAT = 102;
+
+  private static final byte FIRST_FORMAT = 101;
 
   /** With this much news waiting, the copy takes no more input. */
   private static final int MAX_NEWS = 20_000;
@@ -159,11 +161,12 @@ final class Withdrawals {
   /** Takes over a chunk from {@link #unfinished}, or returns false if it is something else. */
   boolean restore(byte[] chunk) {
     ByteReader in = new ByteReader(chunk, 0, chunk.length);
-    if (in.readByte() != FORMAT) {
+    int format = in.readByte();
+    if (format != FORMAT && format != FIRST_FORMAT) {
       return false;
     }
     while (in.hasMore()) {
-      add(LateNews.read(in));
+      add(LateNews.read(in, format == FORMAT));
     }
     return true;
   }

@@ -46,12 +46,13 @@ record Aversion(
 
   static Aversion of(
       RuleVersion rule, Verdict violation, LateNews news, boolean mayHaveFailedBefore) {
+    long fromNs = news.stretch().gap().fromNs();
     List<Evidence> all = violation.evidence();
     // After a dropped event, the steps before the failure may not have been the true instance's.
     boolean hasDrop = all.stream().anyMatch(e -> e.to().isEmpty());
     List<Evidence> known =
         all.stream().skip(hasDrop ? all.size() - 1 : 0).filter(e -> !e.from().isEmpty()).toList();
-    long spanNs = known.isEmpty() ? 0 : known.getFirst().timeNs() - news.fromNs();
+    long spanNs = known.isEmpty() ? 0 : known.getFirst().timeNs() - fromNs;
     return new Aversion(
         rule,
         known.stream()
@@ -59,7 +60,7 @@ record Aversion(
             .toList(),
         news.stretch().gap().types(),
         !news.keys().isEmpty(),
-        (int) known.stream().filter(e -> e.timeNs() < news.fromNs()).count(),
+        (int) known.stream().filter(e -> e.timeNs() < fromNs).count(),
         (int) known.stream().filter(e -> e.timeNs() <= news.stretch().untilNs()).count(),
         IntStream.range(0, rule.stateCount())
             .mapToLong(state -> rule.timer(state).durationNs())

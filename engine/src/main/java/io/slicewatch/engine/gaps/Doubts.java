@@ -48,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  * left to do is to report what was held back.
  */
 public final class Doubts implements GapHooks {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
+  private static final int FORMAT_WITHOUT_OVERHANGS = 3;
   private static final int FORMAT_WITHOUT_MARKS = 1;
   private static final int REMEMBERED_REPORTS = 1 << 16;
 
@@ -66,6 +67,7 @@ public final class Doubts implements GapHooks {
   private final Editions editions;
   private final Room room = new Room();
   private final Ledger ledger = new Ledger();
+  private final Overhangs overhangs = new Overhangs();
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
   private @Nullable Tracker[] trackers = {};
@@ -166,12 +168,23 @@ public final class Doubts implements GapHooks {
     tell(rule, event.binding().toMap(rule), Drops.span(event, drop));
   }
 
-  /** Verdicts keep no error bounds, so the worst that this shard has met since stands for them. */
+  @Override
+  public void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
+    if (byNs > LateNews.OTHERS_ERROR_NS) {
+      overhangs.add(rule.name(), timeNs, Value.later(timeNs, byNs));
+    }
+  }
+
+  /**
+   * Verdicts keep no error bounds, so the worst that this shard has met since stands for those of
+   * their evidence. But a violation that is stamped before the news counts only if it may be later.
+   */
   private void tell(RuleVersion rule, Map<String, String> keys, Stretch span) {
-    long sinceNs = Times.plus(span.gap().fromNs(), -Protocol.MAX_ERROR_NS);
-    lateNews.accept(
-        new LateNews(
-            rule.name(), keys, LateNews.among(span, engine.races().worstErrorNs(sinceNs))));
+    long fromNs = span.gap().fromNs();
+    long sinceNs = Times.plus(fromNs, -Protocol.MAX_ERROR_NS);
+    Stretch wide = LateNews.among(span, engine.races().worstErrorNs(sinceNs));
+    long firstNs = Math.max(wide.gap().fromNs(), overhangs.earliestStampNs(rule.name(), fromNs));
+    lateNews.accept(new LateNews(rule.name(), keys, wide, firstNs));
   }
 
   @Override
@@ -417,6 +430,7 @@ public final class Doubts implements GapHooks {
       out.writeVarint(rule);
       tracker.write(out);
     }
+    overhangs.write(out);
     return out.toArray();
   }
 
@@ -456,10 +470,21 @@ public final class Doubts implements GapHooks {
       Tracker tracker = savedTracker(rule);
       tracker.read(in);
       watchOpenGaps(engine.program().rule(rule), engine.cutNs(rule));
-      if (format < FORMAT) {
+      if (format < FORMAT_WITHOUT_OVERHANGS) {
         tracker.readOldMaps(
             in, isIn(engine.range(), rule), format != FORMAT_WITHOUT_MARKS, engine.cutNs(rule));
       }
+    }
+    if (format > FORMAT_WITHOUT_OVERHANGS) {
+      overhangs.read(in);
+    } else {
+      engine.program().rules().stream()
+          .filter(rule -> engine.cutNs(rule.index()) > Presumption.BEGINNING_NS)
+          .forEach(rule ->
+              overhangs.add(
+                  rule.name(),
+                  Presumption.BEGINNING_NS,
+                  Value.later(engine.cutNs(rule.index()), Protocol.MAX_ERROR_NS)));
     }
   }
 

@@ -14,13 +14,14 @@ import java.util.Map;
  * @param rule the rule's name
  * @param keys what a late event binds, by parameter; empty if the keys are not known
  * @param stretch the events' types and times. Its place is where the rule learned of them
+ * @param fromNs no violation with an earlier time can have come after them
  */
-public record LateNews(String rule, Map<String, String> keys, Stretch stretch) {
+public record LateNews(String rule, Map<String, String> keys, Stretch stretch, long fromNs) {
   /**
    * Stands for the error bounds of the events that a late one may race with, which no verdict
    * keeps. It is the largest that a source has by default.
    */
-  private static final long OTHERS_ERROR_NS = 50_000_000;
+  static final long OTHERS_ERROR_NS = 50_000_000;
 
   /** Returns a stretch as long as all the times at which it may come among other events. */
   static Stretch widened(Stretch stretch, long earlyNs, long lateNs) {
@@ -45,10 +46,6 @@ public record LateNews(String rule, Map<String, String> keys, Stretch stretch) {
     return moreNs > 0 ? widened(span, moreNs, moreNs) : span;
   }
 
-  public long fromNs() {
-    return stretch.gap().fromNs();
-  }
-
   public void write(ByteWriter out) {
     out.writeString(rule);
     out.writeVarint(keys.size());
@@ -57,15 +54,17 @@ public record LateNews(String rule, Map<String, String> keys, Stretch stretch) {
       out.writeString(key);
     });
     DoubtCodec.writeNotice(out, stretch);
+    out.writeLong(fromNs);
   }
 
-  /** Reads what {@link #write} wrote. */
-  public static LateNews read(ByteReader in) {
+  /** Reads what {@link #write} wrote, which at first ended with the stretch. */
+  public static LateNews read(ByteReader in, boolean hasFrom) {
     String rule = in.readString();
     Map<String, String> keys = new HashMap<>();
     for (int left = in.readCount(); left > 0; left--) {
       keys.put(in.readString(), in.readString());
     }
-    return new LateNews(rule, keys, DoubtCodec.readStretch(in));
+    Stretch stretch = DoubtCodec.readStretch(in);
+    return new LateNews(rule, keys, stretch, hasFrom ? in.readLong() : stretch.gap().fromNs());
   }
 }

@@ -147,7 +147,7 @@ public final class Races implements Lookahead, VerdictSink {
       hasSeenErrors |= search.grade() != ErrorGrade.EXACT;
       if (ErrorGrade.errorNs(search.grade()) > StoredTimes.USUAL_ERROR_NS) {
         Stretch given = new Stretch(cutNs, untilNs, horizonNs);
-        whenApplied = () -> noteStoredTimes(around, rules, given);
+        whenApplied = () -> noteBadTimes(around, rules, given);
       }
     }
     return untilNs;
@@ -182,17 +182,19 @@ public final class Races implements Lookahead, VerdictSink {
     judging.or(rules);
   }
 
-  private void noteStoredTimes(EventBlock block, BitSet rules, Stretch stretch) {
-    BitSet storing = new BitSet();
-    rules.stream().filter(rule -> ofRule(rule).storedTimes().isNeeded()).forEach(storing::set);
-    for (int event = 0; !storing.isEmpty() && event < block.size(); event++) {
+  private void noteBadTimes(EventBlock block, BitSet rules, Stretch stretch) {
+    for (int event = 0; event < block.size(); event++) {
       long timeNs = block.timeNs(event);
       for (Route route : engine.program().type(block.type(event)).routes()) {
         if (timeNs > stretch.cutNs()
             && timeNs <= stretch.untilNs()
-            && storing.get(route.rule().index())
+            && rules.get(route.rule().index())
             && route.appliesAt(timeNs)) {
-          ofRule(route.rule().index()).storedTimes().note(route, block, event);
+          engine.gaps().mayBeLater(route.rule(), timeNs, block.latestNs(event) - timeNs);
+          StoredTimes stored = ofRule(route.rule().index()).storedTimes();
+          if (stored.isNeeded()) {
+            stored.note(route, block, event);
+          }
         }
       }
     }

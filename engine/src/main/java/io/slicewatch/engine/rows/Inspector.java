@@ -173,10 +173,14 @@ final class Inspector {
         row.changedNs,
         Cause.trigger(row.changedCause),
         errorNs(row.enteredNs, row.enteredCause),
-        Math.max(
-            errorNs(row.enteredNs, row.enteredCause),
-            Math.max(
-                errorNs(row.openedNs, row.openedCause), errorNs(row.changedNs, row.changedCause))));
+        worstErrorNs(row));
+  }
+
+  /** How far the time of any step that a row remembers may be off. */
+  static int worstErrorNs(Row row) {
+    return Math.max(
+        errorNs(row.enteredNs, row.enteredCause),
+        Math.max(errorNs(row.openedNs, row.openedCause), errorNs(row.changedNs, row.changedCause)));
   }
 
   private static int errorNs(long timeNs, long cause) {

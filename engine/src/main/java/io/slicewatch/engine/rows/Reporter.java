@@ -94,6 +94,9 @@ final class Reporter {
     if (!owned && !watched) {
       return;
     }
+    if (route == null) {
+      watchers.hooks.mayBeLater(rule, timeNs, Inspector.worstErrorNs(row));
+    }
     table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
     table.run.hasMetOverflow = isOverflowing.getAsBoolean();
     Binding binding = keys.toBinding(table.mask);
