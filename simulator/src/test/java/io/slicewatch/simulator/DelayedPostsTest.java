@@ -193,11 +193,16 @@ class DelayedPostsTest {
     post("capture", "a");
     for (int first = 0; first < 40_000; first += 1_000) {
       Posted many = new Posted(RuleSet.compile(RULES));
-      IntStream.range(first, first + 1_000).forEach(key -> many.event("client", "other", "k" + key));
+      IntStream.range(first, first + 1_000)
+          .forEach(key -> many.event("client", "other", "k" + key));
       int node = cluster.map().log(0).primary().node();
       long nowNs = world.host(node).monotonicNs();
       Post post = many.numbered(sequence + first);
-      assertThat(operator.await(PostDesk.address(node), new PostDesk.Submit(post, false, false, nowNs, nowNs), Duration.ofSeconds(1)))
+      assertThat(
+              operator.await(
+                  PostDesk.address(node),
+                  new PostDesk.Submit(post, false, false, nowNs, nowNs),
+                  Duration.ofSeconds(1)))
           .containsInstanceOf(Post.Taken.class);
     }
     run(5);

@@ -72,7 +72,9 @@ class ScoutAndClockGapTest extends ClusterScenario {
     run(200);
     postEnter("a");
     run(1_300);
-    assertThat(subscriber.violations()).as("the scout's").hasSize(kind == Verdict.Kind.VIOLATION ? 1 : 0);
+    assertThat(subscriber.violations())
+        .as("the scout's")
+        .hasSize(kind == Verdict.Kind.VIOLATION ? 1 : 0);
     postEnter("b");
     idle.resume();
     run(30_000);
@@ -86,7 +88,8 @@ class ScoutAndClockGapTest extends ClusterScenario {
   private Host idleNode() {
     ClusterMap map = cluster.map();
     return cluster.hosts().stream()
-        .filter(host -> map.logs().stream().noneMatch(log -> log.open().holders().contains(host.id())))
+        .filter(
+            host -> map.logs().stream().noneMatch(log -> log.open().holders().contains(host.id())))
         .filter(host -> map.shards().stream().noneMatch(copy -> copy.node() == host.id()))
         .toList()
         .getLast();

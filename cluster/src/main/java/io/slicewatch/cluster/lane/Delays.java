@@ -39,7 +39,8 @@ final class Delays {
   }
 
   Note.Delay all() {
-    return new Note.Delay(gapIds(), List.copyOf(listed), earlier == null ? null : earlier.toBytes());
+    return new Note.Delay(
+        gapIds(), List.copyOf(listed), earlier == null ? null : earlier.toBytes());
   }
 
   List<Long> gapIds() {

@@ -168,8 +168,8 @@ final class Judge implements Case.TimerListener {
   }
 
   /**
-   * Reports a binding if a dropped event was named by its state, or would have created it, and tells
-   * whether it was.
+   * Reports a binding if a dropped event was named by its state, or would have created it, and
+   * tells whether it was.
    *
    * @param failure what to say if the event fails whatever its fields were, which is a suspect
    */
@@ -335,7 +335,9 @@ final class Judge implements Case.TimerListener {
     return lostEvents == 0 || Long.remainderUnsigned(id.high(), lostEvents) < SAMPLE_SIZE;
   }
 
-  /** Leaves out the time that bears on a step only through later gaps, which suffice for a suspect. */
+  /**
+   * Leaves out the time that bears on a step only through later gaps, which suffice for a suspect.
+   */
   private Cause direct(Cause cause, Binding binding, Verdict step) {
     long openedNs = Standing.openedNs(cases.rowOf(binding), step.timeNs());
     long reachNs = Value.later(cases.shape().quietLifetimeNs(), Protocol.MAX_ERROR_NS);

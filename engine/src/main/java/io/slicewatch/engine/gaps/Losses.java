@@ -131,7 +131,8 @@ final class Losses {
           Outcome past = hasStood ? null : hindsight.failedStep(doubt.binding, event, eventNs);
           if (past != null) {
             judge.dropped(doubt, null, past, failure(past), event, drop);
-          } else if (!judge.dropped(doubt, row, doubt.attempt(event.step(shape)), failure, event, drop)
+          } else if (!judge.dropped(
+                  doubt, row, doubt.attempt(event.step(shape)), failure, event, drop)
               && !hasStood
               && hindsight.mayHaveFailed(doubt.binding, event, eventNs)) {
             judge.concerns(doubt, row, null, null, event, drop);

@@ -497,7 +497,10 @@ final class Tracker {
   }
 
   private boolean holdsNoBinding() {
-    return cases.marks.isEmpty() && cases.abandoned.isEmpty() && !judge.isWaiting() && hindsight.isIdle();
+    return cases.marks.isEmpty()
+        && cases.abandoned.isEmpty()
+        && !judge.isWaiting()
+        && hindsight.isIdle();
   }
 
   /** A hash of all that bears on later verdicts, which is 0 if nothing does. */
@@ -511,7 +514,12 @@ final class Tracker {
 
   /** All that is kept by binding. The order is part of the stored format. */
   List<BindingMap> maps() {
-    return List.of(cases.table, cases.marks.map(), cases.abandoned.map(), judge.heldBack.map(), hindsight.map());
+    return List.of(
+        cases.table,
+        cases.marks.map(),
+        cases.abandoned.map(),
+        judge.heldBack.map(),
+        hindsight.map());
   }
 
   /** Gives back the memory. */

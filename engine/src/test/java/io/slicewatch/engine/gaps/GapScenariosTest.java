@@ -307,7 +307,8 @@ class GapScenariosTest extends Scenarios {
         .contains("greedy 85 inconclusive", "greedier 85 captured more than was held");
     // An unseen hold would have timed out instead of the first.
     assertThat(verdicts(SETTLED))
-        .contains("soon 109 neither captured nor released", "later 111 neither captured nor released");
+        .contains(
+            "soon 109 neither captured nor released", "later 111 neither captured nor released");
     assertThat(verdicts(ENDS)).contains("b,h 71 still open after the account closed");
   }
 

@@ -34,7 +34,9 @@ class LateFailuresTest extends Scenarios {
 
   @Test
   void afterFiveMinutesOfSilenceNothingIsKeptAndTheBindingIsOnlyNamed() {
-    program = door("state start { on lock -> shut } state shut { on hold fail \"shut\" on unlock -> done }");
+    program =
+        door(
+            "state start { on lock -> shut } state shut { on hold fail \"shut\" on unlock -> done }");
     silence(5, 400);
     step(1, "lock").hold(10, "a", "h").arrivingAt(400);
     step(20, "unlock");

@@ -23,7 +23,8 @@ import java.util.Set;
 
 /**
  * Compares what every copy publishes under an ID with what the first did. After news that was told
- * late, an engine may doubt what a scout has reported, and then the log must leave that suspect out.
+ * late, an engine may doubt what a scout has reported, and then the log must leave that suspect
+ * out.
  */
 public final class SameVerdictEverywhere implements Network.Observer {
   private static final Set<String> TOLD_LATE = Set.of("clock", "late", "delayed");

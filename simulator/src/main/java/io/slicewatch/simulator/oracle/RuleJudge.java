@@ -117,7 +117,8 @@ final class RuleJudge {
         .filter(TrueEvent::isAccepted)
         .sorted(
             Comparator.comparingLong(TrueEvent::stampNs)
-                .thenComparing(event -> isPost(event) ? event.emission().client() + "#" : event.emission().source())
+                .thenComparing(event ->
+                    isPost(event) ? event.emission().client() + "#" : event.emission().source())
                 .thenComparing(event -> event.emission().source(), tiedPosts))
         .toList();
   }
