@@ -194,7 +194,7 @@ class GapScenariosTest extends Scenarios {
       IntStream hashes =
           IntStream.range(wait * keys, (wait + 1) * keys)
               .map(key -> KeyHashes.hash(Keys.pack("posted" + key), 0));
-      long firstId = 1 + wait * gaps / waits;
+      long firstId = 1 + (long) wait * gaps / waits;
       List<Long> ids = LongStream.range(firstId, firstId + gaps / waits).boxed().toList();
       List<Long> early = ids.stream().filter(id -> id <= 32).toList();
       List<Long> late = ids.stream().filter(id -> id > 32).toList();

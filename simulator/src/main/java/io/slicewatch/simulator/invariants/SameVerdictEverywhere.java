@@ -81,7 +81,9 @@ public final class SameVerdictEverywhere implements Network.Observer {
       if (other != null && violation != null) {
         Invariant.SAME_VERDICT_EVERYWHERE.require(
             violation.decidedNs() < violation.timeNs() && hangsOnLateNews(other),
-            () -> "a step is both a violation and inconclusive: " + other.toJson());
+            () ->
+                "a step is both a violation, decided at %d, and inconclusive: %s"
+                    .formatted(violation.decidedNs(), other.toJson()));
       }
     }
   }
