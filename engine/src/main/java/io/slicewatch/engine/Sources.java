@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class Sources {
   /** A row has 24 bits for a source, and keeps one value for timers. */
   public static final int MAX_SOURCES = (1 << 24) - 1;
 
+  private static final int ENTRY_BYTES = 140;
   private static final long UNORDERED = 0x756E_6F72L;
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Entry[].class);
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -29,6 +31,7 @@ public final class Sources {
   private volatile @Nullable Entry[] slots = new Entry[16];
   private volatile Entry[] byId = new Entry[8];
   private volatile int size;
+  private final AtomicLong nameBytes = new AtomicLong();
 
   /**
    * Makes the incarnation of a source that stands for many senders. Its events race with each other
@@ -62,6 +65,11 @@ public final class Sources {
 
   public int size() {
     return size;
+  }
+
+  /** Estimates the heap that the table takes. */
+  public long heapBytes() {
+    return (long) ENTRY_BYTES * size + 2 * nameBytes.get();
   }
 
   public String name(int source) {
@@ -127,6 +135,7 @@ public final class Sources {
         new Entry(size, hash, incarnation, utf8, new String(utf8, StandardCharsets.UTF_8));
     SLOT.setRelease(byId, entry.id, entry);
     place(slots, entry);
+    nameBytes.addAndGet(length);
     size = entry.id + 1;
     return entry.id;
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.Request;
@@ -22,9 +23,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events posted without times, which the cluster's own troubles keep from arriving promptly. */
 class DelayedPostsTest {
@@ -168,6 +172,58 @@ class DelayedPostsTest {
     run(2);
 
     assertThat(verdicts()).contains("a not captured", "a no hold");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDismissedGapDoesNotStandForTheNextFault(boolean dismissesAll) {
+    dismissTheGapOfARestart(dismissesAll);
+    post("hold", "a");
+    run(4);
+    Host node = bystander();
+    long arrivedNs = node.monotonicNs();
+    node.pause();
+    run(3);
+    node.resume();
+    Post capture = new Posted(RuleSet.compile(RULES)).event("client", "capture", "a").numbered(sequence);
+    operator.await(
+        PostDesk.address(node.id()),
+        new PostDesk.Submit(capture, false, false, arrivedNs, node.monotonicNs()),
+        Duration.ofSeconds(1));
+    run(40);
+
+    assertThat(verdicts()).contains("a delayed").allMatch(verdict -> verdict.endsWith("delayed"));
+  }
+
+  @Test
+  void withNoNextFaultVerdictsAreExactOnceAllIsDismissed() {
+    dismissTheGapOfARestart(true);
+    post("capture", "a");
+    run(2);
+
+    assertThat(verdicts()).contains("a no hold");
+  }
+
+  private void dismissTheGapOfARestart(boolean dismissesAll) {
+    settleOne();
+    run(1);
+    Host node = bystander();
+    node.kill();
+    cluster.boot(node);
+    run(3);
+    post("hold", "second");
+    post("capture", "second");
+    run(1);
+    Set<Long> ids =
+        dismissesAll
+            ? Set.of(Gap.ALL)
+            : subscriber.verdicts().stream()
+                .flatMap(verdict -> verdict.gaps().stream())
+                .map(gap -> Gap.parseId(gap.id()))
+                .collect(toSet());
+    assertThat(verdicts()).contains("* delayed");
+    ids.forEach(id -> operator.ask(cluster.map().log(0).primary(), new LaneMessage.Dismiss(id), _ -> {}));
+    run(1);
   }
 
   @Test

@@ -8,14 +8,17 @@ import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -68,6 +71,10 @@ final class PostWatch {
   private final SourceGaps gaps;
   private final Map<Integer, Heard> heardByNode = new TreeMap<>();
   private final Map<String, Span> gapByType = new HashMap<>();
+
+  /** The types whose retries an operator has answered for, until there is new trouble. */
+  private final Set<String> excused = new HashSet<>();
+
   private final Deque<Keys> recent = new ArrayDeque<>();
   private long troubleSinceNs;
 
@@ -109,12 +116,13 @@ final class PostWatch {
   boolean arrived(Collection<String> types, long earliestNs, boolean isSlow) {
     expect(types);
     noticeSilence();
-    if (awaitsRetries()) {
+    boolean awaits = awaitsRetries() && (excused.isEmpty() || !excused.containsAll(types));
+    if (awaits) {
       openGaps(types, earliestNs);
     } else if (isSlow && !types.isEmpty()) {
       gaps.delayed(List.copyOf(types), earliestNs, clock.nowNs() + Protocol.MAX_AHEAD_NS);
     }
-    return awaitsRetries() || isSlow;
+    return awaits || isSlow;
   }
 
   /**
@@ -134,6 +142,17 @@ final class PostWatch {
         draft.note(new Note.Delay(List.of(), keys));
       }
     }
+  }
+
+  /**
+   * A gap is logged up to the end of its wait. Once it may have been dismissed, it must not stand
+   * for trouble that comes later in that time.
+   */
+  void dismissed(long gapId) {
+    if (gapId == Gap.ALL) {
+      gapByType.keySet().stream().filter(type -> gapEndNs(type) > clock.nowNs()).forEach(excused::add);
+    }
+    gapByType.clear();
   }
 
   boolean isWatching() {
@@ -205,16 +224,13 @@ final class PostWatch {
   /** Holds back the posted types in the next frontier, as far as a post could be on its way. */
   LaneFrontier hold(LaneFrontier next) {
     List<String> types = postedTypes();
-    boolean waits = awaitsRetries();
-    if (waits && clock.nowNs() - troubleSinceNs > LONGEST_WAIT_NS) {
-      openGaps(types, Long.MAX_VALUE);
+    if (awaitsRetries() && clock.nowNs() - troubleSinceNs > LONGEST_WAIT_NS) {
+      openGaps(types.stream().filter(this::awaitsRetries).toList(), Long.MAX_VALUE);
     }
     long doneNs =
-        waits
-            ? 0
-            : heardByNode.values().stream().mapToLong(each -> each.report.doneNs()).min().orElse(0);
+        heardByNode.values().stream().mapToLong(each -> each.report.doneNs()).min().orElse(0);
     Map<String, Long> limits = new HashMap<>();
-    types.forEach(type -> limits.put(type, Math.max(gapEndNs(type), doneNs)));
+    types.forEach(type -> limits.put(type, Math.max(gapEndNs(type), awaitsRetries(type) ? 0 : doneNs)));
     return next.holding(limits, draft.state().frontier());
   }
 
@@ -222,7 +238,7 @@ final class PostWatch {
   List<String> awaited() {
     long nowNs = clock.nowNs();
     return awaitsRetries()
-        ? postedTypes().stream().filter(type -> gapEndNs(type) < nowNs).toList()
+        ? postedTypes().stream().filter(type -> awaitsRetries(type) && gapEndNs(type) < nowNs).toList()
         : List.of();
   }
 
@@ -238,7 +254,12 @@ final class PostWatch {
     return clock.nowNs() <= draft.state().delayedUntilNs();
   }
 
+  private boolean awaitsRetries(String type) {
+    return awaitsRetries() && !excused.contains(type);
+  }
+
   private void awaitRetries(long sinceNs, long forNs) {
+    excused.clear();
     troubleSinceNs = awaitsRetries() ? troubleSinceNs : sinceNs;
     long untilNs = clock.nowNs() + forNs;
     if (untilNs > draft.state().delayedUntilNs()) {

@@ -158,6 +158,7 @@ final class Primary implements ClientListener {
       case LaneMessage.Dismiss dismiss -> {
         gaps.dismiss(
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
+        postWatch.dismissed(dismiss.gapId());
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();

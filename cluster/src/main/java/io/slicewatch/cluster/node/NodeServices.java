@@ -35,9 +35,25 @@ public record NodeServices(
         cores,
         memoryBytes,
         programs,
-        new SourceTables(memoryBytes),
         new MemoryBudget(
-            rowBytes(memoryBytes), Math.max(memoryBytes, FIXED_BYTES / 2) / ROW_HEAP_PARTS),
+            rowBytes(memoryBytes), Math.max(memoryBytes, FIXED_BYTES / 2) / ROW_HEAP_PARTS));
+  }
+
+  private NodeServices(
+      long bootId,
+      ClusterClock clock,
+      int cores,
+      long memoryBytes,
+      Programs programs,
+      MemoryBudget rowBudget) {
+    this(
+        bootId,
+        clock,
+        cores,
+        memoryBytes,
+        programs,
+        new SourceTables(memoryBytes, rowBudget),
+        rowBudget,
         new DiskBudget(),
         new RightOfWay());
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.order.InputSources;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.concurrent.TimeUnit;
  * its entries are still needed. When it has grown well past what the copies started with, the node
  * begins an empty one. Each copy moves to that by loading its next checkpoint, which spells out
  * just the sources that its instances name, and the old table is garbage after the last has moved.
+ * What sources take beyond their spare room counts in the rows' budget, since instances pin them.
  * Any thread may call this.
  */
 public final class SourceTables {
@@ -24,13 +26,18 @@ public final class SourceTables {
 
   private static final long UNSETTLED = Long.MAX_VALUE;
 
+  private static final long FULL_RENEWAL_NS = TimeUnit.MINUTES.toNanos(2);
+
+  private final MemoryBudget budget;
   private final long spareSources;
   private final Map<Long, InputSources> byCopy = new HashMap<>();
   private InputSources current = new InputSources(new Sources());
   private long limit;
   private long renewedNs;
+  private long chargedBytes;
 
-  SourceTables(long memoryBytes) {
+  SourceTables(long memoryBytes, MemoryBudget budget) {
+    this.budget = budget;
     this.spareSources =
         Math.min(memoryBytes / MEMORY_BYTES_A_SPARE_SOURCE, Sources.MAX_SOURCES / 4);
     this.limit = spareSources;
@@ -46,10 +53,28 @@ public final class SourceTables {
     byCopy.remove(copy);
   }
 
+  /** Brings the budget up to date. A table counts twice, since its successor is built beside it. */
+  public synchronized void charge() {
+    long bytes = 0;
+    for (InputSources table : byCopy.values()) {
+      Sources sources = table.sources();
+      double beyond = 1 - (double) spareSources / Math.max(1, sources.size());
+      bytes = Math.max(bytes, (long) (2 * beyond * sources.heapBytes()));
+    }
+    budget.addHeap(bytes - chargedBytes);
+    chargedBytes = bytes;
+  }
+
   /** Tells a copy that has just made a checkpoint whether to {@link #join} again and load it. */
   public synchronized boolean shouldMove(long copy, long monotonicNs) {
     int size = current.sources().size();
-    if (size > limit) {
+    // Instances may have ended, or their rule been removed, since the table filled the memory.
+    boolean mayMakeRoom =
+        size > spareSources
+            && budget.isExhausted()
+            && limit != UNSETTLED
+            && monotonicNs - renewedNs >= FULL_RENEWAL_NS;
+    if (size > limit || mayMakeRoom) {
       current = new InputSources(new Sources());
       limit = UNSETTLED;
       renewedNs = monotonicNs;

@@ -138,6 +138,7 @@ public final class Shard implements Actor {
   }
 
   private void report() {
+    home.services.sources().charge();
     if (running != null) {
       running.donations.expire();
       running.checkpoints.report();

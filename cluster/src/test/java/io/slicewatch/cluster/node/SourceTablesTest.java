@@ -2,6 +2,7 @@ package io.slicewatch.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.Sources;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -9,8 +10,10 @@ import org.junit.jupiter.api.Test;
 class SourceTablesTest {
   private static final long CHECKPOINT_PERIOD_NS = TimeUnit.SECONDS.toNanos(10);
 
+  private final MemoryBudget budget = new MemoryBudget(1 << 20, 1 << 20);
+
   /** Room for 128 sources that are not needed. */
-  private final SourceTables tables = new SourceTables(1 << 20);
+  private final SourceTables tables = new SourceTables(1 << 20, budget);
 
   private final Sources[] byCopy = {tables.join(0).sources(), tables.join(1).sources()};
   private int moves;
@@ -24,6 +27,7 @@ class SourceTablesTest {
     for (int i = 0; i < liveSources; i++) {
       byCopy[copy].intern("live", i);
     }
+    tables.charge();
   }
 
   @Test
@@ -36,6 +40,20 @@ class SourceTablesTest {
       }
     }
     assertThat(moves).isBetween(2, 50);
+  }
+
+  @Test
+  void sourcesThatInstancesPinFillTheBudgetUntilThoseHaveEnded() {
+    for (int round = 0; round < 30; round++) {
+      checkpoint(round, 5000);
+      assertThat(budget.isExhausted()).isTrue();
+    }
+
+    for (int round = 30; round < 50; round++) {
+      checkpoint(round, 100);
+    }
+
+    assertThat(budget.isExhausted()).isFalse();
   }
 
   @Test
