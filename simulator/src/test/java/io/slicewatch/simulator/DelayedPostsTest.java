@@ -185,7 +185,8 @@ class DelayedPostsTest {
     node.pause();
     run(3);
     node.resume();
-    Post capture = new Posted(RuleSet.compile(RULES)).event("client", "capture", "a").numbered(sequence);
+    Post capture =
+        new Posted(RuleSet.compile(RULES)).event("client", "capture", "a").numbered(sequence);
     operator.await(
         PostDesk.address(node.id()),
         new PostDesk.Submit(capture, false, false, arrivedNs, node.monotonicNs()),
@@ -222,7 +223,8 @@ class DelayedPostsTest {
                 .map(gap -> Gap.parseId(gap.id()))
                 .collect(toSet());
     assertThat(verdicts()).contains("* delayed");
-    ids.forEach(id -> operator.ask(cluster.map().log(0).primary(), new LaneMessage.Dismiss(id), _ -> {}));
+    ids.forEach(
+        id -> operator.ask(cluster.map().log(0).primary(), new LaneMessage.Dismiss(id), _ -> {}));
     run(1);
   }
 

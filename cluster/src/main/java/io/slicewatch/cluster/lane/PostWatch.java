@@ -150,7 +150,9 @@ final class PostWatch {
    */
   void dismissed(long gapId) {
     if (gapId == Gap.ALL) {
-      gapByType.keySet().stream().filter(type -> gapEndNs(type) > clock.nowNs()).forEach(excused::add);
+      gapByType.keySet().stream()
+          .filter(type -> gapEndNs(type) > clock.nowNs())
+          .forEach(excused::add);
     }
     gapByType.clear();
   }
@@ -230,7 +232,8 @@ final class PostWatch {
     long doneNs =
         heardByNode.values().stream().mapToLong(each -> each.report.doneNs()).min().orElse(0);
     Map<String, Long> limits = new HashMap<>();
-    types.forEach(type -> limits.put(type, Math.max(gapEndNs(type), awaitsRetries(type) ? 0 : doneNs)));
+    types.forEach(
+        type -> limits.put(type, Math.max(gapEndNs(type), awaitsRetries(type) ? 0 : doneNs)));
     return next.holding(limits, draft.state().frontier());
   }
 
@@ -238,7 +241,9 @@ final class PostWatch {
   List<String> awaited() {
     long nowNs = clock.nowNs();
     return awaitsRetries()
-        ? postedTypes().stream().filter(type -> awaitsRetries(type) && gapEndNs(type) < nowNs).toList()
+        ? postedTypes().stream()
+            .filter(type -> awaitsRetries(type) && gapEndNs(type) < nowNs)
+            .toList()
         : List.of();
   }
 
