@@ -14,6 +14,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.order.InputSources;
+import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,11 @@ final class Home implements VerdictSink {
 
   Program program() {
     return program;
+  }
+
+  /** The names of all the event types that any rule has had. */
+  List<String> typeNames() {
+    return program.types().stream().map(EventType::name).distinct().toList();
   }
 
   /** The other copies of exactly this range. */
